@@ -113,7 +113,7 @@ def test_largest_grant_round_trips_in_one_datagram():
     plan, rng = allocate_plan(1), np.random.default_rng(1)
     for array in plan:
         array[:] = rng.integers(1, 250, array.shape)
-    plan.hint_lengths[:] = MAX_HINT_BYTES
+    plan.hint_lengths[:], plan.is_repeatable[:] = MAX_HINT_BYTES, False
     [body] = pack_grants(plan, np.zeros(1, np.int64), (4, 0, 65535))
     np.testing.assert_equal(unpack_grants({0: body}, 1), plan)
     np.testing.assert_equal(parse_grant(body), (get_grant(plan, 0), (4, 0, 65535)))

@@ -27,6 +27,7 @@ class Plan(NamedTuple):
     protection_delays_ns: NDArray[np.int64]  # [pole]
     hints: NDArray[np.uint8]  # [pole, MAX_HINT_BYTES], passed to the pole's token selector
     hint_lengths: NDArray[np.int64]  # [pole]
+    is_repeatable: NDArray[np.bool_]  # [pole], the row also suits the following frames
 
 
 def allocate_plan(pole_count: int) -> Plan:
@@ -42,4 +43,5 @@ def allocate_plan(pole_count: int) -> Plan:
         protection_delays_ns=np.zeros(pole_count, np.int64),
         hints=np.zeros((pole_count, MAX_HINT_BYTES), np.uint8),
         hint_lengths=np.zeros(pole_count, np.int64),
+        is_repeatable=np.zeros(pole_count, np.bool_),
     )
