@@ -3,13 +3,15 @@
     python benchmarks/server_stages.py [--set KEY=VALUE]...
 
 The nodes load this module through a generated sitecustomize.py, and wrap the functions of STAGES
-in thread CPU timers. A stage excludes the stages that it calls.
+in thread CPU timers. A stage excludes the stages that it calls. The calls of the last two rows are
+wake-ups: the voluntary context switches of the event loop's thread, and of the other threads.
 """
 
 import functools
 import json
 import os
 import pkgutil
+import resource
 import subprocess
 import sys
 import tempfile
@@ -18,9 +20,14 @@ import time
 from collections import Counter
 from pathlib import Path
 
-DURATION_S = 15
+import psutil
+
+DURATION_S = 10
 WARM_UP_S = 4
 RESULTS_PER_FRAME = 25
+REPLICA_COUNT = 3
+LOOP_STAGE = "event loop, TLS receive, HTTP"
+THREAD_STAGE = "disk threads"
 STAGES = {
     "receive datagrams": ["server.pole_socket:PoleSocket.receive_datagrams"],
     "decrypt, check grants": ["server.sector.ingest:Ingest.process_datagrams"],
@@ -53,6 +60,17 @@ STAGES = {
 }
 
 
+def resolve_target(target):
+    """Return the module or class that holds target and its name there, or None if it is absent."""
+    module, _, path = target.partition(":")
+    owner_name, _, name = path.rpartition(".")
+    try:
+        owner = pkgutil.resolve_name(f"polefuse.{module}:{owner_name}")
+    except (ImportError, AttributeError):
+        return None
+    return (owner, name) if hasattr(owner, name) else None
+
+
 def install_timers(directory):
     """Time the stages in this process, and append the totals to a file every second."""
     totals, child_times_ns = Counter(), [0]
@@ -75,18 +93,22 @@ def install_timers(directory):
 
     for stage, targets in STAGES.items():
         for target in targets:
-            module, _, path = target.partition(":")
-            owner_name, _, name = path.rpartition(".")
-            owner = pkgutil.resolve_name(f"polefuse.{module}:{owner_name}")
-            setattr(owner, name, wrap_function(stage, getattr(owner, name)))
+            if found := resolve_target(target):
+                setattr(*found, wrap_function(stage, getattr(*found)))
     loop_clock = time.pthread_getcpuclockid(threading.get_ident())
 
     def write_samples():
+        process = psutil.Process()
         while True:
             time.sleep(1)
             loop_ns = time.clock_gettime_ns(loop_clock)
-            totals["event loop, TLS receive, HTTP"] = loop_ns - child_times_ns[0]
-            totals["disk threads"] = time.process_time_ns() - loop_ns
+            totals[LOOP_STAGE] = loop_ns - child_times_ns[0]
+            totals[THREAD_STAGE] = time.process_time_ns() - loop_ns - time.thread_time_ns()
+            # Linux reports the main thread's count for the process.
+            totals[f"{LOOP_STAGE}:calls"] = loop_count = process.num_ctx_switches().voluntary
+            process_count = resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
+            own_count = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+            totals[f"{THREAD_STAGE}:calls"] = process_count - loop_count - own_count
             with Path(directory, f"{os.getpid()}.jsonl").open("a") as file:
                 print(json.dumps([time.time(), dict(totals)]), file=file)
 
@@ -119,14 +141,20 @@ def measure_stages(directory):
         stdout=subprocess.DEVNULL,
     )
     start_s = (output / "cluster.json").stat().st_mtime
-    rates = read_rates(directory, start_s + WARM_UP_S, start_s + DURATION_S)
+    duration = [item for item in map(str, arguments) if item.startswith("duration_s=")][-1]
+    end_s = start_s + WARM_UP_S + float(duration.partition("=")[2])
+    rates = read_rates(directory, start_s + WARM_UP_S, end_s - 1)
     return rates, json.loads((output / "report.json").read_text())
 
 
 def main():
+    for stage, targets in STAGES.items():
+        for target in targets:
+            if not resolve_target(target):
+                print(f"{target} does not exist, so {stage!r} counts for its caller")
     with tempfile.TemporaryDirectory() as directory:
         rates, report = measure_stages(Path(directory))
-    frame_rate = rates["fuse:calls"]
+    frame_rate = rates["send events:calls"] / REPLICA_COUNT
     times_ms = {key: rate / frame_rate / 1e6 for key, rate in rates.items() if ":calls" not in key}
     print(f"{'stage':32}{'ms/frame':>9}{'calls':>8}")
     for stage in dict.fromkeys([*STAGES, *times_ms]):
