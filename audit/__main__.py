@@ -11,6 +11,7 @@ import uvloop
 from audit.history import load_history
 from audit.local_run import audit_scenario
 from audit.recorder import RecorderOptions, record_site
+from audit.site_changes import load_commands
 from audit.verdict import audit_history, report_verdict
 
 
@@ -42,6 +43,8 @@ def build_parser() -> argparse.ArgumentParser:
     record.add_argument(
         "--clock-offset-ms", type=float, help="nodes' clock minus this machine's; default: measured"
     )
+    record.add_argument("--adapters", action="store_true", help="also run both adapters")
+    record.add_argument("--commands", type=Path, help='a file of "SECONDS SHELL_COMMAND" lines')
     for command in (run, record):
         command.add_argument("--sample", type=int, help="intersections per sector; default: all")
     check = commands.add_parser("check", help="check a recording")
@@ -81,6 +84,8 @@ def main() -> int:
         arguments.sample,
         arguments.shard,
         arguments.clock_offset_ms,
+        arguments.adapters,
+        load_commands(arguments.commands) if arguments.commands else [],
     )
     uvloop.run(record_site(options))
     return 0

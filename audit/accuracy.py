@@ -108,7 +108,8 @@ def score_received_results(history: History, run_directory: Path) -> float:
                     hazard[f"{member}_{axis}"] = objects[hazard[f"{member}_id"]][axis]
         return body["objects"], body["hazards"]
 
-    keys = sorted(load_sample(run_directory, "frames", history.list_expected_keys()))
+    recorded_keys = load_sample(run_directory, "frames", history.list_expected_keys())
+    keys = sorted(filter(history.is_expected, recorded_keys))
     keys = random.Random(0).sample(keys, min(len(keys), MAX_SAMPLE_SIZE))
     return score_keys(run_directory, keys, get_predictions)
 

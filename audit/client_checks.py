@@ -6,6 +6,8 @@ from itertools import pairwise
 
 from audit.history import DEADLINE_NS, MILLISECOND_NS, SECOND_NS, History, Violation
 from audit.recorder import CLIENT_NODE, NO_RESPONSE
+from audit.retention import RetentionTimeline, check_expiry
+from audit.site_changes import check_commands
 
 ABSTAIN_REASONS = {"no_evidence", "failover", "overload", "outage"}
 MAX_EVIDENCE_AGE_MS = 200
@@ -17,6 +19,8 @@ EXPIRY_MARGIN_NS = 2 * SECOND_NS
 # nodes are back. check_final_history still requires them.
 HISTORY_FLUSH_NS = 2 * SECOND_NS
 RETRYABLE_STATUSES = {NO_RESPONSE, 421, 503}
+# This many objects cannot all leave an intersection within one frame.
+MIN_TRACKED_OBJECT_COUNT = 10
 
 
 def check_deadlines(history: History) -> Iterator[Violation]:
@@ -28,7 +32,7 @@ def check_deadlines(history: History) -> Iterator[Violation]:
     }
     for key in history.list_expected_keys():
         capture_ns = history.get_capture_ns(*key)
-        if history.is_in_outage(capture_ns) or history.is_in_outage(capture_ns + DEADLINE_NS):
+        if history.is_frame_in_outage(capture_ns):
             continue
         for source, receipts_ns in (("stream", history.first_receipt_ns), ("client", yielded_ns)):
             if key not in receipts_ns:
@@ -97,19 +101,14 @@ def check_client_silence(history: History) -> Iterator[Violation]:
 
 
 def check_rereads(history: History) -> Iterator[Violation]:
-    retention_ns = history.get_retention_ns()
     for reread in history.rereads:
         key = (reread.intersection, reread.frame)
-        detail = (
-            f"{history.describe_key(*key)}: HTTP {reread.status} from node {reread.node} "
-            f"at {history.get_elapsed_s(reread.time_ns):.2f} s"
-        )
+        detail = history.describe_reread(reread)
         if reread.status == 200:
             if reread.digest != history.first_digest[key]:
                 yield Violation("P3 reread differs", detail)
         elif reread.status == 410:
-            if reread.time_ns < history.get_capture_ns(*key) + retention_ns:
-                yield Violation("P3 expired early", detail)
+            continue  # See check_expiry.
         elif reread.status not in RETRYABLE_STATUSES:
             yield Violation("P3 reread refused", detail)
         elif reread.node == CLIENT_NODE:
@@ -120,17 +119,40 @@ def check_rereads(history: History) -> Iterator[Violation]:
 
 
 def check_final_history(history: History) -> Iterator[Violation]:
-    """Each unexpired delivery is in the final reread, and replicas agree on every frame."""
+    """Each unexpired delivery is in the final reread of every replica that answered it."""
     stored = defaultdict(set)
     for digest in set().union(*history.final_digests.values()):
         stored[history.parse_key(digest)].add(digest)
-    oldest_ns = history.finished_ns - history.get_retention_ns() + EXPIRY_MARGIN_NS
+    expired_ns = RetentionTimeline(history).compute_upper_bound_ns(history.finished_ns)
+    answering_nodes = defaultdict(list)
+    for intersection, node in history.final_digests:
+        answering_nodes[intersection].append(node)
     for key in history.list_expected_keys():
-        is_retained = history.get_capture_ns(*key) > oldest_ns
+        is_retained = history.get_capture_ns(*key) > expired_ns + EXPIRY_MARGIN_NS
         if len(stored[key] | history.digests.get(key, set())) > 1:
             yield Violation("P3 history differs", history.describe_key(*key))
         elif is_retained and key in history.digests and not stored[key]:
             yield Violation("P3 absent from final reread", history.describe_key(*key))
+        elif is_retained:
+            for node in answering_nodes[key[0]]:
+                if not stored[key] <= history.final_digests[key[0], node]:
+                    detail = f"{history.describe_key(*key)} on node {node}"
+                    yield Violation("P3 absent from one replica", detail)
+
+
+def check_object_continuity(history: History) -> Iterator[Violation]:
+    """Object IDs survive a change of the frame's owner."""
+    for intersection in history.watched:
+        previous_ids: set[int] = set()
+        for frame in history.frames:
+            key = (intersection, frame)
+            objects = history.parse_body(key)["objects"] if key in history.first_digest else []
+            object_ids = {item["id"] for item in objects}
+            is_busy = min(len(previous_ids), len(object_ids)) >= MIN_TRACKED_OBJECT_COUNT
+            is_in_outage = history.is_frame_in_outage(history.get_capture_ns(*key))
+            if is_busy and not is_in_outage and previous_ids.isdisjoint(object_ids):
+                yield Violation("object IDs all changed", history.describe_key(*key))
+            previous_ids = object_ids
 
 
 def check_bodies(history: History) -> Iterator[Violation]:
@@ -158,5 +180,8 @@ CLIENT_CHECKS = (
     check_client_silence,
     check_rereads,
     check_final_history,
+    check_object_continuity,
     check_bodies,
+    check_expiry,
+    check_commands,
 )

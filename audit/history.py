@@ -33,6 +33,16 @@ class Reread(NamedTuple):
     node: int
     status: int
     digest: str | None
+    newest_streamed_frame: int  # from node, for this intersection, before time_ns
+
+
+class Command(NamedTuple):
+    finished_ns: int
+    text: str
+    duration_s: float
+    exit_status: int
+    output: str
+    sectors: list[list]  # afterwards: ID, budget_mbit_s and replica nodes of each sector
 
 
 @dataclass
@@ -48,12 +58,19 @@ class History:
     rereads: list[Reread] = field(default_factory=list)
     lags: list[tuple[int, int]] = field(default_factory=list)  # local end time, length
     settings: list[tuple] = field(default_factory=list)  # local time, URL, retention, budgets
+    adapter_intersections: list[int] = field(default_factory=list)
+    scheduled_commands: list[str] = field(default_factory=list)
+    commands: list[Command] = field(default_factory=list)
+    # By intersection that was added during the recording: the first frame that must be served.
+    first_frames: dict[int, int] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self.digests: dict[ResultKey, set[str]] = defaultdict(set)
         # By (intersection, node): the frames of each connection, and the final reread's digests.
         self.connections: dict[tuple[int, int], list[list[int]]] = defaultdict(list)
         self.final_digests: dict[tuple[int, int], set[str]] = defaultdict(set)
+        self.newest_frames: dict[tuple[int, int], int] = defaultdict(int)
+        self.sensor_messages: dict[int, list[dict]] = defaultdict(list)
         self.client_events: dict[int, list[tuple]] = defaultdict(list)
         self.adapter_events: dict[tuple[str, int], list[tuple]] = defaultdict(list)
 
@@ -63,11 +80,14 @@ class History:
     def get_elapsed_s(self, time_ns: int) -> float:
         return (time_ns - self.frames.start * FRAME_NS) / SECOND_NS
 
-    def get_retention_ns(self) -> int:
-        return round(min(entry[2] for entry in self.settings) * 86400 * SECOND_NS)
-
     def is_in_outage(self, time_ns: int) -> bool:
         return any(start <= self.get_elapsed_s(time_ns) <= end for start, end in self.outages_s)
+
+    def is_frame_in_outage(self, capture_ns: int) -> bool:
+        return self.is_in_outage(capture_ns) or self.is_in_outage(capture_ns + DEADLINE_NS)
+
+    def is_expected(self, key: ResultKey) -> bool:
+        return key[1] in self.frames and key[1] >= self.first_frames.get(key[0], 0)
 
     def parse_body(self, key: ResultKey) -> dict:
         return msgspec.json.decode(self.bodies[self.first_digest[key]])
@@ -77,11 +97,18 @@ class History:
         return body["intersection"], body["frame"]
 
     def list_expected_keys(self) -> list[ResultKey]:
-        return [(intersection, frame) for frame in self.frames for intersection in self.watched]
+        keys = ((intersection, frame) for frame in self.frames for intersection in self.watched)
+        return list(filter(self.is_expected, keys))
 
     def describe_key(self, intersection: int, frame: int) -> str:
         sector, elapsed_s = self.watched[intersection].sector, (frame - self.frames.start) / 10
         return f"sector {sector} intersection {intersection} frame {frame} (at {elapsed_s:.1f} s)"
+
+    def describe_reread(self, reread: Reread) -> str:
+        return (
+            f"{self.describe_key(reread.intersection, reread.frame)}: HTTP {reread.status} "
+            f"from node {reread.node} at {self.get_elapsed_s(reread.time_ns):.2f} s"
+        )
 
     def add_event(self, kind: str, time_ns: int, *fields) -> None:
         if kind == "frames":
@@ -94,6 +121,14 @@ class History:
             self.bodies[fields[0]] = fields[1]
         elif kind == "lag":
             self.lags.append((time_ns, *fields))
+        elif kind == "added":
+            self.first_frames[fields[0]] = fields[1]
+        elif kind == "adapters":
+            self.adapter_intersections.append(fields[0])
+        elif kind == "scheduled":
+            self.scheduled_commands = fields[0]
+        elif kind == "command":
+            self.commands.append(Command(time_ns, *fields))
         elif kind == "settings":
             self.settings.append((time_ns, *fields))
         else:
@@ -109,8 +144,12 @@ class History:
             self.first_digest.setdefault((intersection, frame), digest)
             self.digests[intersection, frame].add(digest)
             self.connections[intersection, node][-1].append(frame)
+            self.newest_frames[intersection, node] = frame
         elif kind == "reread":
-            self.rereads.append(Reread(time_ns, intersection, *fields))
+            newest_frame = self.newest_frames[intersection, fields[1]]
+            self.rereads.append(Reread(time_ns, intersection, *fields, newest_frame))
+        elif kind == "sdsm":
+            self.sensor_messages[intersection].append(fields[0])
         elif kind == "history":
             self.final_digests[intersection, fields[0]].add(fields[1])
         elif kind in ("ntcip", "mqtt"):

@@ -28,11 +28,13 @@ class SectorTraffic(NamedTuple):
     uploads: RowsByKey
 
 
-def load_rows(run_directory: Path, name: str, key_column: str, condition=None) -> RowsByKey:
+def load_rows(
+    run_directory: Path, name: str, key_column: str, condition=None, columns=None
+) -> RowsByKey:
     """Return the rows of records/name that satisfy condition, by (key_column, frame)."""
     rows = defaultdict(list)
     if (path := run_directory / "records" / name).exists():
-        for row in ds.dataset(path).to_table(filter=condition).to_pylist():
+        for row in ds.dataset(path).to_table(columns, filter=condition).to_pylist():
             rows[row[key_column], row["frame"]].append(row)
     return dict(rows)
 

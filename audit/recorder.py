@@ -3,10 +3,12 @@
 import asyncio
 import contextlib
 import hashlib
+import math
 import random
 import ssl
+import statistics
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
@@ -15,6 +17,7 @@ import msgspec
 
 from audit.adapters import record_adapters
 from audit.clock import measure_sector_offsets_ns
+from audit.site_changes import run_commands
 from polefuse.client import Client, Gap, RequestError, Result, ServiceUnavailableError
 from polefuse.config.site_directory import SiteDirectory
 
@@ -29,6 +32,10 @@ MIN_RECORDED_LAG_S = 0.01
 DRAIN_S = 1.0
 FINAL_REREAD_CONCURRENCY = 4
 FINAL_REREAD_ATTEMPT_COUNT = 2
+# An added intersection must be served this long after the recorder first sees it.
+ADDED_INTERSECTION_DELAY_S = 5
+# A new retention period is in effect this long after the recorder first sees it.
+RETENTION_CHANGE_S = 5
 
 
 @dataclass(frozen=True)
@@ -41,17 +48,17 @@ class RecorderOptions:
     shard: tuple[int, int] = (0, 1)
     clock_offset_ms: float | None = 0.0  # nodes minus this machine; None: measure it
     with_adapters: bool = False  # needs the program mosquitto
+    commands: list[tuple[float, str]] = field(default_factory=list)  # see load_commands
 
 
 def compute_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()[:16]
 
 
-def sample_intersections(sector: dict, count: int | None) -> list[int]:
-    intersections = [item["id"] for item in sector["intersections"]]
+def sample_intersections(intersections: list[int], count: int | None) -> list[int]:
     if count is None or count >= len(intersections):
         return intersections
-    return random.Random(sector["id"]).sample(intersections, count)
+    return random.Random(intersections[0]).sample(intersections, count)
 
 
 class Recorder:
@@ -63,6 +70,9 @@ class Recorder:
         self.delivered: list[tuple[int, int]] = []
         self.streams: set[tuple[int, str]] = set()
         self.random = random.Random(0)
+        self.known_intersections: set[int] = set()
+        self.offsets_ns: dict[int, int] = {}  # by sector
+        self.expired_before_s = 0.0  # under earlier retention periods
 
     def write_event(self, kind: str, *fields: object) -> None:
         self.log.write(msgspec.json.encode([kind, time.time_ns(), *fields]) + b"\n")
@@ -86,11 +96,58 @@ class Recorder:
             budgets = [[item["id"], item["budget_mbit_s"]] for item in topology["sectors"]]
             self.write_event("settings", url, topology["retention_days"], budgets)
             if topology["revision"] > self.topology["revision"]:
+                if self.topology.get("retention_days", math.inf) < topology["retention_days"]:
+                    self.expired_before_s = self.compute_oldest_retained_s() + RETENTION_CHANGE_S
                 self.topology = topology
+
+    def compute_oldest_retained_s(self) -> float:
+        return max(self.expired_before_s, time.time() - self.topology["retention_days"] * 86400)
+
+    def list_shard_sectors(self, options: RecorderOptions) -> list[dict]:
+        shard_index, shard_count = options.shard
+        return self.topology["sectors"][shard_index::shard_count]
+
+    def watch_new_intersections(self, options: RecorderOptions) -> None:
+        """Watch a sample of each sector's intersections that were not in an earlier topology."""
+        is_initial = not self.known_intersections
+        first_frame = round((time.time() + ADDED_INTERSECTION_DELAY_S) * 10)
+        for sector in self.list_shard_sectors(options):
+            added = {item["id"] for item in sector["intersections"]} - self.known_intersections
+            self.known_intersections |= added
+            median_offset_ns = statistics.median_low(self.offsets_ns.values())
+            offset_ns = self.offsets_ns.get(sector["id"], median_offset_ns)
+            for intersection in () if is_initial else added:
+                self.write_event("added", intersection, first_frame)
+            for intersection in sample_intersections(
+                sorted(added), options.intersections_per_sector
+            ):
+                self.sector_of[intersection] = sector["id"]
+                self.write_event(
+                    "watched", intersection, sector["id"], sector["phase_ms"], offset_ns
+                )
+
+    async def record_commands(self, commands: list[tuple[float, str]], start_s: float) -> None:
+        self.write_event("scheduled", [text for _, text in commands])
+        async for fields in run_commands(commands, start_s):
+            await asyncio.gather(*map(self.fetch_topology, self.list_node_urls()))
+            sectors = [
+                [
+                    item["id"],
+                    item["budget_mbit_s"],
+                    [replica["node"] for replica in item["replicas"]],
+                ]
+                for item in self.topology["sectors"]
+            ]
+            self.write_event("command", *fields, sectors)
+
+    def list_node_urls(self) -> list[str]:
+        """Return one URL of each node that holds a watched intersection."""
+        replicas = [item for key in self.sector_of for item in self.get_replicas(key)]
+        return list({item["node"]: item["url"] for item in replicas}.values())
 
     async def follow_stream(self, intersection: int, replica: dict) -> None:
         url = f"{replica['url']}/v1/intersections/{intersection}/results"
-        while True:
+        while replica in self.get_replicas(intersection):
             with contextlib.suppress(*NETWORK_ERRORS):
                 async with self.session.get(url, raise_for_status=True) as response:
                     self.write_event("connected", intersection, replica["node"])
@@ -100,6 +157,7 @@ class Recorder:
                         for event in events:
                             self.record_stream_event(intersection, replica["node"], event)
             await asyncio.sleep(RECONNECT_INTERVAL_S)
+        self.streams.remove((intersection, replica["url"]))
 
     def record_stream_event(self, intersection: int, node: int, event: bytes) -> None:
         fields = dict(line.partition(b": ")[::2] for line in event.split(b"\n"))
@@ -144,10 +202,9 @@ class Recorder:
 
     async def reread_history(self, intersection: int, frames: range, replica: dict) -> None:
         """Read the unexpired part of frames from replica."""
-        retention_s = self.topology["retention_days"] * 86400
         url = f"{replica['url']}/v1/intersections/{intersection}/history"
         for _ in range(FINAL_REREAD_ATTEMPT_COUNT):
-            first_frame = max(frames.start, int((time.time() - retention_s + 1) * 10))
+            first_frame = max(frames.start, int((self.compute_oldest_retained_s() + 1) * 10))
             query = {"first_frame": first_frame, "last_frame": frames[-1]}
             with contextlib.suppress(*NETWORK_ERRORS):
                 async with self.session.get(url, params=query, raise_for_status=True) as response:
@@ -185,8 +242,8 @@ class Recorder:
                     for replica in self.get_replicas(intersection):
                         group.create_task(self.reread_frame(intersection, frame, replica))
 
-    async def record_live(self, options: RecorderOptions) -> None:
-        """Run all clients until cancelled, and follow replicas that move to other nodes."""
+    async def record_live(self, options: RecorderOptions, start_s: float) -> None:
+        """Run all clients until cancelled, and follow added intersections and moved replicas."""
         async with asyncio.TaskGroup() as group:
             group.create_task(self.measure_lag())
             if options.with_adapters:
@@ -195,17 +252,19 @@ class Recorder:
                     record_adapters(*directories, min(self.sector_of), self.write_event)
                 )
             group.create_task(self.start_rereads(group))
-            for intersection in self.sector_of:
-                group.create_task(self.follow_client(intersection))
+            group.create_task(self.record_commands(options.commands, start_s))
+            subscribed = set()
             while True:
-                node_urls = {}
+                self.watch_new_intersections(options)
                 for intersection in self.sector_of:
+                    if intersection not in subscribed:
+                        subscribed.add(intersection)
+                        group.create_task(self.follow_client(intersection))
                     for replica in self.get_replicas(intersection):
-                        node_urls.setdefault(replica["node"], replica["url"])
                         if (intersection, replica["url"]) not in self.streams:
                             self.streams.add((intersection, replica["url"]))
                             group.create_task(self.follow_stream(intersection, replica))
-                for url in node_urls.values():
+                for url in self.list_node_urls():
                     group.create_task(self.fetch_topology(url))
                 await asyncio.sleep(1)
 
@@ -236,24 +295,18 @@ async def record_site(options: RecorderOptions) -> None:
 
 
 async def run_recorder(recorder: Recorder, options: RecorderOptions) -> None:
-    shard_index, shard_count = options.shard
-    sectors = recorder.topology["sectors"][shard_index::shard_count]
-    for sector in sectors:
-        for intersection in sample_intersections(sector, options.intersections_per_sector):
-            recorder.sector_of[intersection] = sector["id"]
+    sectors = recorder.list_shard_sectors(options)
     if options.clock_offset_ms is None:
-        offsets_ns = await measure_sector_offsets_ns(recorder.session, sectors)
+        recorder.offsets_ns = await measure_sector_offsets_ns(recorder.session, sectors)
     else:
-        offsets_ns = {sector["id"]: round(options.clock_offset_ms * 1e6) for sector in sectors}
-    offset_s = min(offsets_ns.values()) / 1e9
+        recorder.offsets_ns = {item["id"]: round(options.clock_offset_ms * 1e6) for item in sectors}
+    offset_s = min(recorder.offsets_ns.values()) / 1e9
     start_s = max(options.start_s or 0, time.time() + offset_s + 2)
     frames = range(round(start_s * 10), round((start_s + options.duration_s) * 10))
-    phases_ms = {sector["id"]: sector["phase_ms"] for sector in sectors}
-    for intersection, sector in recorder.sector_of.items():
-        recorder.write_event("watched", intersection, sector, phases_ms[sector], offsets_ns[sector])
+    recorder.watch_new_intersections(options)
     recorder.write_event("frames", frames.start, frames.stop)
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(frames.stop / 10 + DRAIN_S - offset_s - time.time()):
-            await recorder.record_live(options)
+            await recorder.record_live(options, start_s - offset_s)
     await recorder.reread_all_history(frames)
     recorder.write_event("finished")

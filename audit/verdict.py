@@ -2,18 +2,32 @@
 
 import gc
 import json
+import multiprocessing
+import os
 from collections import Counter, defaultdict
-from itertools import groupby
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import chain, groupby
 from pathlib import Path
 
 from audit.accuracy import check_reported_accuracy, score_received_results
-from audit.adapters import check_adapters
+from audit.adapter_checks import ADAPTER_CHECKS
 from audit.client_checks import CLIENT_CHECKS
 from audit.history import MILLISECOND_NS, History, Violation
 from audit.radio_checks import RADIO_CHECKS, load_traffic
+from audit.sector_checks import (
+    check_fused_frames,
+    check_outcomes,
+    load_outcomes,
+    summarize_outcomes,
+)
 
 EXAMPLE_COUNT = 3
 MAX_BLANK_PERIOD_COUNT = 8
+# Each process holds one sector's radio records, about 0.3 GB per recorded minute.
+MAX_PROCESS_COUNT = 4
+
+_process_history: History  # Set in the processes of audit_sectors only.
 
 
 def list_blank_periods(history: History, statuses: dict) -> list[dict]:
@@ -23,9 +37,11 @@ def list_blank_periods(history: History, statuses: dict) -> list[dict]:
         for (intersection, frame), status in statuses.items()
         if status == "result"
     }
+    expected = {(history.watched[key[0]].sector, key[1]) for key in history.list_expected_keys()}
     periods = []
     for sector in {watched.sector for watched in history.watched.values()}:
-        flags = [(sector, frame) in served for frame in history.frames]
+        keys = [(sector, frame) for frame in history.frames]
+        flags = [key in served or key not in expected for key in keys]
         index = 0
         for is_served, group in groupby(flags):
             frame_count = len(list(group))
@@ -59,7 +75,13 @@ def summarize_history(history: History) -> dict:
         ),
         "adapter_messages": {
             kind: len(events) for (kind, _), events in history.adapter_events.items()
-        },
+        }
+        | {"sdsm": sum(map(len, history.sensor_messages.values()))},
+        "commands": [
+            f"{item.text}: {item.duration_s} s, "
+            f"until {history.get_elapsed_s(item.finished_ns):.1f} s"
+            for item in history.commands
+        ],
         "rereads_by_status": Counter(reread.status for reread in history.rereads),
         "final_rereads_by_node": final_counts,
         "clock_offsets_ms": sorted(
@@ -69,19 +91,46 @@ def summarize_history(history: History) -> dict:
     }
 
 
+def set_process_history(history: History) -> None:
+    global _process_history
+    _process_history = history
+
+
+def audit_sector(run_directory: Path, sector: int) -> tuple[int, list, list[Violation]]:
+    """Return the sector's number of uplink datagrams, its outcomes and its violations."""
+    history, traffic = _process_history, load_traffic(run_directory, sector)
+    outcomes = load_outcomes(history, run_directory, sector)
+    violations = [item for check in RADIO_CHECKS for item in check(history, traffic)]
+    violations += check_outcomes(history, sector, outcomes)
+    violations += check_fused_frames(history, traffic, outcomes)
+    return sum(map(len, traffic.uploads.values())), outcomes, violations
+
+
+def audit_sectors(history: History, run_directory: Path) -> tuple[dict, list[Violation]]:
+    """Check the simulator's records in forked processes, which inherit history."""
+    sectors = sorted({watched.sector for watched in history.watched.values()})
+    process_count = min(len(sectors), len(os.sched_getaffinity(0)), MAX_PROCESS_COUNT)
+    context = multiprocessing.get_context("fork")
+    with ProcessPoolExecutor(process_count, context, set_process_history, (history,)) as executor:
+        results = executor.map(partial(audit_sector, run_directory), sectors)
+        datagram_counts, outcomes, violations = zip(*results, strict=True)
+    figures = {
+        "checked_datagrams": sum(datagram_counts),
+        "all_intersections": summarize_outcomes(history, list(chain(*outcomes))),
+    }
+    return figures, list(chain(*violations))
+
+
 def audit_history(history: History, run_directory: Path | None) -> tuple[dict, list[Violation]]:
-    """Return the figures and violations. Without run_directory, the radio checks are omitted."""
+    """Return the figures and violations. Without run_directory, only the recording is checked."""
     gc.disable()  # The rows are acyclic, and traversing millions of them doubles the run time.
     try:
         figures = summarize_history(history)
-        violations = [violation for check in CLIENT_CHECKS for violation in check(history)]
-        violations += check_adapters(history)
-        figures["checked_datagrams"] = 0
+        violations = [item for check in CLIENT_CHECKS + ADAPTER_CHECKS for item in check(history)]
         if run_directory:
-            for sector in sorted({watched.sector for watched in history.watched.values()}):
-                traffic = load_traffic(run_directory, sector)
-                figures["checked_datagrams"] += sum(map(len, traffic.uploads.values()))
-                violations += [item for check in RADIO_CHECKS for item in check(history, traffic)]
+            sector_figures, sector_violations = audit_sectors(history, run_directory)
+            figures |= sector_figures
+            violations += sector_violations
             figures["accuracy"], accuracy_violations = check_reported_accuracy(run_directory)
             figures["accuracy"]["audit_sample"] = score_received_results(history, run_directory)
             violations += accuracy_violations

@@ -4,17 +4,19 @@ import json
 
 import pytest
 
-from audit.adapters import check_adapters
+from audit.adapter_checks import ADAPTER_CHECKS
 from audit.client_checks import CLIENT_CHECKS
 from audit.history import FRAME_NS, MILLISECOND_NS, History
 from audit.radio_checks import RADIO_CHECKS, SectorTraffic
 from audit.recorder import CLIENT_NODE
+from audit.sector_checks import Outcome, check_fused_frames, check_outcomes
 
 FRAMES = range(1000, 1100)
 KEY = (0, 1050)  # (intersection, frame), and also (pole, frame)
 DIGEST = "1050"
 CAPTURE_NS = KEY[1] * FRAME_NS
 LATE_NS = CAPTURE_NS + 251 * MILLISECOND_NS
+CAR = {"id": 7, "class": "car", "score": 0.9, "x_m": 20, "y_m": 2, "length_m": 4, "width_m": 2}
 
 
 def build_body(frame, /, **overrides):
@@ -25,11 +27,18 @@ def build_body(frame, /, **overrides):
         "status": "result",
         "abstain_reason": None,
         "evidence_age_ms": 0,
-        "objects": [{"id": 7}],
+        "objects": [CAR],
         "hazards": [],
         "tokens": [{"pole": 0, "indices": [3], "rates": [8]}],
     }
     return json.dumps(body | overrides).encode()
+
+
+def build_sensor_message(frame, offset_x=20, offset_y=200):
+    minute, millisecond = divmod(frame * 100, 60_000)
+    stamp = {"year": 1970, "month": 1, "day": 1, "hour": 0, "minute": minute, "second": millisecond}
+    objects = [{"detObjCommon": {"pos": {"offsetX": offset_x, "offsetY": offset_y}}}]
+    return {"value": {"SensorDataSharingMessage": {"sDSMTimeStamp": stamp, "objects": objects}}}
 
 
 class Recording:
@@ -42,6 +51,10 @@ class Recording:
         add_event("frames", 0, FRAMES.start, FRAMES.stop)
         add_event("settings", 0, "url", 30, [[0, 0.02]])
         add_event("connected", 0, 0, 0)
+        add_event("adapters", 0, 0)
+        for text in ("site set-budget 0 0.02", "site drain-node 3"):
+            self.add_command(text, 0)
+        self.outcomes = [Outcome(0, frame, frame * FRAME_NS, 1, None, 1, 1) for frame in FRAMES]
         add_event("mqtt", FRAMES.start * FRAME_NS, 0, "result")
         for frame in FRAMES:
             capture_ns = frame * FRAME_NS
@@ -52,6 +65,7 @@ class Recording:
             add_event("reread", received_ns, 0, frame, 1, 200, str(frame))
             add_event("history", received_ns, 0, 1, str(frame))
             add_event("ntcip", received_ns, 0, 0)
+            add_event("sdsm", received_ns, 0, build_sensor_message(frame))
             row = {"token_indices": [3], "token_rates": [8], "delivered_ns": capture_ns}
             grant = {"grant_id": 1, "byte_limit": 200, "wildcard_count": 0}
             upload = {"wire_bytes": 120, "is_hello": False, "sent_ns": capture_ns}
@@ -60,7 +74,9 @@ class Recording:
         add_event("finished", FRAMES.stop * FRAME_NS)
 
     def find_violated_checks(self):
-        results = [check(self.history) for check in (*CLIENT_CHECKS, check_adapters)]
+        results = [check(self.history) for check in CLIENT_CHECKS + ADAPTER_CHECKS]
+        results.append(check_outcomes(self.history, 0, self.outcomes))
+        results.append(check_fused_frames(self.history, self.traffic, self.outcomes))
         results += [check(self.history, self.traffic) for check in RADIO_CHECKS]
         return {violation.check for violations in results for violation in violations}
 
@@ -100,12 +116,34 @@ class Recording:
         for frame in range(KEY[1], KEY[1] + frame_count):
             self.history.bodies[str(frame)] = build_body(frame, status="abstain")
 
+    def add_command(self, text, exit_status):
+        self.history.scheduled_commands.append(text)
+        if exit_status is not None:
+            self.history.add_event("command", 0, text, 1, exit_status, "", [[0, 0.02, [0, 1, 2]]])
+
+    def edit_outcome(self, overrides):
+        self.outcomes[50] = self.outcomes[50]._replace(**overrides)
+
+    def discard_arrived_tokens(self):
+        self.edit_outcome({"token_count": 0})
+        for pole in range(20):
+            self.add_upload(pole, {})
+
+    def renumber_objects(self):
+        for frame, first_id in ((KEY[1] - 1, 0), (KEY[1], 10)):
+            objects = [CAR | {"id": first_id + index} for index in range(10)]
+            self.history.bodies[str(frame)] = build_body(frame, objects=objects)
+
+    def replace_sensor_messages(self, start, stop, *messages):
+        self.history.sensor_messages[0][start:stop] = messages
+
     def edit_adapter_events(self, kind, count, *values):
         self.history.adapter_events[kind, 0][count:] = [(LATE_NS, value) for value in values]
 
 
 YIELDED = ("yielded", CAPTURE_NS, KEY[1], ["result", [7]])
 HELLO = {"is_hello": True, "wire_bytes": 65}
+SWAPPED_AXES = build_sensor_message(KEY[1], 200, 20)
 PLANTED_FAULTS = [
     ("P1 latency of stream", Recording.set_receipt, LATE_NS),
     ("P1 latency of stream", Recording.set_receipt, CAPTURE_NS - 1),
@@ -150,6 +188,23 @@ PLANTED_FAULTS = [
     ("ntcip does not resume", Recording.edit_adapter_events, "ntcip", 50, 1),
     ("mqtt does not resume", Recording.edit_adapter_events, "mqtt", 1, "unavailable"),
     ("ntcip heartbeat", Recording.edit_adapter_events, "ntcip", 50),
+    ("ntcip wrong call", Recording.add_event, "ntcip", 2),
+    ("mqtt SDSM missing", Recording.replace_sensor_messages, 50, 51),
+    ("mqtt SDSM order", Recording.replace_sensor_messages, 50, 50, build_sensor_message(KEY[1])),
+    ("mqtt SDSM content", Recording.replace_sensor_messages, 50, 51, SWAPPED_AXES),
+    ("adapter silent", Recording.replace_sensor_messages, 0, len(FRAMES)),
+    ("command failed", Recording.add_command, "site rebalance", 1),
+    ("command unfinished", Recording.add_command, "site rebalance", None),
+    ("command without effect", Recording.add_command, "site drain-node 2", 0),
+    ("command without effect", Recording.add_command, "site set-budget 0 5", 0),
+    ("command without effect", Recording.add_command, "site add-intersections new.csv", 0),
+    ("P3 absent from one replica", Recording.add_event, "history", 2, DIGEST),
+    ("object IDs all changed", Recording.renumber_objects),
+    ("P1 missing in sector", Recording.edit_outcome, {"latency_ns": None}),
+    ("P1 latency in sector", Recording.edit_outcome, {"latency_ns": LATE_NS - CAPTURE_NS}),
+    ("P2 differing copies in sector", Recording.edit_outcome, {"digest_count": 2}),
+    ("abstain for failover", Recording.edit_outcome, {"abstain_reason": "failover"}),
+    ("frame without tokens", Recording.discard_arrived_tokens),
 ]
 
 
@@ -171,6 +226,22 @@ def test_outage_exempts_deadlines_but_not_agreement():
     recording.drop_receipt()
     recording.add_event("reread", KEY[1], 1, 200, "other")
     assert recording.find_violated_checks() == {"P3 reread differs"}
+
+
+def test_added_intersection_is_expected_from_its_first_frame():
+    recording = Recording()
+    recording.drop_receipt()
+    recording.history.add_event("added", 0, 0, KEY[1] + 1)
+    assert recording.find_violated_checks() == set()
+    recording.history.add_event("added", 0, *KEY)
+    assert recording.find_violated_checks() == {"P1 missing from stream"}
+
+
+def test_occupied_zone_without_a_call_is_reported():
+    recording = Recording()
+    for frame in FRAMES:
+        recording.history.bodies[str(frame)] = build_body(frame, objects=[CAR | {"x_m": 2}])
+    assert "ntcip wrong call" in recording.find_violated_checks()
 
 
 def test_receipt_times_include_the_clock_offset():

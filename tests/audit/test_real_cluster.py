@@ -9,7 +9,17 @@ cluster.workers_per_node = 1
 events = [{kind = "kill_node", at_s = 3.1, node = 0}]
 """
 # These depend on the machine's speed.
-TIMING_CHECKS = ("P1", "P3 reread unavailable", "client silent", "ntcip", "mqtt")
+TIMING_CHECKS = (
+    "P1",
+    "P3 reread unavailable",
+    "client silent",
+    "ntcip",
+    "mqtt",
+    "adapter silent",
+    "abstain for",
+    "frame without tokens",
+    "object IDs all changed",
+)
 
 
 @pytest.mark.processes
@@ -21,4 +31,5 @@ def test_safety_promises_hold_when_the_primary_is_killed(tmp_path):
     assert figures["outcomes"]["result"] > 0
     assert figures["rereads_by_status"][200] > 0
     assert figures["checked_datagrams"] > 0
+    assert figures["all_intersections"]["expected"] > 0
     assert set(figures["final_rereads_by_node"]) == {1, 2}
