@@ -108,7 +108,7 @@ PLANTED_FAULTS = {
         "check_convergence",
     ),
     "votes are not synced": PlantedFault(
-        VoteLog._write_batch, "self._file_system.sync(name)", "pass", "check_durability"
+        VoteLog._write_batch, "overwrite(name, offset,", "append(name,", "check_durability"
     ),
     "proposal of another frame": PlantedFault(
         Proposer._finish_prepare,
@@ -117,7 +117,7 @@ PLANTED_FAULTS = {
         "check_validity",
     ),
     "plan with the budget of the wrong frame": PlantedFault(
-        NodeProcess._propose_frame, " + PLAN_LEAD_FRAMES", "", "check_plans"
+        NodeProcess._propose_frame, " + PLAN_HORIZON_FRAMES", "", "check_plans"
     ),
     "stream repeats frames": PlantedFault(
         Learner.advance_stream, "return decisions", "return decisions * 2", "check_stream_order"

@@ -5,7 +5,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from polefuse.constants import FIRST_TAKEOVER_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_LEAD_FRAMES
+from polefuse.constants import (
+    FIRST_TAKEOVER_NS,
+    FRAME_PERIOD_NS,
+    MILLISECOND_NS,
+    PLAN_HORIZON_FRAMES,
+    PLAN_LEAD_FRAMES,
+)
 from polefuse.replication import messages
 from polefuse.replication.interface import Instant
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, ROUND_TIMEOUT_NS
@@ -17,7 +23,7 @@ from polefuse.simulation.memory_disk import MemoryDisk
 
 FRAME = 1000
 # The first frame whose plan belongs to an epoch that FRAME decides.
-FIRST_PLANNING_FRAME = FRAME + EPOCH_LEAD_FRAMES - PLAN_LEAD_FRAMES
+FIRST_PLANNING_FRAME = FRAME + EPOCH_LEAD_FRAMES - PLAN_HORIZON_FRAMES
 IDENTITY = Owner(0, 77)
 CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage")
 

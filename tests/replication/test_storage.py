@@ -1,3 +1,5 @@
+import fcntl
+import os
 import zlib
 from random import Random
 
@@ -8,7 +10,7 @@ from hypothesis import strategies as st
 from polefuse.errors import InputError
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.framing import decode_record, encode_record
+from polefuse.replication.framing import RECORD_HEADER_BYTES, decode_record, encode_record
 from polefuse.replication.limits import SEGMENT_FRAMES
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
@@ -77,7 +79,61 @@ def test_checkpoint_replaces_the_vote_log(file_system):
         [WriteVotes([SealRecord(3)], is_checkpoint=True), WriteVotes([SealRecord(4)])]
     )
     assert load_records(file_system) == [SealRecord(3), SealRecord(4)]
-    assert len(file_system.list_files("votes")) == 1
+
+
+def write_generations(storage, vote_counts):
+    """Write a checkpoint and single votes for each count. All batches have the same size."""
+    for generation, vote_count in enumerate(vote_counts):
+        for index in range(vote_count + 1):
+            request = WriteVotes([SealRecord(generation)], is_checkpoint=index == 0)
+            assert execute_request(storage, request).error is None
+
+
+def test_vote_files_are_reused_without_their_stale_votes(file_system):
+    storage = open_storage(file_system)
+    write_generations(storage, [40, 40])
+    byte_count = count_bytes(file_system)
+    write_generations(storage, [40, 40, 1])
+    completion = execute_request(Storage(file_system), LoadVotes())
+    assert (completion.records, completion.corrupt_record_count) == ([SealRecord(2)] * 2, 0)
+    assert count_bytes(file_system) == byte_count
+
+
+def test_stale_votes_are_ignored_if_a_torn_write_lacks_its_end_marker():
+    disk = MemoryDisk()
+    storage = open_storage(disk)
+    write_generations(storage, [5, 5])
+    stale = disk.take_snapshot()["votes-0.data"]
+    execute_request(storage, WriteVotes([SealRecord(9)], is_checkpoint=True))
+    offset = RECORD_HEADER_BYTES + len(decode_record(stale))
+    disk.overwrite("votes-0.data", offset, stale[offset:])
+    assert load_records(disk) == [SealRecord(9)]
+
+
+def test_generation_that_corruption_repeats_does_not_revive_its_votes():
+    disk = MemoryDisk()
+    write_generations(open_storage(disk), [5])
+    disk.overwrite("votes-0.data", RECORD_HEADER_BYTES, b"x")
+    storage = Storage(disk)
+    assert execute_request(storage, LoadVotes()).corrupt_record_count == 1
+    write_generations(storage, [0])
+    data = disk.take_snapshot()["votes-0.data"]
+    assert not any(data[RECORD_HEADER_BYTES + len(decode_record(data)) :])
+
+
+def test_overwrite_is_synchronous_and_completes_short_writes(tmp_path, monkeypatch):
+    pwrite, flags = os.pwrite, []
+
+    def write_two_bytes(descriptor, data, offset):
+        flags.append(fcntl.fcntl(descriptor, fcntl.F_GETFL) & (os.O_DSYNC | os.O_APPEND))
+        return pwrite(descriptor, data[:2], offset)
+
+    monkeypatch.setattr(os, "pwrite", write_two_bytes)
+    file_system = LocalFileSystem(tmp_path)
+    file_system.sync("votes")
+    file_system.overwrite("votes", 0, b"abcde")
+    file_system.overwrite("votes", 1, b"XYZ")
+    assert (file_system.read("votes", 0, 9), flags) == (b"aXYZe", [os.O_DSYNC] * 5)
 
 
 def test_consecutive_votes_share_one_sync():

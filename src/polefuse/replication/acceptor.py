@@ -2,7 +2,7 @@
 
 from typing import Final, NamedTuple
 
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.fence import Fence, compute_vote_weight
 from polefuse.replication.group import Group
 from polefuse.replication.learner import Learner
@@ -103,12 +103,12 @@ class Acceptor:
             self._writer.can_vote
             and message.epoch_count == len(epochs)
             and message.frame > epochs[-1].first_frame
-            and group.highest_frame + PLAN_LEAD_FRAMES < message.frame + EPOCH_LEAD_FRAMES
+            and group.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
             and self.get_sealed_frame() in (None, message.frame)
         ):
             self._sealed_frame = message.frame
             reply = Sealed(message.frame)
-            self._writer.write_records([SealRecord(message.frame)], (node, reply))
+            self._writer.write_vote([SealRecord(message.frame)], node, reply)
 
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
@@ -151,14 +151,15 @@ class Acceptor:
         """Safeguards "epoch match" and "seal". They extend to the frame that last_frame plans."""
         sealed_frame = self.get_sealed_frame()
         return revision == self._group.epochs.get_plan_revision(last_frame) and (
-            sealed_frame is None or last_frame + PLAN_LEAD_FRAMES < sealed_frame + EPOCH_LEAD_FRAMES
+            sealed_frame is None
+            or last_frame + PLAN_HORIZON_FRAMES < sealed_frame + EPOCH_LEAD_FRAMES
         )
 
     def _cast_vote(self, node: int, vote: _Vote, reply: Message) -> None:
         is_repeat = vote in self._votes
         if not is_repeat:
             self._add_vote(vote)
-        self._writer.write_records([] if is_repeat else [vote.record], (node, reply))
+        self._writer.write_vote([] if is_repeat else [vote.record], node, reply)
 
     def _add_vote(self, vote: _Vote) -> None:
         if vote.start <= self._group.highest_frame:

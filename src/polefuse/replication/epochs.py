@@ -7,7 +7,7 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.values import Epoch
 
 # Older epochs drop their application payload, which only live frames need.
@@ -34,8 +34,8 @@ class EpochList:
         return None
 
     def get_plan_revision(self, frame: int) -> int:
-        """Return the revision for the frame that the register of frame plans; 0 if unknown."""
-        epoch = self.get_epoch(frame + PLAN_LEAD_FRAMES)
+        """Return the revision of the last frame that the value of frame plans; 0 if unknown."""
+        epoch = self.get_epoch(frame + PLAN_HORIZON_FRAMES)
         return epoch.configuration.revision if epoch else 0
 
     def get_members(self, frame: int) -> tuple[int, ...]:

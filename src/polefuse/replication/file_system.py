@@ -1,6 +1,7 @@
 """The file operations that Storage needs, and their implementation on a local directory."""
 
 import os
+import sys
 import weakref
 from pathlib import Path
 from typing import Protocol
@@ -9,9 +10,10 @@ from polefuse.durability import create_directory, sync_directory, sync_file
 
 
 class FileSystem(Protocol):
-    """A flat directory of append-only files for one sector replica. Failures raise OSError.
+    """A flat directory of files for one sector replica. Failures raise OSError.
 
-    Several threads may call it at once, but only one of them writes any given file.
+    Several threads may call it at once, but only one of them writes any given file. A file is
+    written either with append or with overwrite, never with both.
     """
 
     def list_files(self, prefix: str) -> list[str]:
@@ -26,11 +28,17 @@ class FileSystem(Protocol):
     def append(self, name: str, data: bytes) -> None:
         """Append data, creating name if necessary. A failure may leave a prefix of data."""
 
+    def overwrite(self, name: str, offset: int, data: bytes) -> None:
+        """Write data durably at offset <= get_size(name), creating or extending name if necessary.
+
+        A failure may leave any mixture of data and the previous bytes.
+        """
+
     def sync(self, name: str) -> None:
-        """Make the content and the directory entry of name durable, after an append."""
+        """Make the content and the directory entry of name durable."""
 
     def close(self, name: str) -> None:
-        """Release what append holds open. A later append reopens name."""
+        """Release what a write holds open. A later write reopens name."""
 
     def delete(self, name: str) -> None:
         """Remove name if it exists."""
@@ -43,7 +51,9 @@ class LocalFileSystem:
         create_directory(directory)
         self._directory = directory.absolute()
         self._descriptors: dict[str, int] = {}  # of the files being appended to
+        self._synchronous_descriptors: dict[str, int] = {}  # of the files being overwritten
         weakref.finalize(self, _close_descriptors, self._descriptors)
+        weakref.finalize(self, _close_descriptors, self._synchronous_descriptors)
         self._linked_names: set[str] = set()
 
     def list_files(self, prefix: str) -> list[str]:
@@ -71,20 +81,37 @@ class LocalFileSystem:
         while remaining:
             remaining = remaining[os.write(descriptor, remaining) :]
 
+    def overwrite(self, name: str, offset: int, data: bytes) -> None:
+        if (descriptor := self._synchronous_descriptors.get(name)) is None:
+            flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
+            descriptor = os.open(self._directory / name, flags, 0o600)
+            self._synchronous_descriptors[name] = descriptor
+        byte_count = os.pwrite(descriptor, data, offset)
+        while byte_count < len(data):
+            byte_count += os.pwrite(descriptor, data[byte_count:], offset + byte_count)
+        if sys.platform == "darwin":
+            sync_file(descriptor)  # O_DSYNC does not flush the drive's write cache there.
+        if name not in self._linked_names:
+            self._sync_entry(name)
+
     def sync(self, name: str) -> None:
         sync_file(self._get_descriptor(name))
         if name not in self._linked_names:
-            sync_directory(self._directory)
-            self._linked_names.add(name)
+            self._sync_entry(name)
 
     def close(self, name: str) -> None:
         self._linked_names.discard(name)
-        if (descriptor := self._descriptors.pop(name, None)) is not None:
-            os.close(descriptor)
+        for descriptors in (self._descriptors, self._synchronous_descriptors):
+            if (descriptor := descriptors.pop(name, None)) is not None:
+                os.close(descriptor)
 
     def delete(self, name: str) -> None:
         self.close(name)
         (self._directory / name).unlink(missing_ok=True)
+
+    def _sync_entry(self, name: str) -> None:
+        sync_directory(self._directory)
+        self._linked_names.add(name)
 
     def _get_descriptor(self, name: str) -> int:
         if name not in self._descriptors:

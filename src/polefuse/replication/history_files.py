@@ -5,9 +5,9 @@ rows. Entries of more than one frame go to one extra segment, so an outage of an
 record. Nothing is cached, so memory and start-up time do not depend on the stored history.
 """
 
-import functools
 import struct
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import Final
 
 import numpy as np
@@ -54,29 +54,32 @@ class HistoryFiles:
                 self._failed_segments.add(segment)
                 raise
 
-    def read_entries(self, start: int, stop: int) -> list[HistoryEntry]:
-        """Return consecutive entries from start, up to stop, a size limit or a damaged record."""
-        load_rows = functools.cache(functools.partial(self._load_rows, start, stop))
+    def read_entries(
+        self, start: int, stop: int, max_bytes: int = MAX_READ_BYTES
+    ) -> list[HistoryEntry]:
+        """Return consecutive entries from start, up to stop, max_bytes or a damaged record."""
         entries: list[HistoryEntry] = []
-        byte_count = 0
-        while start < stop and byte_count < MAX_READ_BYTES and len(entries) < MAX_READ_ENTRIES:
+        previous_start = None
+        while start != previous_start:
+            previous_start = start
             for segment in (_get_segment(start), _OUTAGE_SEGMENT):
-                if entry := self._find_entry(segment, start, load_rows(segment)):
-                    break
-            if entry is None:
-                break
-            entries.append(HistoryEntry(start, min(entry.stop, stop), entry.outcome))
-            byte_count += len(entry.outcome)
-            start = entry.stop
+                for entry in self._iterate_entries(segment, start, stop, max_bytes):
+                    if entry.start > start:
+                        break
+                    if entry.stop > start:
+                        entries.append(HistoryEntry(start, min(entry.stop, stop), entry.outcome))
+                        start = entry.stop
+                        max_bytes -= len(entry.outcome)
+                        if start >= stop or max_bytes <= 0 or len(entries) == MAX_READ_ENTRIES:
+                            return entries
         return entries
 
     def find_damage_stop(self, start: int) -> int:
         """Return the first intact frame after start, or the end of the segment of start."""
         stop = start - start % SEGMENT_FRAMES + SEGMENT_FRAMES
         for segment in (_get_segment(start), _OUTAGE_SEGMENT):
-            for row in sorted(self._load_rows(start, stop, segment)):
-                if start < row[0] < stop and self._find_entry(segment, row[0], [row]):
-                    stop = row[0]
+            entries = self._iterate_entries(segment, start, stop)
+            stop = next((entry.start for entry in entries if entry.start > start), stop)
         return stop
 
     def delete_segments(self, expiry_frame: int) -> None:
@@ -87,8 +90,8 @@ class HistoryFiles:
                 self._file_system.delete(name)
 
     def _list_absent_entries(self, segment: str, entries: list[HistoryEntry]) -> list[HistoryEntry]:
-        rows = self._load_rows(entries[0].start, entries[-1].stop, segment)
-        return [entry for entry in entries if self._find_entry(segment, entry.start, rows) != entry]
+        stored_entries = list(self._iterate_entries(segment, entries[0].start, entries[-1].stop))
+        return [entry for entry in entries if entry not in stored_entries]
 
     def _append_to_segment(self, segment: str, entries: list[HistoryEntry]) -> None:
         if segment != self._open_segment:
@@ -111,24 +114,30 @@ class HistoryFiles:
         )
         self._file_system.sync(index_name)
 
-    def _load_rows(self, start: int, stop: int, segment: str) -> list[_Row]:
-        """Return the index rows of segment that overlap [start, stop), oldest first."""
+    def _load_rows(self, segment: str, start: int, stop: int) -> list[_Row]:
+        """Return the index rows of segment that overlap [start, stop), in frame order."""
         name = f"{segment}.index"
         data = self._file_system.read(name, 0, self._file_system.get_size(name))
         index = np.frombuffer(data, _INDEX_ROW, len(data) // _INDEX_ROW.itemsize)
-        return list(index[(index["start"] < stop) & (start < index["stop"])].tolist())
+        return sorted(index[(index["start"] < stop) & (start < index["stop"])].tolist())
 
-    def _find_entry(self, segment: str, frame: int, rows: list[_Row]) -> HistoryEntry | None:
-        """Return an intact entry for frame. A row is only a hint; its record is verified."""
-        for start, stop, offset, size in rows:
-            if not (start <= frame < stop and size <= _MAX_RECORD_BYTES and offset <= _MAX_OFFSET):
-                continue
-            payload = decode_record(self._file_system.read(f"{segment}.data", offset, size))
-            if payload is not None:
-                start, stop = _ENTRY_HEADER.unpack_from(payload)
-                if start <= frame < stop:
-                    return HistoryEntry(start, stop, bytes(payload[_ENTRY_HEADER.size :]))
-        return None
+    def _iterate_entries(
+        self, segment: str, start: int, stop: int, read_ahead_bytes: int = 0
+    ) -> Iterator[HistoryEntry]:
+        """Yield the intact entries of segment that overlap [start, stop), in frame order."""
+        rows = self._load_rows(segment, start, stop)
+        read_ahead_bytes = min(read_ahead_bytes, MAX_READ_BYTES, sum([row[-1] for row in rows]))
+        data, data_offset = b"", 0
+        for row_start, row_stop, offset, size in rows:
+            if not data_offset <= offset <= data_offset + len(data) - size:
+                if size > _MAX_RECORD_BYTES or offset > _MAX_OFFSET:
+                    continue
+                data_offset, byte_count = offset, max(size, read_ahead_bytes)
+                data = self._file_system.read(f"{segment}.data", offset, byte_count)
+            # A row is only a hint; its record is verified.
+            payload = decode_record(data, offset - data_offset)
+            if payload is not None and _ENTRY_HEADER.unpack_from(payload) == (row_start, row_stop):
+                yield HistoryEntry(row_start, row_stop, bytes(payload[_ENTRY_HEADER.size :]))
 
 
 def _get_segment(frame: int) -> str:

@@ -67,7 +67,7 @@ class Learner:
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
         """Adopt decided epochs. They reach the vote log before any vote that depends on them."""
         if self._group.epochs.merge_epochs(epochs):
-            self._writer.write_records([EpochsRecord(self._group.epochs.items)])
+            self._writer.write_record(EpochsRecord(self._group.epochs.items))
 
     def learn_span(self, span: Span) -> None:
         """Record a decided span."""
@@ -125,7 +125,7 @@ class Learner:
             return
         self._flush_ns = NEVER_NS
         # One entry is enough to probe a failing disk.
-        request = WriteHistory(entries[:1] if self.error else entries)
+        request = WriteHistory(entries[:1] if self.error else entries, is_deferrable=True)
         self._group.effects.storage_requests.append(request)
 
     def complete_write(self, request: WriteHistory, error: str | None) -> None:

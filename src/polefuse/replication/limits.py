@@ -8,6 +8,7 @@ from polefuse.constants import (
     FRAME_PERIOD_NS,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
+    PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
     SECOND_NS,
     SECOND_TAKEOVER_NS,
@@ -65,7 +66,7 @@ CLOCK_ERROR_BOUND_NS: Final = SECOND_NS
 EPOCH_LEAD_FRAMES: Final = 20
 SEAL_RETRY_FRAMES: Final = 10
 MIN_RETENTION_FRAMES: Final = 30
-assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_LEAD_FRAMES
+assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_HORIZON_FRAMES
 
 CHECKPOINT_INTERVAL_NS: Final = 10 * SECOND_NS
 # A checkpoint runs up to this much early if it can follow a history flush, when few votes remain.

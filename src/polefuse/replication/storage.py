@@ -30,6 +30,8 @@ class Storage:
         Consecutive vote appends share one fsync. An OSError becomes the completion's error.
         Calls for different lanes may run in different threads at once.
         """
+        if len(requests) == 1:
+            return [self._execute_request(requests[0])]
         completions: list[StorageCompletion] = []
         for is_append, group in itertools.groupby(requests, _is_vote_append):
             if is_append:
@@ -44,14 +46,14 @@ class Storage:
     def _execute_request(self, request: StorageRequest) -> StorageCompletion:
         try:
             match request:
-                case WriteVotes(records, is_checkpoint=False):
-                    self._vote_log.append_records(records)
+                case WriteVotes() if not request.is_checkpoint:
+                    self._vote_log.append_records(request.records)
                 case WriteVotes(records):
                     self._vote_log.write_checkpoint(records)
                 case WriteHistory(entries, is_copy):
                     self._history_files.write_entries(entries, skip_existing=is_copy)
-                case ReadHistory(_, start, stop):
-                    entries = self._history_files.read_entries(start, stop)
+                case ReadHistory(_, start, stop, max_bytes):
+                    entries = self._history_files.read_entries(start, stop, max_bytes)
                     damage_stop = 0 if entries else self._history_files.find_damage_stop(start)
                     return StorageCompletion(request, entries=entries, damage_stop=damage_stop)
                 case DeleteHistory(expiry_frame):

@@ -1,10 +1,15 @@
-"""The requests that a Replica sends to its Storage, their completions, and vote log records."""
+"""The requests that a Replica sends to its Storage, their completions, and vote log records.
 
-from enum import Enum
+The completion of a request with is_deferrable needs no wake-up of its own. The runtime may hold it
+until just before the first input that follows the request, but must not hold it after that input.
+"""
+
+from enum import IntEnum
 from typing import ClassVar
 
 import msgspec
 
+from polefuse.replication.limits import MAX_READ_BYTES
 from polefuse.replication.values import Ballot, Epoch, HistoryEntry, Span
 
 
@@ -49,18 +54,19 @@ class ManifestRecord(_Record, frozen=True, tag=5):
 LogRecord = PromiseRecord | AcceptRecord | SealRecord | EpochsRecord | ManifestRecord
 
 
-class Lane(Enum):
+class Lane(IntEnum):
     """Requests of one lane execute and complete in order. Lanes may run concurrently."""
 
-    VOTES = "votes"
-    HISTORY = "history"
-    READS = "reads"
+    VOTES = 0
+    HISTORY = 1
+    READS = 2
 
 
 class LoadVotes(msgspec.Struct, frozen=True):
     """Read the vote log. This is a replica's first request."""
 
     lane: ClassVar[Lane] = Lane.VOTES
+    is_deferrable: ClassVar[bool] = False
 
 
 class WriteVotes(msgspec.Struct, frozen=True):
@@ -69,6 +75,7 @@ class WriteVotes(msgspec.Struct, frozen=True):
     lane: ClassVar[Lane] = Lane.VOTES
     records: list[LogRecord]
     is_checkpoint: bool = False
+    is_deferrable: bool = False
 
 
 class WriteHistory(msgspec.Struct, frozen=True):
@@ -77,22 +84,26 @@ class WriteHistory(msgspec.Struct, frozen=True):
     lane: ClassVar[Lane] = Lane.HISTORY
     entries: list[HistoryEntry]
     is_copy: bool = False
+    is_deferrable: bool = False
 
 
 class DeleteHistory(msgspec.Struct, frozen=True):
     """Delete the history segments that lie entirely below expiry_frame."""
 
     lane: ClassVar[Lane] = Lane.HISTORY
+    is_deferrable: ClassVar[bool] = True
     expiry_frame: int
 
 
 class ReadHistory(msgspec.Struct, frozen=True):
-    """Read consecutive entries from start, up to stop or a size limit."""
+    """Read consecutive entries from start, up to stop or until they hold max_bytes."""
 
     lane: ClassVar[Lane] = Lane.READS
     read_id: int
     start: int
     stop: int
+    max_bytes: int = MAX_READ_BYTES
+    is_deferrable: bool = False
 
 
 StorageRequest = LoadVotes | WriteVotes | WriteHistory | DeleteHistory | ReadHistory

@@ -1,7 +1,8 @@
 """The short log of an acceptor's votes, which checkpoints keep at a constant size.
 
-Two files alternate. Each starts with a checkpoint and continues with appended batches; every
-batch states its file's generation. The previous file is deleted once a checkpoint is durable.
+Two files alternate, and are overwritten in place, so that a vote changes no file system metadata
+that it must wait for. Each starts with a checkpoint and continues with batches. Every batch states
+its generation, which tells it from the stale batches behind it.
 """
 
 from typing import Final
@@ -13,7 +14,13 @@ from polefuse.replication.framing import RECORD_HEADER_BYTES, decode_record, enc
 from polefuse.replication.storage_requests import LogRecord
 
 _FILE_NAMES: Final = ("votes-0.data", "votes-1.data")
-_BATCH_DECODER: Final = msgspec.msgpack.Decoder(tuple[int, list[LogRecord]])
+_encode_batch: Final = msgspec.msgpack.Encoder().encode
+_decode_batch: Final = msgspec.msgpack.Decoder(tuple[int, list[LogRecord]]).decode
+# Follows the last batch. A file whose batches end without it is torn or corrupt.
+_END_MARKER: Final = bytes(RECORD_HEADER_BYTES)
+# A batch that extends its file also allocates space for this many more of its size.
+_PREALLOCATED_BATCH_COUNT: Final = 15
+_MAX_PREALLOCATED_BYTES: Final = 1 << 20
 
 
 class VoteLog:
@@ -22,6 +29,8 @@ class VoteLog:
     def __init__(self, file_system: FileSystem) -> None:
         self._file_system = file_system
         self._generation = 0
+        self._offset = 0  # of the end marker in the newest file
+        self._sizes: dict[str, int] = {}  # of the files that may be reused
         # A record after a torn one would be unreadable, so only a checkpoint may follow a
         # restart or a failed write.
         self._append_error: OSError | None = OSError("the vote log needs a checkpoint")
@@ -32,12 +41,8 @@ class VoteLog:
         damaged_file_count = 0
         for name in _FILE_NAMES:
             data = self._file_system.read(name, 0, self._file_system.get_size(name))
-            generation, offset, records = 0, 0, []
-            while (payload := decode_record(data, offset)) is not None:
-                generation, batch = _BATCH_DECODER.decode(payload)
-                records.extend(batch)
-                offset += RECORD_HEADER_BYTES + len(payload)
-            damaged_file_count += offset < len(data)
+            generation, records, offset = _decode_file(data)
+            damaged_file_count += bool(data) and not data.startswith(_END_MARKER, offset)
             if generation > self._generation:
                 self._generation, newest_records = generation, records
         return newest_records, damaged_file_count
@@ -47,30 +52,46 @@ class VoteLog:
         if self._append_error is not None:
             raise OSError(*self._append_error.args)
         if records:
-            self._write_batch(self._generation, records)
+            self._write_batch(self._generation, self._offset, records)
 
     def write_checkpoint(self, records: list[LogRecord]) -> None:
         """Replace the log with records, atomically and durably."""
-        previous_name = _get_file_name(self._generation)
+        generation = self._generation + 1
+        name, previous_name = _FILE_NAMES[generation % 2], _FILE_NAMES[self._generation % 2]
         if self._append_error is not None and self._file_system.get_size(previous_name):
             # After a process crash, the loaded file may exist only in the page cache.
             self._file_system.sync(previous_name)
-        self._file_system.delete(_get_file_name(self._generation + 1))
-        self._write_batch(self._generation + 1, records)
-        self._generation += 1
-        self._append_error = None
-        self._file_system.delete(previous_name)
+        if name not in self._sizes:
+            # Corruption rolls the generation back, so an old file may hold batches of this one.
+            self._file_system.delete(name)
+        self._write_batch(generation, 0, records)
+        self._generation, self._append_error = generation, None
 
-    def _write_batch(self, generation: int, records: list[LogRecord]) -> None:
-        name = _get_file_name(generation)
+    def _write_batch(self, generation: int, offset: int, records: list[LogRecord]) -> None:
+        name = _FILE_NAMES[generation % 2]
+        batch = encode_record(_encode_batch((generation, records)))
+        end_offset = offset + len(batch)
+        padding = _END_MARKER
+        if end_offset + RECORD_HEADER_BYTES > self._sizes.get(name, 0):
+            padding = bytes(min(_PREALLOCATED_BATCH_COUNT * len(batch), _MAX_PREALLOCATED_BYTES))
+            self._sizes[name] = end_offset + len(padding)
         try:
-            payload = msgspec.msgpack.encode((generation, records))
-            self._file_system.append(name, encode_record(payload))
-            self._file_system.sync(name)
+            self._file_system.overwrite(name, offset, batch + padding)
         except OSError as error:
             self._append_error = error
+            self._sizes.clear()  # The state of the file's cached pages is unknown.
             raise
+        self._offset = end_offset
 
 
-def _get_file_name(generation: int) -> str:
-    return _FILE_NAMES[generation % len(_FILE_NAMES)]
+def _decode_file(data: bytes) -> tuple[int, list[LogRecord], int]:
+    """Return the generation of the first batch, its records, and the offset at which they end."""
+    file_generation, offset, records = 0, 0, []
+    while (payload := decode_record(data, offset)) is not None:
+        generation, batch = _decode_batch(payload)
+        if offset and generation != file_generation:
+            break
+        file_generation = generation
+        records.extend(batch)
+        offset += RECORD_HEADER_BYTES + len(payload)
+    return file_generation, records, offset

@@ -1,7 +1,8 @@
 """Holds each vote's reply until the vote is durable."""
 
 from collections import deque
-from typing import NamedTuple
+
+import msgspec
 
 from polefuse.replication.group import Group
 from polefuse.replication.limits import (
@@ -15,9 +16,10 @@ from polefuse.replication.messages import Message
 from polefuse.replication.storage_requests import LogRecord, ManifestRecord, WriteVotes
 
 
-class _PendingWrite(NamedTuple):
+class _PendingWrite(msgspec.Struct, gc=False):
     submitted_ns: int
-    reply: tuple[int, Message] | None
+    node: int
+    reply: Message | None
 
 
 class VoteWriter:
@@ -40,14 +42,19 @@ class VoteWriter:
         now_ns = self._group.now.monotonic_ns
         return bool(self._pending) and now_ns - self._pending[0].submitted_ns > DISK_STALL_NS
 
-    def write_records(
-        self, records: list[LogRecord], reply: tuple[int, Message] | None = None
-    ) -> None:
-        """Append records; send reply (node, message) once they and all earlier ones are durable."""
+    def write_vote(self, records: list[LogRecord], node: int, reply: Message | None) -> None:
+        """Append records; send reply to node once they and all earlier ones are durable."""
+        group = self._group
         if records and self._deferred_manifest is not None:
             records.append(self._deferred_manifest)
             self._deferred_manifest = None
-        self._submit_request(WriteVotes(records), reply)
+        self._pending.append(_PendingWrite(group.now.monotonic_ns, node, reply))
+        # This replica's own vote completes no quorum before a peer's reply arrives.
+        group.effects.storage_requests.append(WriteVotes(records, False, node == group.node))
+
+    def write_record(self, record: LogRecord) -> None:
+        """Append a record for which no reply waits."""
+        self.write_vote([record], self._group.node, None)
 
     def defer_manifest(self, manifest: ManifestRecord) -> None:
         """Write manifest with the next vote. Losing it only repeats the repair of some frames."""
@@ -57,17 +64,19 @@ class VoteWriter:
         """Write a deferred manifest that no vote has carried."""
         if self._deferred_manifest is not None and self.can_vote:
             manifest, self._deferred_manifest = self._deferred_manifest, None
-            self.write_records([manifest])
+            self.write_record(manifest)
 
     def write_checkpoint(self, records: list[LogRecord]) -> None:
         """Replace the vote log with records, of which the last is the manifest."""
         self.checkpoint_ns = NEVER_NS
         self._deferred_manifest = None
-        self._submit_request(WriteVotes(records, is_checkpoint=True), None)
+        self._pending.append(_PendingWrite(self._group.now.monotonic_ns, self._group.node, None))
+        request = WriteVotes(records, is_checkpoint=True, is_deferrable=self.error is None)
+        self._group.effects.storage_requests.append(request)
 
     def complete_write(self, request: WriteVotes, error: str | None) -> None:
         """Release the reply of the oldest pending write."""
-        reply = self._pending.popleft().reply
+        pending = self._pending.popleft()
         now_ns = self._group.now.monotonic_ns
         self.error = error
         if request.is_checkpoint:
@@ -77,9 +86,5 @@ class VoteWriter:
             return
         if request.records and isinstance(request.records[-1], ManifestRecord):
             self.durable_manifest = request.records[-1]
-        if reply is not None:
-            self._group.send_message(reply[:1], reply[1])
-
-    def _submit_request(self, request: WriteVotes, reply: tuple[int, Message] | None) -> None:
-        self._pending.append(_PendingWrite(self._group.now.monotonic_ns, reply))
-        self._group.effects.storage_requests.append(request)
+        if pending.reply is not None:
+            self._group.send_message((pending.node,), pending.reply)

@@ -3,11 +3,15 @@
 import asyncio
 import queue
 import threading
+from collections import deque
 from collections.abc import Callable
 
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import Lane, StorageCompletion, StorageRequest
 from polefuse.server.logs import abort_worker
+
+# A request, and the number of inputs before it.
+_Submission = tuple[StorageRequest, int]
 
 
 class DiskThreads:
@@ -23,9 +27,11 @@ class DiskThreads:
         self._storage = storage
         self._handle_completions = handle_completions
         self._loop = asyncio.get_running_loop()
-        self._queues = {lane: queue.SimpleQueue[StorageRequest | None]() for lane in Lane}
+        self._queues = {lane: queue.SimpleQueue[_Submission | None]() for lane in Lane}
+        self._completed_batches: deque[list[StorageCompletion]] = deque()
+        self._input_count = 0
         self._threads = [
-            threading.Thread(target=self._run_lane, args=(lane,), name=lane.value, daemon=True)
+            threading.Thread(target=self._run_lane, args=(lane,), name=lane.name, daemon=True)
             for lane in Lane
         ]
         for thread in self._threads:
@@ -33,7 +39,14 @@ class DiskThreads:
 
     def submit_request(self, request: StorageRequest) -> None:
         """Queue request; its completion reaches handle_completions on the event loop."""
-        self._queues[request.lane].put(request)
+        self._queues[request.lane].put((request, self._input_count))
+
+    def deliver_completions(self) -> None:
+        """Pass the held completions to handle_completions. Call before each message and timer."""
+        # A thread appends before it reads the count, so either it or this loop sees the other.
+        self._input_count += 1
+        while self._completed_batches:
+            self._handle_completions(self._completed_batches.popleft())
 
     async def close(self) -> None:
         """Wait until no thread can touch the files any more."""
@@ -43,17 +56,20 @@ class DiskThreads:
             await asyncio.to_thread(thread.join)
 
     def _run_lane(self, lane: Lane) -> None:
-        requests = self._queues[lane]
-        while True:
-            queued = [requests.get()]
-            while not requests.empty():
-                queued.append(requests.get())
-            try:
-                completions = self._storage.execute_requests(
-                    [item for item in queued if item is not None]
-                )
-            except Exception as error:
-                abort_worker(error)
-            if queued[-1] is None:
-                return
-            self._loop.call_soon_threadsafe(self._handle_completions, completions)
+        submissions = self._queues[lane]
+        requests: list[StorageRequest] = []
+        while (submission := submissions.get()) is not None:
+            request, input_count = submission
+            requests.append(request)
+            if submissions.empty():
+                self._execute_batch(requests)
+                if not request.is_deferrable or input_count != self._input_count or requests[1:]:
+                    self._loop.call_soon_threadsafe(self.deliver_completions)
+                requests = []
+        self._execute_batch(requests)
+
+    def _execute_batch(self, requests: list[StorageRequest]) -> None:
+        try:
+            self._completed_batches.append(self._storage.execute_requests(requests))
+        except Exception as error:
+            abort_worker(error)

@@ -88,6 +88,7 @@ class SectorDriver:
         """Process a message from the sector's replica on node."""
         if node not in self._peers:
             self._peers[node] = Replica(node, worker)
+        self._disk.deliver_completions()
         self._run_step(self._replica.receive_message, node, payload)
 
     async def read_outcomes(self, first_frame: int, frame_count: int) -> ReadAnswer:
@@ -134,6 +135,7 @@ class SectorDriver:
 
     def _handle_timer(self) -> None:
         self._timer_ns = NEVER_NS
+        self._disk.deliver_completions()
         self._run_step(self._poll_inputs)
 
     def _poll_inputs(self, now: Instant) -> None:

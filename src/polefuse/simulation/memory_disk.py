@@ -8,12 +8,14 @@ DiskSnapshot = dict[str, bytes]
 
 
 class MemoryDisk:
-    """The directory of one sector replica. While is_full is set, appends fail halfway."""
+    """The directory of one sector replica. While is_full is set, writes fail halfway."""
 
     def __init__(self) -> None:
         self.is_full = False
         self._files: dict[str, bytearray] = {}
         self._synced_sizes: dict[str, int] = {}
+        # The offsets and the previous bytes of each file's unsynced overwrites, newest first.
+        self._undo_logs: dict[str, list[tuple[int, bytearray]]] = {}
 
     def list_files(self, prefix: str) -> list[str]:
         return [name for name in self._files if name.startswith(prefix)]
@@ -31,8 +33,20 @@ class MemoryDisk:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         content += data
 
+    def overwrite(self, name: str, offset: int, data: bytes) -> None:
+        content = self._files.setdefault(name, bytearray())
+        assert offset <= len(content)
+        if self.is_full:
+            content += data[len(content) - offset : len(data) // 2]
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        region = slice(offset, offset + len(data))
+        self._undo_logs.setdefault(name, []).insert(0, (offset, content[region]))
+        content[region] = data
+        self.sync(name)
+
     def sync(self, name: str) -> None:
         self._synced_sizes[name] = len(self._files[name])
+        self._undo_logs.pop(name, None)
 
     def close(self, name: str) -> None:
         """Nothing is held open."""
@@ -40,26 +54,41 @@ class MemoryDisk:
     def delete(self, name: str) -> None:
         self._files.pop(name, None)
         self._synced_sizes.pop(name, None)
+        self._undo_logs.pop(name, None)
 
     def lose_power(self, rng: Random) -> None:
-        """Drop each file's unsynced bytes, or keep a random prefix of them (a torn write)."""
+        """Drop each file's unsynced bytes, or keep a random part of them (a torn write)."""
         for name, content in self._files.items():
+            for offset, previous in self._undo_logs.get(name, ()):
+                edge = rng.randint(0, len(previous))
+                start, stop = rng.choice(((0, len(previous)), (0, edge), (edge, len(previous))))
+                content[offset + start : offset + stop] = previous[start:stop]
             synced_size = self._synced_sizes.get(name, 0)
             del content[rng.choice((synced_size, rng.randint(synced_size, len(content)))) :]
         self.restore_snapshot({name: bytes(data) for name, data in self._files.items() if data})
 
     def take_snapshot(self) -> DiskSnapshot:
         """Return a copy of the synced content."""
-        return {name: bytes(self._files[name][:size]) for name, size in self._synced_sizes.items()}
+        snapshot = {}
+        for name, size in self._synced_sizes.items():
+            content = self._files[name].copy()
+            for offset, previous in self._undo_logs.get(name, ()):
+                content[offset : offset + len(previous)] = previous
+            snapshot[name] = bytes(content[:size])
+        return snapshot
 
     def restore_snapshot(self, snapshot: DiskSnapshot) -> None:
         """Replace the content with snapshot. An empty snapshot gives an empty disk."""
         self._files = {name: bytearray(content) for name, content in snapshot.items()}
         self._synced_sizes = {name: len(content) for name, content in snapshot.items()}
+        self._undo_logs = {}
 
     def corrupt_byte(self, rng: Random, prefix: str = "") -> None:
-        """Change one random byte of one random file whose name starts with prefix."""
+        """Change one random byte of one random file whose name starts with prefix.
+
+        Trailing zeros are preallocated space, and are not chosen.
+        """
         contents = [self._files[name] for name in self.list_files(prefix) if self._files[name]]
         if contents:
             content = rng.choice(contents)
-            content[rng.randrange(len(content))] ^= rng.randrange(1, 256)
+            content[rng.randrange(len(content.rstrip(b"\0")) or 1)] ^= rng.randrange(1, 256)

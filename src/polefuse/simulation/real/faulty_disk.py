@@ -16,6 +16,7 @@ from polefuse.simulation.faults import NodeFaults
 # target is the synced size. Creating a link is atomic, so SIGKILL cannot leave a partial marker.
 _MARKER_DIRECTORY_NAME = ".unsynced"
 _STALL_POLL_INTERVAL_S = 0.002
+_OVERWRITTEN_PREFIX = "votes-"
 
 
 class FaultyFileSystem(LocalFileSystem):
@@ -39,6 +40,16 @@ class FaultyFileSystem(LocalFileSystem):
             super().append(name, data[: len(data) // 2])
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         super().append(name, data)
+
+    def overwrite(self, name: str, offset: int, data: bytes) -> None:
+        faults = self._get_faults()
+        if faults.is_disk_full or faults.disk_delay_ns:
+            # A node that is killed during the stall leaves a torn write.
+            super().overwrite(name, offset, data[: len(data.rstrip(b"\0")) // 2])
+            if faults.is_disk_full:
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            self._wait_for_stall()
+        super().overwrite(name, offset, data)
 
     def sync(self, name: str) -> None:
         self._wait_for_stall()
@@ -67,9 +78,9 @@ def drop_unsynced_bytes(data_directory: Path, random: Random) -> None:
 
 
 def corrupt_files(data_directory: Path, random: Random) -> None:
-    """Change one random byte in every file of every sector."""
+    """Change one random byte in every file of every sector, outside preallocated space."""
     for path in sorted(data_directory.glob("*/*")):
-        if path.is_file() and (size := path.stat().st_size):
+        if path.is_file() and (size := len(path.read_bytes().rstrip(b"\0"))):
             offset = random.randrange(size)
             with path.open("r+b") as file:
                 (byte,) = os.pread(file.fileno(), 1, offset)
@@ -77,15 +88,17 @@ def corrupt_files(data_directory: Path, random: Random) -> None:
 
 
 class DirectorySnapshot:
-    """An earlier state of a data directory, whose files are only appended to or replaced.
+    """An earlier state of a data directory. Taking it causes no disk load.
 
-    Hard links and sizes are enough to restore it, so taking it causes no disk load.
+    Vote files are held in memory. The others are only appended to or replaced, so hard links and
+    sizes are enough to restore them.
     """
 
     def __init__(self, data_directory: Path, snapshot_directory: Path) -> None:
         self._data_directory = data_directory
         self._snapshot_directory = snapshot_directory
         self._sizes: dict[Path, int] = {}
+        self._contents: dict[Path, bytes] = {}
         for parent, _, names in os.walk(data_directory):
             relative_parent = Path(parent).relative_to(data_directory)
             if relative_parent.name != _MARKER_DIRECTORY_NAME:
@@ -100,6 +113,8 @@ class DirectorySnapshot:
         except FileNotFoundError:
             return
         self._sizes[relative_path] = link.stat().st_size
+        if link.name.startswith(_OVERWRITTEN_PREFIX):
+            self._contents[relative_path] = link.read_bytes()
 
     def restore_files(self) -> None:
         shutil.rmtree(self._data_directory, ignore_errors=True)
@@ -108,3 +123,5 @@ class DirectorySnapshot:
             path.parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(self._snapshot_directory / relative_path, path)
             os.truncate(path, min(size, path.stat().st_size))
+        for relative_path, content in self._contents.items():
+            (self._data_directory / relative_path).write_bytes(content)

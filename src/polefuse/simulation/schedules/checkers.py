@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from typing import Final
 
-from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_LEAD_FRAMES
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.schedule import WARM_UP_NS, FaultKind
 from polefuse.simulation.schedules.trace import (
@@ -55,7 +55,7 @@ def check_plans(trace: Trace) -> Iterator[str]:
     """A delivered plan was made with the budget of the frame that it plans."""
     first_deliveries = index_first_deliveries(trace)
     for frame, delivery in first_deliveries.items():
-        planned = first_deliveries.get(frame + PLAN_LEAD_FRAMES)
+        planned = first_deliveries.get(frame + PLAN_HORIZON_FRAMES)
         if planned and delivery.decision.plan not in (b"", b"%d" % planned.revision):
             yield f"{delivery} plans a frame of revision {planned.revision}"
 

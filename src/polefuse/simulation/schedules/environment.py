@@ -80,11 +80,11 @@ def _blocks_link(fault: Fault, source: int, destination: int) -> bool:
 
 
 class ProcessKilledError(Exception):
-    """Interrupts a storage request between an append and its sync."""
+    """Interrupts a storage request between a write and its sync."""
 
 
 class ObservedDisk(MemoryDisk):
-    """Records in the trace which outcomes become durable, by searching the appended bytes."""
+    """Records in the trace which outcomes become durable, by searching the written bytes."""
 
     def __init__(self, environment: Environment, node: int) -> None:
         super().__init__()
@@ -97,6 +97,12 @@ class ObservedDisk(MemoryDisk):
         self.is_full = self._environment.find_fault(self._node, FaultKind.FILL_DISK) is not None
         super().append(name, data)
         self._unsynced_outcomes.setdefault(name, []).extend(_OUTCOME_PATTERN.findall(data))
+
+    def overwrite(self, name: str, offset: int, data: bytes) -> None:
+        self.is_full = self._environment.find_fault(self._node, FaultKind.FILL_DISK) is not None
+        if not self.is_full:
+            self._unsynced_outcomes.setdefault(name, []).extend(_OUTCOME_PATTERN.findall(data))
+        super().overwrite(name, offset, data)
 
     def sync(self, name: str) -> None:
         environment = self._environment

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any, Final
 
-from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS, PLAN_LEAD_FRAMES
+from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.interface import (
     Decision,
     Instant,
@@ -13,7 +13,7 @@ from polefuse.replication.interface import (
 )
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import Lane, StorageRequest
+from polefuse.replication.storage_requests import Lane, StorageCompletion, StorageRequest
 from polefuse.replication.values import Configuration, Owner
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk, ProcessKilledError
 from polefuse.simulation.schedules.schedule import FaultKind, draw_duration_ns
@@ -50,6 +50,8 @@ class NodeProcess:
         self._storage = Storage(disk)
         self._queues: dict[Lane, list[StorageRequest]] = {lane: [] for lane in Lane}
         self._is_running = True
+        self._deferrable_ids: set[int] = set()  # of such requests since the latest input
+        self._held_completions: list[StorageCompletion] = []
         self._timer_ns: int | None = None
         self._read_callbacks: dict[int, Callable[[ReadAnswer], None] | None] = {}
         identity = Owner(node, environment.rng.getrandbits(63))
@@ -80,6 +82,13 @@ class NodeProcess:
             resume_ns = pause.at_ns + pause.duration_ns + 1 + is_second
             environment.call_at(resume_ns, self._run_input, method, *arguments)
             return
+        is_completion = method == self.replica.complete_storage
+        if is_completion and id(arguments[0].request) in self._deferrable_ids:
+            self._held_completions.append(*arguments)
+            return
+        self._deferrable_ids.clear()
+        while self._held_completions:
+            self.replica.complete_storage(self._read_clocks(), self._held_completions.pop(0))
         method(self._read_clocks(), *arguments)
         self._apply_effects()
 
@@ -123,6 +132,8 @@ class NodeProcess:
         for request in effects.storage_requests:
             queue = self._queues[request.lane]
             queue.append(request)
+            if request.is_deferrable:
+                self._deferrable_ids.add(id(request))
             if len(queue) == 1:
                 self._schedule_batch(queue)
         for decision in effects.decisions:
@@ -190,6 +201,6 @@ class NodeProcess:
         outcome = b"<%b %d>" % (label, len(proposed_frames))
         proposed_frames[outcome] = request.frame
         next_owner = self.replica.choose_next_owner(now, request.frame, is_starved)
-        epoch = self.replica.get_epoch(request.frame + PLAN_LEAD_FRAMES)
+        epoch = self.replica.get_epoch(request.frame + PLAN_HORIZON_FRAMES)
         plan = b"%d" % epoch.configuration.revision if epoch else b""
         self.replica.propose_outcome(now, request.frame, outcome, plan, next_owner)
