@@ -1,6 +1,7 @@
 """Results and third-party servers for the adapter tests."""
 
 import contextlib
+import os
 import shutil
 import subprocess
 import sys
@@ -9,6 +10,9 @@ import time
 import pytest
 
 from polefuse.results.schema import DetectedObject, Result
+from tests.server.cluster import find_free_port
+
+VEHICLE_GROUP_OID = "1.3.6.1.4.1.1206.4.2.1.2.12.1.2.1"
 
 
 def build_object(class_name, x_m, y_m, heading_rad=0.0, score=0.9, object_id=1):
@@ -25,11 +29,11 @@ def build_result(objects, capture_time_ms=None, status="result"):
 
 
 @contextlib.contextmanager
-def run_program(name, *arguments):
+def run_program(name, *arguments, **environment):
     """Run a program for the duration of the block, or skip the test if it is not installed."""
     if not shutil.which(name):
         pytest.skip(f"{name} is not installed")
-    with subprocess.Popen([name, *map(str, arguments)]) as process:
+    with subprocess.Popen([name, *map(str, arguments)], env=os.environ | environment) as process:
         try:
             yield process
         finally:
@@ -38,3 +42,18 @@ def run_program(name, *arguments):
 
 def run_polefuse(*arguments):
     return run_program(sys.executable, "-m", "polefuse", *arguments)
+
+
+@contextlib.contextmanager
+def run_snmp_agent(directory):
+    """Run Net-SNMP with the community "secret" and vehicle detector group 1; yield its port."""
+    port, agent_path = find_free_port(), directory / "agent.conf"
+    agent_path.write_text(
+        f"rwcommunity secret 127.0.0.1\noverride -rw .{VEHICLE_GROUP_OID} integer 0\n"
+    )
+    options = ["-f", "-C", "-I", "-smux", "-c", agent_path, "-Lf", directory / "agent.log"]
+    state_directory = str(directory / "snmp")
+    with run_program(
+        "snmpd", *options, f"udp:127.0.0.1:{port}", SNMP_PERSISTENT_DIR=state_directory
+    ):
+        yield port

@@ -1,6 +1,7 @@
 """Behaviour that MQTT and SNMP permit their servers, but that a healthy run never shows."""
 
 import asyncio
+import contextlib
 import socket
 from types import SimpleNamespace
 
@@ -9,12 +10,17 @@ import aiomqtt
 from polefuse.adapters.detectors import ControllerSettings, Zone
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
 from polefuse.adapters.ntcip import actuate_detectors
-from tests.adapters.fixtures import build_object, build_result, run_program
-from tests.server.cluster import find_free_port
+from tests.adapters.fixtures import build_object, build_result, run_program, run_snmp_agent
+from tests.server.cluster import find_free_port, wait_until
 
 HOST = "127.0.0.1"
 # The broker closes a silent connection after 3 s, and checks for that every few seconds.
 WILL_TIMEOUT_S = 10
+
+
+async def generate_no_events():
+    return
+    yield
 
 
 async def generate_results(_):
@@ -67,11 +73,52 @@ def test_will_of_a_half_open_connection_does_not_overwrite_online():
         assert asyncio.run(read_state_after_half_open_connection(port)) == b"online"
 
 
-def test_requests_for_all_detectors_fit_the_minimum_snmp_message_size():
-    async def generate_no_events():
-        return
-        yield
+def test_idle_bridge_reconnects_before_the_next_object():
+    port = find_free_port()
 
+    async def generate_empty_results(_):
+        while True:
+            yield build_result([])
+            await asyncio.sleep(0.1)
+
+    async def wait_for_status():
+        while True:
+            with contextlib.suppress(aiomqtt.MqttError):
+                async with aiomqtt.Client(HOST, port) as broker:
+                    await broker.subscribe("test/0/status")
+                    async for message in broker.messages:
+                        if message.payload == b"result":
+                            return
+            await asyncio.sleep(0.1)
+
+    async def read_states_across_restart():
+        settings = BridgeSettings(HOST, port, "test", 0, None, None, None)
+        client, states = SimpleNamespace(subscribe=generate_empty_results), []
+        bridge = asyncio.create_task(publish_results(client, [SimpleNamespace(id=0)], settings))
+        for _ in range(2):
+            with run_program("mosquitto", "-p", port):
+                await asyncio.wait_for(wait_for_status(), 30)
+                states.append(await read_bridge_state(port))
+        bridge.cancel()
+        return states
+
+    assert asyncio.run(read_states_across_restart()) == [b"online"] * 2
+
+
+def test_refused_write_names_the_detector_group(tmp_path, caplog):
+    zones = [Zone("vehicle", detector, [(0, 0), (1, 0), (0, 1)]) for detector in (1, 17)]
+
+    def write_calls(port):
+        settings = ControllerSettings(0, HOST, "secret", zones, port)
+        asyncio.run(actuate_detectors(generate_no_events(), settings))
+        return "noSuchName" in caplog.text
+
+    with run_snmp_agent(tmp_path) as port:
+        wait_until(lambda: write_calls(port))
+    assert "noSuchName for vehicle detector group 3" in caplog.text
+
+
+def test_requests_for_all_detectors_fit_the_minimum_snmp_message_size():
     zones = [
         Zone(kind, detector, [(0, 0), (1, 0), (0, 1)])
         for kind in ("vehicle", "pedestrian")
@@ -80,7 +127,7 @@ def test_requests_for_all_detectors_fit_the_minimum_snmp_message_size():
     with socket.socket(type=socket.SOCK_DGRAM) as agent:
         agent.bind((HOST, 0))
         agent.settimeout(30)
-        settings = ControllerSettings(0, HOST, "c" * 32, zones, agent.getsockname()[1])
+        settings = ControllerSettings(0, HOST, "c" * 64, zones, agent.getsockname()[1])
         asyncio.run(actuate_detectors(generate_no_events(), settings))
         for _ in range(4):
             assert len(agent.recv(4096)) <= 484

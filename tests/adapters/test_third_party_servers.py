@@ -9,13 +9,12 @@ import aiomqtt
 import jsonschema
 import pytest
 
-from tests.adapters.fixtures import run_polefuse, run_program
+from tests.adapters.fixtures import VEHICLE_GROUP_OID, run_polefuse, run_program, run_snmp_agent
 from tests.server.cluster import START_TIMEOUT_S, find_free_port, wait_until
 
 pytestmark = pytest.mark.processes
 
 SDSM_DIRECTORY = Path(__file__).parents[3] / "shared/data/sdsm"
-VEHICLE_GROUP_OID = "1.3.6.1.4.1.1206.4.2.1.2.12.1.2.1"
 # Detector 1 covers the roads, and detector 2 a spot inside a block.
 ZONES = """
 zones = [
@@ -36,33 +35,17 @@ def cluster(tmp_path, monkeypatch):
         yield process
 
 
-def test_detectors_follow_traffic_and_fail_safe(cluster, tmp_path, monkeypatch):
-    monkeypatch.setenv("SNMP_PERSISTENT_DIR", str(tmp_path / "snmp"))
-    port = find_free_port()
-    agent_path, controller_path = tmp_path / "agent.conf", tmp_path / "controller.toml"
-    agent_path.write_text(
-        f"rwcommunity secret 127.0.0.1\noverride -rw .{VEHICLE_GROUP_OID} integer 0\n"
-    )
-    controller_path.write_text(
-        f'intersection = 0\nhost = "127.0.0.1"\nport = {port}\ncommunity = "secret"{ZONES}'
-    )
+def test_detectors_follow_traffic_and_fail_safe(cluster, tmp_path):
+    controller_path = tmp_path / "controller.toml"
 
     def read_bits():
         command = f"snmpget -v1 -c secret -Oqv 127.0.0.1:{port} {VEHICLE_GROUP_OID}"
         return int(subprocess.run(command.split(), capture_output=True).stdout or 0)
 
-    with run_program(
-        "snmpd",
-        "-f",
-        "-C",
-        "-I",
-        "-smux",
-        "-c",
-        agent_path,
-        "-Lf",
-        tmp_path / "agent.log",
-        f"udp:127.0.0.1:{port}",
-    ):
+    with run_snmp_agent(tmp_path) as port:
+        controller_path.write_text(
+            f'intersection = 0\nhost = "127.0.0.1"\nport = {port}\ncommunity = "secret"{ZONES}'
+        )
         with run_polefuse("ntcip", controller_path):
             wait_until(lambda: read_bits() == 0b01)
         assert read_bits() == 0b11

@@ -40,7 +40,8 @@ class ControllerSettings(Record, frozen=True):
 
     intersection: Id
     host: Host
-    community: str
+    # With a longer one, a request could exceed the size that every SNMPv1 agent accepts.
+    community: Annotated[str, Meta(pattern=r"^[ -~]{1,64}\Z")]
     zones: Annotated[list[Zone], Meta(min_length=1, max_length=1000)]
     port: Port = 161
     min_score: Annotated[float, Meta(ge=0, le=1)] = 0.3

@@ -64,6 +64,12 @@ async def _publish_intersection(
                 previous_status = status
 
 
+async def _watch_connection(broker: aiomqtt.Client) -> None:
+    """Raise MqttError when the connection ends, also while an empty road publishes nothing."""
+    async for _ in broker.messages:
+        pass
+
+
 async def _run_session(
     client: Client, intersections: Sequence[Intersection], settings: BridgeSettings, client_id: str
 ) -> None:
@@ -88,6 +94,7 @@ async def _run_session(
             asyncio.create_task(_publish_intersection(client, broker, intersection, settings))
             for intersection in intersections
         ]
+        tasks.append(asyncio.create_task(_watch_connection(broker)))
         try:
             await asyncio.gather(*tasks)
         finally:

@@ -43,16 +43,11 @@ class _Controller:
 
     async def write_bits(self, bits: GroupBits) -> bool:
         """Set all groups, and return whether the controller accepted them."""
-        bindings = [
-            snmp.ObjectType(
-                snmp.ObjectIdentity(f"{_ACTUATION_OIDS[kind]}.{group}"), snmp.Integer(value)
-            )
-            for (kind, group), value in bits.items()
-        ]
+        groups = list(bits.items())
         errors = await asyncio.gather(
             *(
-                self._send_request(bindings[start : start + _MAX_GROUPS_PER_REQUEST])
-                for start in range(0, len(bindings), _MAX_GROUPS_PER_REQUEST)
+                self._send_request(dict(groups[start : start + _MAX_GROUPS_PER_REQUEST]))
+                for start in range(0, len(groups), _MAX_GROUPS_PER_REQUEST)
             )
         )
         error = next(filter(None, errors), "")
@@ -64,9 +59,15 @@ class _Controller:
             self._error = error
         return not error
 
-    async def _send_request(self, bindings: list[Any]) -> str:
+    async def _send_request(self, bits: GroupBits) -> str:
         """Return the error of one SetRequest, or an empty string."""
-        indication, status, _, _ = await snmp.set_cmd(
+        bindings = [
+            snmp.ObjectType(
+                snmp.ObjectIdentity(f"{_ACTUATION_OIDS[kind]}.{group}"), snmp.Integer(value)
+            )
+            for (kind, group), value in bits.items()
+        ]
+        indication, status, error_index, _ = await snmp.set_cmd(
             self._engine,
             self._community,
             self._target,
@@ -74,6 +75,10 @@ class _Controller:
             *bindings,
             lookupMib=False,
         )
+        if status and 0 < error_index <= len(bits):
+            # An agent that refuses one binding applies none of the request's others.
+            kind, group = list(bits)[int(error_index) - 1]
+            return f"{status} for {kind} detector group {group}"
         return str(indication or status or "")
 
     def close(self) -> None:
