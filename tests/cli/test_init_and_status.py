@@ -2,10 +2,13 @@ import json
 import re
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
 
+from polefuse import __version__
+from polefuse.cli.init import STORED_BYTES_PER_RESULT
 from polefuse.config.site_directory import SiteDirectory
 from tests.server.cluster import Cluster, wait_until
 
@@ -19,14 +22,27 @@ def run_init(poles_path, site_path, *options):
     return subprocess.run([*command, *defaults, *options], capture_output=True, text=True)
 
 
+def test_version_needs_no_subcommand():
+    output = subprocess.check_output([sys.executable, "-m", "polefuse", "--version"], text=True)
+    assert output == f"polefuse {__version__}\n"
+
+
 def test_init_prints_the_disk_size_and_never_overwrites(tmp_path):
-    assert "node-2 (127.0.0.3): 25.9 GB" in run_init(POLES_PATH, tmp_path).stdout
+    size_gb = 2 * 30 * 864_000 * STORED_BYTES_PER_RESULT / 1e9
+    assert f"node-2 (127.0.0.3): {size_gb:.1f} GB" in run_init(POLES_PATH, tmp_path).stdout
     directory = SiteDirectory(tmp_path)
     keys = directory.load_pole_keys(range(6))
     pole_text = directory.get_pole_path(4).read_text()
     assert [pole for pole, key in keys.items() if key.hex() in pole_text] == [4]
     assert "already exists" in run_init(POLES_PATH, tmp_path).stderr
     assert directory.load_pole_keys(range(6)) == keys
+
+
+def test_directory_named_like_a_shipped_bundle_is_not_used(tmp_path, monkeypatch):
+    (tmp_path / "dense").mkdir()
+    monkeypatch.chdir(tmp_path)
+    run_init(POLES_PATH, tmp_path, "--bundle", "dense")
+    assert tomllib.loads((tmp_path / "site.toml").read_text())["bundle"] == "dense"
 
 
 def test_spreadsheet_export_gives_the_same_site(tmp_path):

@@ -51,11 +51,27 @@ def test_numbered_intersections_keep_their_numbers(tmp_path):
     assert [sector.intersections[0].id for sector in read_table(tmp_path, text)] == [1042, 7]
 
 
+def test_one_named_intersection_does_not_renumber_the_others(tmp_path):
+    text = TABLE.replace("Mesa & Olema", "7.0")
+    assert [sector.intersections[0].id for sector in read_table(tmp_path, text)] == [8, 7]
+
+
+def test_rows_must_agree_on_the_centre(tmp_path):
+    header, first, second, _ = TABLE.splitlines()
+    text = (
+        f"{header},intersection_latitude,intersection_longitude\n"
+        f"{first},37.91,-122.686\n{second},37.9102,-122.686\n"
+    )
+    with pytest.raises(InputError, match="line 3: intersection_latitude"):
+        read_table(tmp_path, text)
+
+
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [
         ("37.9101", "97.9", "line 2: latitude"),
         ("37.9101", "37.9201", "m from the centre of 'Wharf & Brighton'"),
+        ("SW,", "\x1b[2JSW,", "line 3: name = .* control character"),
         ("SW,", "ne,", "line 3: name = 'ne': appears twice"),
         ("Harbour,37.9099", "Hill,37.9099", "line 3: sector = 'Hill'"),
         ("Mesa & Olema", "", "line 4: intersection"),

@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.errors import InputError
 from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterError
 
@@ -29,3 +30,8 @@ def connect_administrator(site_directory: Path) -> Iterator[Administrator]:
     except ClusterError as error:
         report_progress(f"error: {error}")
         raise typer.Exit(1) from None
+    except OSError as error:
+        raise InputError(
+            f"cannot write to {site_directory}: {error.strerror}; the running site has the change, "
+            "so run `polefuse site pull` when the directory is writable"
+        ) from None

@@ -11,7 +11,7 @@ from typing import Annotated, TypeVar
 import typer
 
 from polefuse.client import Client, ServiceUnavailableError
-from polefuse.config.files import read_file
+from polefuse.config.files import parse_token, read_file
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.errors import InputError
@@ -62,9 +62,9 @@ def run_with_client(
 ) -> Value:
     """Run action with a client built from the options. Exit with status 1 if no node answers."""
     directory = SiteDirectory(site_directory)
-    node_urls = urls or [node.get_api_url() for node in directory.load_site().nodes]
+    node_urls = urls or [node.get_api_url() for node in directory.load_nodes()]
     if token_file:
-        token = read_file(token_file, str.strip)
+        token = read_file(token_file, parse_token)
     else:
         token = os.environ.get("POLEFUSE_TOKEN") or directory.load_token("subscriber")
     ca_path = directory.ca_path if directory.ca_path.exists() else None

@@ -3,39 +3,26 @@
 from collections import Counter
 from pathlib import Path
 from typing import Annotated
-from urllib.parse import urlsplit
 
 import typer
 
+from polefuse.cli.server_addresses import ServersOption, parse_server_addresses
 from polefuse.config.pole_table import add_pole_table
-from polefuse.config.site import DEFAULT_PORT, MAX_WORKER_COUNT, Node, Site
+from polefuse.config.site import MAX_WORKER_COUNT, Node, Site
 from polefuse.config.site_builder import build_site
 from polefuse.config.site_directory import write_site_directory
-from polefuse.errors import InputError
 
-# At 20 objects per intersection; docs/performance.md has the measured size.
-_STORED_BYTES_PER_RESULT = 500
-
-
-def _parse_node(index: int, address: str, worker_count: int) -> Node:
-    try:
-        parts = urlsplit(f"//{address.strip()}")
-        if parts.hostname and not parts.path:
-            return Node(
-                index, f"node-{index}", parts.hostname, parts.port or DEFAULT_PORT, worker_count
-            )
-    except ValueError:
-        pass
-    raise InputError(f"--servers: expected HOST or HOST:PORT, got {address!r}")
+# Measured at 20 objects per intersection; see docs/performance.md.
+STORED_BYTES_PER_RESULT = 320
 
 
 def _resolve_bundle(bundle: str) -> str:
     """Validate bundle, and return it in a form that does not depend on the working directory."""
     # Imported here so that a mistake in the other arguments is reported before Numba loads.
-    from polefuse.codec.bundle import load_bundle
+    from polefuse.codec.bundle import SHIPPED_NAMES, load_bundle
 
     load_bundle(bundle)
-    return str(Path(bundle).resolve()) if Path(bundle).exists() else bundle
+    return bundle if bundle in SHIPPED_NAMES else str(Path(bundle).resolve())
 
 
 def _estimate_disk_bytes(site: Site) -> Counter[int]:
@@ -44,7 +31,7 @@ def _estimate_disk_bytes(site: Site) -> Counter[int]:
     for sector in site.sectors:
         for replica in sector.replicas:
             result_count = len(sector.intersections) * site.retention_frames
-            disk_bytes[replica.node] += result_count * _STORED_BYTES_PER_RESULT
+            disk_bytes[replica.node] += result_count * STORED_BYTES_PER_RESULT
     return disk_bytes
 
 
@@ -53,7 +40,7 @@ def command(
         Path,
         typer.Argument(help="CSV with name, intersection, sector, latitude, longitude, heading."),
     ],
-    servers: Annotated[str, typer.Option(metavar="HOST[:PORT],...", help="Three or more servers.")],
+    servers: ServersOption,
     retention_days: Annotated[
         float, typer.Option(help="Results older than this are deleted for good.")
     ],
@@ -70,7 +57,10 @@ def command(
     ] = "compact",
 ) -> None:
     """Create a site file, certificates, API tokens and one key file per pole."""
-    nodes = [_parse_node(index, text, workers) for index, text in enumerate(servers.split(","))]
+    nodes = [
+        Node(index, f"node-{index}", host, port, workers)
+        for index, (host, port) in enumerate(parse_server_addresses(servers))
+    ]
     sectors = add_pole_table([], poles, budget_mbit_s)
     site = build_site(
         name, nodes, sectors, retention_days=retention_days, bundle=_resolve_bundle(bundle)
@@ -83,7 +73,7 @@ def command(
     print(
         f"Sectors: {len(sectors):,}; intersections: {len(intersections):,}; poles: {pole_count:,}"
     )
-    print(f"Disk for {retention_days:g} days at 20 objects per intersection:")
+    print(f"Results of {retention_days:g} days at 20 objects per intersection, without headroom:")
     disk_bytes = _estimate_disk_bytes(site)
     for node in nodes:
         print(f"  {node.name} ({node.host}): {disk_bytes[node.id] / 1e9:,.1f} GB")

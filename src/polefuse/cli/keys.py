@@ -33,12 +33,12 @@ def add_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
     """Issue a new key for a pole, and print the path of its key file. Its old key stops working."""
     with connect_administrator(site) as administrator:
         access, pole_id = administrator.access, administrator.site.get_pole(pole).id
+        administrator.directory.load_root_key()  # fails before the old key stops working
         generations = access.key_generations | {pole_id: access.key_generations.get(pole_id, 0) + 1}
         revoked_poles = access.revoked_poles - {pole_id}
         administrator.change_access(
             replace(access, key_generations=generations, revoked_poles=revoked_poles)
         )
-        administrator.directory.write_pole_files(administrator.site, [pole_id])
         typer.echo(administrator.directory.get_pole_path(pole_id))
 
 

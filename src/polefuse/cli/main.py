@@ -3,9 +3,11 @@
 import importlib
 import os
 import sys
+from typing import Annotated
 
 import typer
 
+from polefuse import __version__
 from polefuse.errors import InputError
 
 # Subcommand NAME is the function or Typer group `command` of the module polefuse.cli.NAME.
@@ -30,10 +32,28 @@ COMMAND_SUMMARIES = {
 }
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"polefuse {__version__}")
+        raise typer.Exit
+
+
+def _accept_global_options(
+    _: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the version."
+        ),
+    ] = False,
+) -> None:
+    pass
+
+
 def build_application(invoked_name: str | None) -> typer.Typer:
     """Return the command group, with invoked_name loaded and the others listed for --help."""
     application = typer.Typer(
         help="Fuse roadside sensor uploads into one saved result per intersection every 100 ms.",
+        callback=_accept_global_options,
         no_args_is_help=True,
         add_completion=False,
         pretty_exceptions_enable=False,

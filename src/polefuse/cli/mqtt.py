@@ -1,7 +1,6 @@
 """polefuse mqtt"""
 
 import os
-import ssl
 from pathlib import Path
 from typing import Annotated
 
@@ -10,8 +9,8 @@ import typer
 from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
 from polefuse.cli.extras import require_extra
 from polefuse.client import Client
-from polefuse.config.files import read_file
-from polefuse.config.site import MAX_PORT
+from polefuse.config.files import load_client_tls
+from polefuse.config.site import MAX_PORT, is_loopback_host
 from polefuse.errors import InputError
 
 _MAX_INTERSECTION_COUNT = 100
@@ -45,15 +44,15 @@ def command(
         raise InputError(
             f"a bridge serves at most {_MAX_INTERSECTION_COUNT} intersections; run several"
         )
-    if set(topic_prefix) & set("+#"):
-        raise InputError(f"--topic-prefix {topic_prefix!r} must not contain + or #")
-    tls_context = (
-        read_file(broker_ca, lambda text: ssl.create_default_context(cadata=text))
-        if broker_ca
-        else None
-    )
+    if set(topic_prefix) & set("+#") or topic_prefix.startswith("$"):
+        raise InputError(
+            f"--topic-prefix {topic_prefix!r} must not contain + or #, or start with $"
+        )
+    tls_context = load_client_tls(broker_ca) if broker_ca else None
     password = os.environ.get("POLEFUSE_MQTT_PASSWORD")
-    if password and not tls_context and host not in ("localhost", "127.0.0.1", "::1"):
+    if password and username is None:
+        raise InputError("$POLEFUSE_MQTT_PASSWORD is set, but MQTT 3.1.1 also needs --username")
+    if password and not tls_context and not is_loopback_host(host):
         raise InputError(f"the password would reach {host} unencrypted; pass --broker-ca")
     settings = BridgeSettings(
         host,

@@ -13,7 +13,7 @@ from polefuse.cli.scenario_options import (
     ScenarioArgument,
     handle_run_exit,
 )
-from polefuse.config.site import DEFAULT_PORT
+from polefuse.cli.server_addresses import ServersOption, parse_server_addresses
 from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from polefuse.errors import InputError
 from polefuse.simulation.output_directory import open_output_directory
@@ -31,16 +31,16 @@ SiteOption = Annotated[Path, typer.Option(metavar="DIR", help="Site directory.")
 @command.command("init")
 def create_site(
     site: SiteOption,
-    servers: Annotated[
-        str, typer.Option(metavar="HOST[:PORT],...", help="The nodes; replaces cluster.nodes.")
-    ],
+    servers: ServersOption,
     source: ScenarioArgument = None,
     overrides: OverridesOption = None,
 ) -> None:
-    """Create the site directory of a scenario. Copy it to every server and load machine."""
+    """Create the site directory of a scenario. Copy it to every server and load machine.
+
+    --servers replaces the scenario's cluster.nodes.
+    """
     scenario = load_scenario(source, overrides or ())
-    addresses = [_parse_address(server.strip()) for server in servers.split(",")]
-    created_site = build_simulated_site(scenario, addresses).complete
+    created_site = build_simulated_site(scenario, parse_server_addresses(servers)).complete
     write_site_directory(site, created_site)
     for node in created_site.nodes:
         print(f"On {node.host}: polefuse serve --site {site} --node {node.id} --data DIRECTORY")
@@ -74,12 +74,6 @@ def generate_load(
             run_load(scenario, bundle, directory, sectors, start_time, output_directory, progress)
             progress.close()
             report.command(output_directory)
-
-
-def _parse_address(server: str) -> tuple[str, int]:
-    if not (match := re.fullmatch(r"([\w.-]+)(?::([0-9]{1,5}))?", server)):
-        raise InputError(f"--servers: expected HOST or HOST:PORT, got {server!r}")
-    return match[1], int(match[2] or DEFAULT_PORT)
 
 
 def _parse_shard(shard: str, sector_count: int) -> range:

@@ -118,6 +118,7 @@ def rebalance(
     load_factors = {}
     if measure_s:
         with connect_administrator(site) as administrator:
+            administrator.require_no_local_edits()
             load_factors = administrator.measure_load_factors(measure_s)
     _change_site(site, lambda current: site_edits.rebalance_sectors(current, load_factors))
 
@@ -132,11 +133,18 @@ def apply_site_file(
     """Move the running site to the state that an edited site.toml describes."""
     with connect_administrator(site) as administrator:
         target, running = administrator.local_site, administrator.site
-        if target.revision < running.revision and not force:
-            raise InputError(
+        if target.revision < running.revision:
+            problem = (
                 f"{administrator.directory.site_path} has revision = {target.revision}, but the "
-                f"site is at {running.revision}; run `polefuse site pull`, or pass --force"
+                f"site is at {running.revision}"
             )
+            if not force:
+                raise InputError(f"{problem}; run `polefuse site pull`, or pass --force")
+            if target.retention_days < running.retention_days:
+                raise InputError(
+                    f"{problem}, and its retention_days = {target.retention_days:g} would delete "
+                    "results; run `polefuse site pull` first"
+                )
         administrator.change_site(target)
         report_progress(f"The site is at revision {administrator.site.revision}.")
 
@@ -145,5 +153,5 @@ def apply_site_file(
 def pull_site_file(site: SiteOption = Path()) -> None:
     """Overwrite site.toml and access.json with those that the running site uses."""
     with connect_administrator(site) as administrator:
-        administrator.save_directory(administrator.local_site)
+        administrator.pull_configuration()
         report_progress(f"Saved revision {administrator.site.revision}.")

@@ -11,8 +11,7 @@ from rich.table import Table
 
 from polefuse.cli.admin_options import SiteOption
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.server.admin.cluster_client import ClusterClient
-from polefuse.server.admin.site_status import SiteSummary, summarize_site
+from polefuse.server.admin.site_status import SiteSummary, fetch_site_summary
 
 _NODE_HEADERS = ("Node", "Host", "State", "Primaries", "Replicas", "Lag (frames)", "Clock (ms)")
 _SECTOR_HEADERS = (
@@ -56,11 +55,7 @@ def command(
 
     The exit status is 1 if there is a problem.
     """
-    directory = SiteDirectory(site_directory)
-    site = directory.load_site()
-    summary = summarize_site(
-        site, ClusterClient(directory, "subscriber").fetch_statuses(site.nodes)
-    )
+    summary = fetch_site_summary(SiteDirectory(site_directory))
     if as_json:
         print(msgspec.json.encode(summary).decode())
     else:

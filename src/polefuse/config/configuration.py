@@ -44,18 +44,28 @@ def validate_change(current: Site, target: Site) -> None:
     for key in ("created_at", "bundle", "policy"):
         if getattr(current, key) != getattr(target, key):
             raise InputError(f"{key} cannot change while the site is running")
-    target_nodes = {node.id: node for node in target.nodes}
-    for node in current.nodes:
-        for key in ("name", "host", "port", "workers"):
-            if getattr(node, key) != getattr(target_nodes.get(node.id, node), key):
-                raise InputError(
-                    f"node {node.name}: {key} cannot change; use `polefuse site replace-node`"
-                )
+    _validate_node_changes(current, target)
     target_sectors = {sector.id: sector for sector in target.sectors}
     for sector in current.sectors:
         if sector.id not in target_sectors:
             raise InputError(f"sector {sector.id} cannot be removed while the site is running")
         _validate_sector_change(sector, target_sectors[sector.id])
+
+
+def _validate_node_changes(current: Site, target: Site) -> None:
+    # A removed node's certificate stays valid, and a destroyed node's votes are forgotten.
+    for key in ("removed_node_ids", "destroyed_node_ids"):
+        if missing_ids := set(getattr(current, key)) - set(getattr(target, key)):
+            raise InputError(f"{key} must keep {min(missing_ids)}; node IDs are never reused")
+    target_nodes = {node.id: node for node in target.nodes}
+    for node in current.nodes:
+        if node.id not in target_nodes and node.id not in target.removed_node_ids:
+            raise InputError(f"node {node.name} is missing; use `polefuse site remove-node`")
+        for key in ("name", "host", "port", "workers"):
+            if getattr(node, key) != getattr(target_nodes.get(node.id, node), key):
+                raise InputError(
+                    f"node {node.name}: {key} cannot change; use `polefuse site replace-node`"
+                )
 
 
 def _validate_sector_change(current: Sector, target: Sector) -> None:

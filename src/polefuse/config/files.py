@@ -2,6 +2,7 @@
 
 import os
 import re
+import ssl
 import tempfile
 from collections.abc import Callable
 from pathlib import Path
@@ -37,6 +38,23 @@ def read_file(path: Path, parse: Callable[[str], Value]) -> Value:
         raise InputError(f"{path}: {error.strerror}") from None
     except (ValueError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}") from None
+
+
+def parse_token(text: str) -> str:
+    """Return the bearer token in text. The error does not repeat text, which may be secret."""
+    if not re.fullmatch(r"[!-~]+", token := text.strip()):
+        raise InputError("expected one token of printable ASCII characters without spaces")
+    return token
+
+
+def load_client_tls(ca_path: Path | str) -> ssl.SSLContext:
+    """Return a client context that trusts only the certificates in ca_path."""
+    try:
+        return ssl.create_default_context(cafile=ca_path)
+    except ssl.SSLError:
+        raise InputError(f"{ca_path}: expected CA certificates in PEM format") from None
+    except OSError as error:
+        raise InputError(f"{ca_path}: {error.strerror}") from None
 
 
 def create_file(path: Path, text: str, mode: int = PUBLIC_MODE) -> None:

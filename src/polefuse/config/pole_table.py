@@ -1,6 +1,8 @@
 """Reads a CSV file of poles into sectors and intersections."""
 
+import itertools
 import math
+import re
 import statistics
 import unicodedata
 from collections.abc import Sequence
@@ -29,6 +31,8 @@ _ALIASES: Final = {
     "heading_deg": "heading",
     "heading_degrees": "heading",
 }
+_CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x08\x0e-\x1f\x7f-\x9f]")
+_WHOLE_NUMBER: Final = re.compile(r"([0-9]+)([.,]0{1,2})?")
 _MAX_FILE_BYTES: Final = 64 << 20
 # A larger distance is a mistyped coordinate, or two intersections that share a name.
 _MAX_POLE_DISTANCE_M: Final = 200.0
@@ -39,8 +43,8 @@ def add_pole_table(
 ) -> list[Sector]:
     """Return sectors with the intersections of the CSV file at path appended.
 
-    A row names its sector; an unknown name creates an unplaced sector with budget_mbit_s. If every
-    intersection cell is a number, that number is the ID. Other IDs follow the highest in use.
+    A row names its sector; an unknown name creates an unplaced sector with budget_mbit_s. An
+    intersection cell that is a number is also the ID. Other IDs follow the highest in use.
     """
     if not 0 < budget_mbit_s < math.inf:
         raise InputError(f"budget_mbit_s = {budget_mbit_s}: expected a positive number")
@@ -74,7 +78,14 @@ def _read_names(table: CsvTable, column: str) -> list[str]:
     for row, name in enumerate(names):
         if not 0 < len(name) <= MAX_NAME_LENGTH:
             raise table.build_error(row, column, f"expected 1 to {MAX_NAME_LENGTH} characters")
+        if _CONTROL_CHARACTER.search(name):
+            raise table.build_error(row, column, "contains a control character")
     return names
+
+
+def _parse_id(name: str) -> int | None:
+    match = _WHOLE_NUMBER.fullmatch(name)
+    return int(match[1]) if match and int(match[1]) <= MAX_ID else None
 
 
 def _read_positions(table: CsvTable, latitude: str, longitude: str) -> list[tuple[float, float]]:
@@ -107,21 +118,34 @@ def _read_intersections(
     rows_by_name: dict[str, list[int]] = {}
     for row, name in enumerate(names):
         rows_by_name.setdefault(_normalize_name(name), []).append(row)
-    is_numbered = all(name.isascii() and name.isdigit() and int(name) <= MAX_ID for name in names)
+    named_ids = {key: value for key in rows_by_name if (value := _parse_id(key)) is not None}
     used_ids = {item.id for item in existing}
     used_names = {_normalize_name(item.name) for item in existing}
+    free_ids = itertools.count(max([*used_ids, *named_ids.values()], default=-1) + 1)
     intersections = []
-    for next_id, (key, rows) in enumerate(rows_by_name.items(), max(used_ids, default=-1) + 1):
-        intersection_id = int(key) if is_numbered else next_id
+    for key, rows in rows_by_name.items():
+        intersection_id = named_ids[key] if key in named_ids else next(free_ids)
         if key in used_names or intersection_id in used_ids:
             raise table.build_error(rows[0], "intersection", "the site already has it")
         used_ids.add(intersection_id)
         own_poles = tuple(poles[row] for row in rows)
-        centre = centres[rows[0]] if centres else _compute_centre(own_poles)
+        centre = _get_stated_centre(table, rows, centres) if centres else _compute_centre(own_poles)
         intersection = Intersection(intersection_id, names[rows[0]], *centre, own_poles)
         _validate_poles(table, rows, intersection)
         intersections.append((rows, intersection))
     return intersections
+
+
+def _get_stated_centre(
+    table: CsvTable, rows: list[int], centres: list[tuple[float, float]]
+) -> tuple[float, float]:
+    for row in rows:
+        for column, value, expected in zip(
+            _CENTRE_COLUMNS, centres[row], centres[rows[0]], strict=True
+        ):
+            if value != expected:
+                raise table.build_error(row, column, f"the intersection's first row has {expected}")
+    return centres[rows[0]]
 
 
 def _compute_centre(poles: Sequence[Pole]) -> tuple[float, float]:

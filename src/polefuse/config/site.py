@@ -42,6 +42,19 @@ HelloPeriod = Annotated[int, Meta(gt=0, le=MAX_HELLO_PERIOD, multiple_of=HELLO_P
 Routing = Literal["spread", "owner"]
 
 
+def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
+
+
+def is_loopback_host(host: str) -> bool:
+    """Return whether traffic to host stays on this machine."""
+    address = _parse_ip_address(host)
+    return address.is_loopback if address else host == "localhost"
+
+
 class Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Base of the immutable configuration structs; change one with msgspec.structs.replace."""
 
@@ -58,10 +71,7 @@ class Node(Record, frozen=True):
 
     @property
     def is_loopback(self) -> bool:
-        try:
-            return ipaddress.ip_address(self.host).is_loopback
-        except ValueError:
-            return self.host == "localhost"
+        return is_loopback_host(self.host)
 
     def get_api_port(self, worker: int) -> int:
         """Return the TCP port of worker's HTTP API."""
@@ -224,6 +234,8 @@ def validate_site(site: Site) -> None:
     _require_unique("sector id", (sector.id for sector in site.sectors))
     _require_unique("intersection id", (item.id for item in site.iterate_intersections()))
     _require_unique("pole id", (pole.id for sector in site.sectors for pole in sector.poles))
+    for node in site.nodes:
+        _validate_host(node)
     nodes = {node.id: node for node in site.nodes}
     for sector in site.sectors:
         if destroyed := {item.node for item in sector.replicas} & set(site.destroyed_node_ids):
@@ -237,6 +249,15 @@ def _require_unique(description: str, values: Iterable[Hashable]) -> None:
     for value, count in Counter(values).items():
         if count > 1:
             raise InputError(f"{description} {value!r} is used {count} times")
+
+
+def _validate_host(node: Node) -> None:
+    address = _parse_ip_address(node.host)
+    if address.is_unspecified if address else ":" in node.host:
+        raise InputError(
+            f"node {node.name}: host = {node.host!r} must be the name or IP address at which "
+            "others reach it, without a port"
+        )
 
 
 def _validate_poles(sector: Sector) -> None:

@@ -19,12 +19,13 @@ from polefuse.config.files import (
     SECRET_DIRECTORY_MODE,
     SECRET_MODE,
     create_file,
+    parse_token,
     read_file,
     replace_file,
 )
 from polefuse.config.pole_file import build_pole_file, format_pole_file
 from polefuse.config.site import Node, Site, validate_site
-from polefuse.config.site_file import format_site, parse_site
+from polefuse.config.site_file import format_site, parse_nodes, parse_site
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 
@@ -63,13 +64,17 @@ class SiteDirectory:
         """Read and validate site.toml."""
         return read_file(self.site_path, parse_site)
 
+    def load_nodes(self) -> tuple[Node, ...]:
+        """Read only the nodes of site.toml, which suffice to reach the running site."""
+        return read_file(self.site_path, parse_nodes)
+
     def load_access(self) -> AccessList:
         """Read access.json."""
         return read_file(self.access_path, msgspec.json.Decoder(AccessList).decode)
 
     def load_token(self, role: Role) -> str:
         """Read the initial bearer token of role."""
-        return read_file(self.get_token_path(role), str.strip)
+        return read_file(self.get_token_path(role), parse_token)
 
     def load_root_key(self, node: Node | None = None) -> bytes:
         """Read node's or the administrator's copy of the key from which pole keys are derived."""
@@ -113,9 +118,9 @@ class SiteDirectory:
         replace_file(path, pair.private_key + pair.certificate, SECRET_MODE)
         replace_file(self._get_root_key_path(node), self.load_root_key().hex(), SECRET_MODE)
 
-    def write_pole_files(self, site: Site, poles: Collection[int]) -> None:
+    def write_pole_files(self, site: Site, access: AccessList, poles: Collection[int]) -> None:
         """Write the key files of those of poles that are not revoked."""
-        keys = self.load_pole_keys(poles)
+        keys = derive_pole_keys(self.load_root_key(), access, poles)
         (self.path / "poles").mkdir(SECRET_DIRECTORY_MODE, exist_ok=True)
         for sector in site.sectors:
             for pole in sector.poles:
@@ -154,7 +159,8 @@ def write_site_directory(path: Path, site: Site) -> SiteDirectory:
         directory.create_admin_secrets()
         for node in site.nodes:
             directory.create_node_secrets(node)
-        directory.write_pole_files(site, [pole.id for item in site.sectors for pole in item.poles])
+        poles = [pole.id for sector in site.sectors for pole in sector.poles]
+        directory.write_pole_files(site, directory.load_access(), poles)
         directory.save_site(site)
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None

@@ -1,6 +1,7 @@
 """The commented TOML form of a site."""
 
 from collections.abc import Iterator
+from typing import Annotated, TypeVar
 
 import msgspec
 import tomli
@@ -8,6 +9,8 @@ import tomli
 from polefuse.config.files import quote_toml_string
 from polefuse.config.site import Node, Replica, Sector, Site, validate_site
 from polefuse.errors import InputError
+
+Document = TypeVar("Document")
 
 _HEADER = """\
 # polefuse site file. Change a running site with `polefuse site ...`, which rewrites this file.
@@ -47,15 +50,29 @@ _SECTORS_COMMENT = """
 """
 
 
-def parse_site(text: str) -> Site:
-    """Return the validated site that text describes."""
+class _NodeList(msgspec.Struct):
+    nodes: Annotated[tuple[Node, ...], msgspec.Meta(min_length=1)]
+
+
+def _parse_toml(text: str, document_type: type[Document]) -> Document:
     try:
         # tomli is the compiled build of tomllib, and twice as fast on a large site.
-        site = msgspec.convert(tomli.loads(text), Site)
+        return msgspec.convert(tomli.loads(text), document_type)
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise InputError(str(error)) from None
+
+
+def parse_site(text: str) -> Site:
+    """Return the validated site that text describes."""
+    site = _parse_toml(text, Site)
     validate_site(site)
     return site
+
+
+def parse_nodes(text: str) -> tuple[Node, ...]:
+    """Return the nodes of a site file without parsing the sectors after them, which are slow."""
+    end_offset = text.find("\n[[sectors]]", text.rfind("[[nodes]]") + 1)
+    return _parse_toml(text if end_offset < 0 else text[:end_offset], _NodeList).nodes
 
 
 def format_site(site: Site) -> str:

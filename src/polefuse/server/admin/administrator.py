@@ -1,8 +1,9 @@
 """Application of configuration changes to a running site, one safe step at a time."""
 
+import functools
 import statistics
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from typing import Final
 
 from msgspec.structs import replace
@@ -48,16 +49,23 @@ class Administrator:
 
     def __init__(self, directory: SiteDirectory, report: Callable[[str], None]) -> None:
         self.directory = directory
-        self.local_site = directory.load_site()
         self._report = report
         self._client = ClusterClient(directory, "admin")
-        view = self._fetch_view(self.local_site)
+        view = _ClusterView(self._client.fetch_statuses(directory.load_nodes()))
         if not view.statuses:
             raise ClusterError(f"no node answered: {next(iter(view.failures.values())).message}")
-        revisions = {n: (s.site_revision, s.access_revision) for n, s in view.statuses.items()}
-        newest = self._client.fetch_configuration(max(revisions, key=revisions.__getitem__))
-        self.site = newest.site
-        self.access = max(newest.access, directory.load_access(), key=lambda item: item.revision)
+        # The site and the access list have separate revisions, so each may be newest elsewhere.
+        fetch_configuration = functools.cache(self._client.fetch_configuration)
+        site_node = max(view.statuses, key=lambda node: view.statuses[node].site_revision)
+        access_node = max(view.statuses, key=lambda node: view.statuses[node].access_revision)
+        self.site = fetch_configuration(site_node).site
+        access_lists = (fetch_configuration(access_node).access, directory.load_access())
+        self.access = max(access_lists, key=lambda item: item.revision)
+
+    @functools.cached_property
+    def local_site(self) -> Site:
+        """The site file before any change."""
+        return self.directory.load_site()
 
     def _fetch_view(self, site: Site) -> _ClusterView:
         return _ClusterView(self._client.fetch_statuses(site.nodes))
@@ -97,7 +105,7 @@ class Administrator:
         """Make access the next revision of the access list."""
         access = replace(access, revision=self.access.revision + 1)
         self._push_configuration(Configuration(self.site, access), self._fetch_view(self.site))
-        self.directory.save_access(access)
+        self._save_credentials(self.site)
 
     def change_site(self, target: Site) -> None:
         """Move the running site to target, and update the site file and the pole files."""
@@ -117,21 +125,41 @@ class Administrator:
             if deferred_count := len(changed) - len(complete):
                 self._report(f"{deferred_count} sector(s) will change once all their nodes are up")
             self._wait_for_sectors(complete)
-        self.save_directory(initial)
+        self._save_directory(initial)
 
-    def save_directory(self, previous: Site) -> None:
-        """Write the configuration in use, and the key files that changed since previous."""
+    def pull_configuration(self) -> None:
+        """Write the configuration in use, also over a site file whose sectors are invalid."""
+        try:
+            previous = self.local_site
+        except InputError:
+            previous = replace(self.site, sectors=())
+        self._save_directory(previous)
+
+    def _save_directory(self, previous: Site) -> None:
+        """Write the key files that changed since previous, then the configuration in use."""
         directory, site = self.directory, self.site
-        directory.save_site(site)
-        directory.save_access(self.access)
+        previous_ids = {node.id for node in previous.nodes}
         for node in site.nodes:
-            if node not in previous.nodes or not directory.get_certificate_path(node).exists():
+            if node.id not in previous_ids or not directory.get_certificate_path(node).exists():
                 directory.create_node_secrets(node)
-        changed = set(site.sectors) - set(previous.sectors)
-        directory.write_pole_files(site, [pole.id for item in changed for pole in item.poles])
+        self._save_credentials(previous)
+        # Written last, so that repeating an interrupted command finds the same differences.
+        directory.save_site(site)
+
+    def _save_credentials(self, previous: Site) -> None:
+        previous_settings = _list_pole_settings(previous, self.directory.load_access())
+        if changed := _list_pole_settings(self.site, self.access) - previous_settings:
+            self.directory.write_pole_files(self.site, self.access, [pole for pole, _ in changed])
+        self.directory.save_access(self.access)
 
     def _push_configuration(self, configuration: Configuration, view: _ClusterView) -> None:
         failures = self._client.push_configuration(list(view.statuses), configuration)
+        for node, failure in failures.items():
+            if failure.is_conflict:
+                raise ClusterError(
+                    f"node {node.name} has another administrator's change ({failure.message}); "
+                    "run `polefuse site pull`, and repeat whichever change is missing"
+                )
         if len(failures) == len(view.statuses):
             failure = next(iter((failures or view.failures).values()))
             raise ClusterError(f"no node accepted the change: {failure.message}")
@@ -162,6 +190,15 @@ class Administrator:
                 report_s = now_s
                 self._report(f"Waiting for {len(pending)} replica(s); {pending[0]}")
             time.sleep(_POLL_INTERVAL_S)
+
+
+def _list_pole_settings(site: Site, access: AccessList) -> set[tuple[int, Hashable]]:
+    """Return the ID of each pole, with those inputs of its key file that can change."""
+    return {
+        (pole.id, (pole.name, sector.replicas, access.key_generations.get(pole.id)))
+        for sector in site.sectors
+        for pole in sector.poles
+    }
 
 
 def _check_move(site: Site, previous: Sector | None, sector: Sector, view: _ClusterView) -> None:

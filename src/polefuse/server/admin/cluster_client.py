@@ -1,24 +1,27 @@
 """Concurrent requests to all nodes of a site."""
 
-import ssl
 import urllib.error
 import urllib.request
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from http.client import HTTPException
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 import msgspec
 
 from polefuse.config.access import Role
 from polefuse.config.configuration import Configuration
-from polefuse.config.files import read_file
+from polefuse.config.files import load_client_tls
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.topology import Topology
 from polefuse.server.status import NodeStatus
 
+Body = TypeVar("Body")
+
 _STATUS_TIMEOUT_S: Final = 2.0
-_CONFIGURATION_TIMEOUT_S: Final = 20.0
+_DOCUMENT_TIMEOUT_S: Final = 20.0
 _CONFIGURATION_PATH: Final = "/v1/admin/configuration"
 
 
@@ -30,6 +33,7 @@ class Failure(NamedTuple):
     """Why a node gave no result."""
 
     message: str
+    is_conflict: bool = False  # it holds other content under the offered revision
 
 
 class ClusterClient:
@@ -40,7 +44,7 @@ class ClusterClient:
             "Authorization": f"Bearer {directory.load_token(role)}",
             "Content-Type": "application/json",
         }
-        tls = read_file(directory.ca_path, lambda text: ssl.create_default_context(cadata=text))
+        tls = load_client_tls(directory.ca_path)
         # Nodes are addressed directly, so that the token never passes through a proxy.
         self._opener = urllib.request.build_opener(
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
@@ -48,45 +52,61 @@ class ClusterClient:
 
     def fetch_statuses(self, nodes: Sequence[Node]) -> dict[Node, NodeStatus | Failure]:
         """Return the status of each of nodes."""
-        bodies = self._request_all(nodes, "/v1/status", None, _STATUS_TIMEOUT_S)
-        return {
-            node: msgspec.json.decode(body, type=NodeStatus) if isinstance(body, bytes) else body
-            for node, body in bodies.items()
-        }
+        return self._request_all(nodes, "/v1/status", NodeStatus, _STATUS_TIMEOUT_S)
+
+    def fetch_topology(self, node: Node) -> Topology | Failure:
+        """Return the nodes and sectors of the site, as node knows them."""
+        return self._send_request(node, "/v1/site", Topology, _DOCUMENT_TIMEOUT_S)
 
     def fetch_configuration(self, node: Node) -> Configuration:
         """Return the configuration that node uses."""
-        body = self._request(node, _CONFIGURATION_PATH, None, _CONFIGURATION_TIMEOUT_S)
+        body = self._send_request(node, _CONFIGURATION_PATH, Configuration, _DOCUMENT_TIMEOUT_S)
         if isinstance(body, Failure):
             raise ClusterError(f"node {node.name}: {body.message}")
-        return msgspec.json.decode(body, type=Configuration)
+        return body
 
     def push_configuration(
         self, nodes: Sequence[Node], configuration: Configuration
     ) -> dict[Node, Failure]:
         """Offer configuration to nodes, and return those that did not save it."""
         content = msgspec.json.encode(configuration)
-        bodies = self._request_all(nodes, _CONFIGURATION_PATH, content, _CONFIGURATION_TIMEOUT_S)
+        bodies = self._request_all(nodes, _CONFIGURATION_PATH, dict, _DOCUMENT_TIMEOUT_S, content)
         return {node: body for node, body in bodies.items() if isinstance(body, Failure)}
 
     def _request_all(
-        self, nodes: Sequence[Node], path: str, content: bytes | None, timeout_s: float
-    ) -> dict[Node, bytes | Failure]:
+        self,
+        nodes: Sequence[Node],
+        path: str,
+        body_type: type[Body],
+        timeout_s: float,
+        content: bytes | None = None,
+    ) -> dict[Node, Body | Failure]:
         with ThreadPoolExecutor(max(1, len(nodes))) as executor:
-            bodies = executor.map(lambda node: self._request(node, path, content, timeout_s), nodes)
+            bodies = executor.map(
+                lambda node: self._send_request(node, path, body_type, timeout_s, content), nodes
+            )
             return dict(zip(nodes, bodies, strict=True))
 
-    def _request(
-        self, node: Node, path: str, content: bytes | None, timeout_s: float
-    ) -> bytes | Failure:
+    def _send_request(
+        self,
+        node: Node,
+        path: str,
+        body_type: type[Body],
+        timeout_s: float,
+        content: bytes | None = None,
+    ) -> Body | Failure:
+        url = node.get_api_url()
         request = urllib.request.Request(
-            node.get_api_url() + path, content, self._headers, method="PUT" if content else "GET"
+            url + path, content, self._headers, method="PUT" if content else "GET"
         )
         try:
             try:
                 with self._opener.open(request, timeout=timeout_s) as response:
-                    return bytes(response.read())
+                    return msgspec.json.decode(response.read(), type=body_type)
             except urllib.error.HTTPError as error:
-                return Failure(f"HTTP {error.code} {error.read(500).decode(errors='replace')}")
+                text = " ".join(error.read(500).decode(errors="replace").split())
+                return Failure(f"HTTP {error.code} {text}", error.code == HTTPStatus.CONFLICT)
         except (OSError, HTTPException) as error:
-            return Failure(f"{node.get_api_url()}: {getattr(error, 'reason', error)}")
+            return Failure(f"{url}: {getattr(error, 'reason', error)}")
+        except (msgspec.DecodeError, UnicodeError) as error:
+            return Failure(f"{url} is not a node of this polefuse version: {error}")

@@ -3,12 +3,15 @@
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Final
+from urllib.parse import urlsplit
 
 import msgspec
 
-from polefuse.config.site import Node, Sector, Site
+from polefuse.config.site import Node
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.topology import NodeTopology, SectorTopology, Topology, build_topology
 from polefuse.constants import MILLISECOND_NS, REPLICA_COUNT
-from polefuse.server.admin.cluster_client import Failure
+from polefuse.server.admin.cluster_client import ClusterClient, Failure
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import NodeStatus
 
@@ -72,7 +75,7 @@ def _add_node(summary: SiteSummary, node: Node, status: NodeStatus | Failure) ->
     summary.problems += [f"node {node.name}: {reason}" for reason in sorted(reasons)]
 
 
-def _describe_sector_problems(sector: Sector, state: SectorStatus) -> Iterator[str]:
+def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> Iterator[str]:
     pole_names = {
         pole.id: f"{pole.name} at {item.name}"
         for item in sector.intersections
@@ -85,14 +88,14 @@ def _describe_sector_problems(sector: Sector, state: SectorStatus) -> Iterator[s
         ("has the wrong model bundle", state.wrong_bundle_poles),
     ):
         for pole in poles:
-            yield f"pole {pole} ({pole_names.get(pole, 'not in site.toml')}) {fault}"
+            yield f"pole {pole} ({pole_names.get(pole, 'being added')}) {fault}"
     for intersection in state.intersections:
         if intersection.abstain_reason:
             yield f"intersection {intersection.id} abstains: {intersection.abstain_reason}"
 
 
 def _add_sector(
-    summary: SiteSummary, sector: Sector, replicas: Sequence[tuple[Node, SectorStatus]]
+    summary: SiteSummary, sector: SectorTopology, replicas: Sequence[tuple[Node, SectorStatus]]
 ) -> None:
     ready_replicas = [(node, state) for node, state in replicas if state.replica.is_ready]
     row = SectorSummary(sector.name, len(ready_replicas))
@@ -108,14 +111,46 @@ def _add_sector(
         summary.problems += _describe_sector_problems(sector, state)
 
 
-def summarize_site(site: Site, statuses: Mapping[Node, NodeStatus | Failure]) -> SiteSummary:
-    """Return one row per node and sector, and everything that needs an operator."""
+def _build_node(node: NodeTopology) -> Node:
+    address = urlsplit(node.urls[0])
+    assert address.hostname and address.port
+    return Node(node.id, node.name, address.hostname, address.port, len(node.urls), node.drained)
+
+
+def _fetch_newest_topology(
+    client: ClusterClient, statuses: Mapping[Node, NodeStatus | Failure]
+) -> Topology | None:
+    revisions = {
+        node: status.site_revision
+        for node, status in statuses.items()
+        if isinstance(status, NodeStatus)
+    }
+    answers = map(client.fetch_topology, sorted(revisions, key=lambda node: -revisions[node]))
+    return next((answer for answer in answers if isinstance(answer, Topology)), None)
+
+
+def fetch_site_summary(directory: SiteDirectory) -> SiteSummary:
+    """Return one row per node and sector, and everything that needs an operator.
+
+    The rows are those of the running site, because the site file in directory may be an old copy.
+    """
+    known_nodes, client = directory.load_nodes(), ClusterClient(directory, "subscriber")
+    statuses = client.fetch_statuses(known_nodes)
+    topology = _fetch_newest_topology(client, statuses) or build_topology(directory.load_site())
+    nodes = [_build_node(node) for node in topology.nodes]
+    statuses |= client.fetch_statuses([node for node in nodes if node not in statuses])
+    return _summarize_site(topology.sectors, {node: statuses[node] for node in nodes})
+
+
+def _summarize_site(
+    sectors: Sequence[SectorTopology], statuses: Mapping[Node, NodeStatus | Failure]
+) -> SiteSummary:
     summary = SiteSummary([], [], [])
     replicas_by_sector = defaultdict(list)
     for node, status in statuses.items():
         _add_node(summary, node, status)
         for hosted in [] if isinstance(status, Failure) else status.sectors:
             replicas_by_sector[hosted.id].append((node, hosted.state))
-    for sector in site.sectors:
+    for sector in sectors:
         _add_sector(summary, sector, replicas_by_sector[sector.id])
     return summary
