@@ -70,8 +70,9 @@ _COLUMN_TYPES = {
 }
 SCHEMAS: Final = {name: pa.schema(types) for name, types in _COLUMN_TYPES.items()}
 
-# Small row groups keep each write short enough for a process that has deadlines.
-_ROW_GROUP_BYTES: Final = 512 * 1024
+_ROW_GROUP_BYTES: Final = 2 << 20
+# The columns by which readers skip row groups.
+_FILTERED_COLUMNS: Final = ["sector", "intersection", "frame"]
 _CLASS_NAME_ARRAY: Final = pa.array(CLASS_NAMES)
 
 
@@ -140,6 +141,12 @@ class RecordWriter(RecordBuffer):
         if name not in self._writers:
             path = self._records_directory / name / f"{self._file_stem}.parquet"
             path.parent.mkdir(parents=True, exist_ok=True)
-            self._writers[name] = pq.ParquetWriter(path, SCHEMAS[name], compression="zstd")
+            self._writers[name] = pq.ParquetWriter(
+                path,
+                SCHEMAS[name],
+                compression="zstd",
+                use_dictionary=["class", "status"],
+                write_statistics=_FILTERED_COLUMNS,
+            )
         self._writers[name].write_table(self.get_table(name))
         del self._batches[name], self._buffered_bytes[name]

@@ -14,7 +14,6 @@ from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import RebootPoles, SkewClock
 from polefuse.simulation.scheduler import NEVER_NS, Scheduler
 from polefuse.simulation.sector_context import SectorContext
-from polefuse.simulation.world.sector_world import WorldFrame
 
 # Real poles quantize their views at the same time, each in about 0.1 ms. One process would delay
 # the last pole by the sum, so the agents get their views early. They send nothing before capture.
@@ -29,12 +28,12 @@ class PoleFleet:
         self,
         context: SectorContext,
         scheduler: Scheduler,
-        advance_world: Callable[[], WorldFrame],
+        read_views: Callable[[], list[EncodedFrame]],
         send_datagram: Callable[[int, int, bytes], None],
     ) -> None:
         self._context = context
         self._scheduler = scheduler
-        self._advance_world = advance_world
+        self._read_views = read_views
         self._send_datagram = send_datagram
         self._random = Random(
             f"poles {context.scenario.seed} {context.sector.id} {context.start_ns}"
@@ -48,7 +47,6 @@ class PoleFleet:
         self._power_off_counts = [1] * len(rows)
         self._clock_offsets_ns = [0] * len(rows)
         self._timers_ns = [NEVER_NS] * len(rows)
-        self._max_lag_ns = 0
         scheduler.call_at(context.power_on_ns, self._power_on, rows)
         self._schedule_events()
         layout = context.layout
@@ -58,11 +56,6 @@ class PoleFleet:
         if agent := self._agents[row]:
             agent.receive_datagram(self._read_clock(row), payload)
             self._set_timer(row, agent)
-
-    def take_max_lag_ns(self) -> int:
-        """Return the greatest lateness of a capture or a send since the previous call."""
-        lag_ns, self._max_lag_ns = self._max_lag_ns, 0
-        return lag_ns
 
     def _schedule_events(self) -> None:
         context, call_at = self._context, self._scheduler.call_at
@@ -119,8 +112,7 @@ class PoleFleet:
 
     def _list_views(self, capture_ns: int) -> list[EncodedFrame]:
         if capture_ns >= self._context.start_ns:
-            world = self._advance_world()
-            return list(map(EncodedFrame, world.tokens, world.salience, world.location_xy_m))
+            return self._read_views()
         # Before the warm-up the roads are empty. Unanswered grants would look like a failed link.
         empty_view = EncodedFrame(
             np.zeros((TOKENS_PER_POLE, self._context.bundle.token_width), np.float16),
@@ -130,7 +122,6 @@ class PoleFleet:
         return [empty_view] * len(self._agents)
 
     def _submit_view(self, row: int, capture_ns: int, view: EncodedFrame) -> None:
-        self._max_lag_ns = max(self._max_lag_ns, self._scheduler.now_ns - capture_ns)
         if agent := self._agents[row]:
             # A pole numbers its view by its own clock, right or wrong.
             frame = agent.get_nearest_frame((capture_ns, capture_ns + self._clock_offsets_ns[row]))
@@ -144,7 +135,6 @@ class PoleFleet:
             self._scheduler.call_at(deadline_ns, self._handle_timer, row, deadline_ns)
 
     def _handle_timer(self, row: int, deadline_ns: int) -> None:
-        self._max_lag_ns = max(self._max_lag_ns, self._scheduler.now_ns - deadline_ns)
         if deadline_ns == self._timers_ns[row] and (agent := self._agents[row]):
             self._timers_ns[row] = NEVER_NS
             for node, payload in agent.poll_datagrams(self._read_clock(row)):

@@ -23,6 +23,10 @@ class Scheduler:
     ) -> None:
         heapq.heappush(self._timers, (time_ns, next(self._sequence), callback, arguments))
 
+    def get_next_time_ns(self) -> int:
+        """Return the time of the earliest timer, or NEVER_NS."""
+        return self._timers[0][0] if self._timers else NEVER_NS
+
     def run_until(self, end_ns: int) -> None:
         """Run the callbacks that are due before end_ns."""
         timers = self._timers

@@ -31,6 +31,7 @@ class SectorContext:
     warm_up_frame: int  # the first frame of the warm-up
     is_recorded: bool  # false: the run has no recorded frames and no end
     clock_offset_ns: int = 0  # the replica group's clock minus this machine's
+    is_remote: bool = False  # the nodes have an operator, who may move the sector's replicas
 
     def read_time_ns(self) -> int:
         """Return the real time on the clock of the sector's replica group."""

@@ -1,6 +1,8 @@
 """Loss and delay of every pole's radio channel, as a function of the seed and the time only."""
 
 import math
+from collections import deque
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,6 +19,18 @@ UPLINK, DOWNLINK = range(2)
 
 _RANDOM_STREAM = 0x4AD10
 _JITTER_SAMPLE_COUNT = 1 << 14
+# Slots are drawn in batches, on warm caches, and retained for datagrams that are relayed late.
+_BATCH_SLOT_COUNT = 16
+_RETAINED_SLOT_COUNT = 3 * _BATCH_SLOT_COUNT
+
+
+class _Slot(NamedTuple):
+    settings: RadioSettings
+    is_lost: list[list[bool]]  # [direction][pole]
+    is_cut: list[bool]  # [pole]
+    delay_ns: list[float]  # [pole]
+    jitter_ns: float
+    jitter_indices: list[list[int]]  # [direction][pole]
 
 
 class _TwoStateChains:
@@ -66,28 +80,31 @@ class ChannelState:
         self._loss = _TwoStateChains(self._generator, (2, pole_count))
         self._spikes = _TwoStateChains(self._generator, (pole_count + 1,))  # last: sector-wide
         self._spike_scales = np.zeros(pole_count + 1)
-        self._slot = first_slot - 1
-        self._jitter_indices: list[list[int]] = []  # [direction][pole]
-        self._jitter_ns = 0.0
-        self._delay_ns: list[float] = []
-        self.settings = scenario.radio
-        self.is_lost: list[list[bool]] = []  # [direction][pole]
-        self.is_cut: list[bool] = [False] * pole_count
+        self._slots: deque[_Slot] = deque(maxlen=_RETAINED_SLOT_COUNT)
+        self._end_slot = first_slot  # the first that has not been drawn
+        self._no_cuts = [False] * pole_count
+        self.advance_to(first_slot * SLOT_NS)
 
     def advance_to(self, offset_ns: int) -> None:
-        """Advance to the slot that contains offset_ns, measured from the start of warm-up."""
-        while self._slot < offset_ns // SLOT_NS:
-            self._slot += 1
-            self._apply_events(self._slot * SLOT_NS)
-            self._draw_slot()
+        """Select the slot that contains offset_ns, measured from the start of warm-up.
+
+        An offset before the retained slots selects the oldest of them.
+        """
+        while self._end_slot <= offset_ns // SLOT_NS:
+            for _ in range(_BATCH_SLOT_COUNT):
+                self._slots.append(self._draw_slot(self._end_slot * SLOT_NS))
+                self._end_slot += 1
+        self._slot = self._slots[max(offset_ns // SLOT_NS - self._end_slot, -len(self._slots))]
+        self.settings, self.is_lost, self.is_cut = self._slot[:3]
 
     def draw_delay_ns(self, direction: int, pole_row: int) -> int:
         """Return the delay of the next datagram of pole_row in this slot, jitter included."""
-        indices = self._jitter_indices[direction]
+        slot = self._slot
+        indices = slot.jitter_indices[direction]
         indices[pole_row] = index = (indices[pole_row] + 1) % _JITTER_SAMPLE_COUNT
-        return int(self._delay_ns[pole_row] + self._jitter_ns * self._jitter_samples[index])
+        return int(slot.delay_ns[pole_row] + slot.jitter_ns * self._jitter_samples[index])
 
-    def _apply_events(self, offset_ns: int) -> None:
+    def _get_settings(self, offset_ns: int) -> RadioSettings:
         overrides = {
             name: value
             for event in self._radio_events
@@ -95,35 +112,37 @@ class ChannelState:
             for name in RadioSettings.__struct_fields__
             if (value := getattr(event, name)) is not None
         }
-        self.settings = msgspec.structs.replace(self._base_settings, **overrides)
-        if self._cuts:
-            masks = [mask & event.is_active(offset_ns) for event, mask in self._cuts]
-            self.is_cut = np.logical_or.reduce(masks).tolist()
+        return msgspec.structs.replace(self._base_settings, **overrides)
 
-    def _draw_slot(self) -> None:
+    def _draw_slot(self, offset_ns: int) -> _Slot:
         # Every slot consumes the same random numbers under any settings, so two scenarios that
         # differ in one event have equal channels outside that event.
-        settings = self.settings
+        settings = self._get_settings(offset_ns)
         self._loss.advance_slot(settings.loss, settings.burst_length)
-        self.is_lost = self._loss.is_on.tolist()
         jitter_draws = self._generator.random(self._loss.is_on.shape)
-        self._jitter_indices = (jitter_draws * _JITTER_SAMPLE_COUNT).astype(np.int64).tolist()
-        spike_scales = self._draw_spike_scales()
+        spike_scales = self._draw_spike_scales(settings.spike_fraction)
         if settings.delay_trace is None:
             delay_ms = settings.delay_ms + settings.spike_ms * spike_scales
-            self._jitter_ns = settings.jitter_ms * MILLISECOND_NS
+            jitter_ms = settings.jitter_ms
         else:
             trace = load_delay_trace(settings.delay_trace)
-            delay_ms = trace.sample_delays_ms(self._trace_phases, self._slot * SLOT_NS)
-            self._jitter_ns = 0
-        self._delay_ns = (delay_ms * MILLISECOND_NS).tolist()
+            delay_ms, jitter_ms = trace.sample_delays_ms(self._trace_phases, offset_ns), 0
+        cuts = [mask for event, mask in self._cuts if event.is_active(offset_ns)]
+        return _Slot(
+            settings,
+            self._loss.is_on.tolist(),
+            np.logical_or.reduce(cuts).tolist() if cuts else self._no_cuts,
+            (delay_ms * MILLISECOND_NS).tolist(),
+            jitter_ms * MILLISECOND_NS,
+            (jitter_draws * _JITTER_SAMPLE_COUNT).astype(np.int64).tolist(),
+        )
 
-    def _draw_spike_scales(self) -> NDArray[np.float64]:
+    def _draw_spike_scales(self, spike_fraction: float) -> NDArray[np.float64]:
         """Return each pole's extra delay as a fraction of spike_ms."""
         was_on = self._spikes.is_on
         # The union of a pole's own spikes and the sector's covers spike_fraction of the time.
-        on_fraction = 1 - math.sqrt(1 - self.settings.spike_fraction)
+        on_fraction = 1 - math.sqrt(1 - spike_fraction)
         self._spikes.advance_slot(on_fraction, MEAN_SPIKE_SLOTS)
-        new_scales = self._generator.uniform(0.5, 1, len(was_on))
+        new_scales = 0.5 + 0.5 * self._generator.random(len(was_on))
         self._spike_scales = np.where(was_on, self._spike_scales, new_scales) * self._spikes.is_on
         return np.maximum(self._spike_scales[:-1], self._spike_scales[-1:])

@@ -14,23 +14,24 @@ _BYTE_NS_AT_1_MBIT_S = 8_000
 
 
 class SectorRadio:
-    """Decides when each datagram is delivered. The channel state is that of the latest now_ns."""
+    """Decides when each datagram is delivered. Each direction is passed in time order."""
 
     def __init__(self, scenario: Scenario, layout: SectorLayout, start_ns: int) -> None:
         """start_ns is the Unix time at which warm-up starts."""
         self._create_channels = partial(ChannelState, scenario, layout.sector, layout.pole_ids)
         self._channels = self._run_channels = self._create_channels()
+        self._attach_channels: ChannelState | None = None
         self._default_capacity_mbit_s = scenario.site.budget_mbit_s
         self._start_ns = start_ns
-        self._slot_end_ns = 0
+        self._slot_start_ns = self._slot_end_ns = 0
         self._byte_ns = 0.0
         self._link_idle_ns = 0
         self._nat_expiry_ns: dict[tuple[int, int], int] = {}
 
     def send_uplink(self, now_ns: int, pole_row: int, node: int, payload_bytes: int) -> int | None:
         """Return the time at which node receives the datagram, or None if it is lost."""
-        if now_ns >= self._slot_end_ns:
-            self._advance_channels(now_ns)
+        if not self._slot_start_ns <= now_ns < self._slot_end_ns:
+            self._select_slot(now_ns)
         channels = self._channels
         if channels.is_cut[pole_row]:
             return None
@@ -47,8 +48,8 @@ class SectorRadio:
 
     def send_downlink(self, now_ns: int, pole_row: int, node: int) -> int | None:
         """Return the time at which pole_row receives the datagram, or None if it is lost."""
-        if now_ns >= self._slot_end_ns:
-            self._advance_channels(now_ns)
+        if not self._slot_start_ns <= now_ns < self._slot_end_ns:
+            self._select_slot(now_ns)
         channels = self._channels
         if channels.is_lost[DOWNLINK][pole_row] or channels.is_cut[pole_row]:
             return None
@@ -56,14 +57,17 @@ class SectorRadio:
             return None
         return now_ns + channels.draw_delay_ns(DOWNLINK, pole_row)
 
-    def _advance_channels(self, now_ns: int) -> None:
+    def _select_slot(self, now_ns: int) -> None:
         offset_ns = now_ns - self._start_ns
         if offset_ns >= 0:
             self._channels = self._run_channels
-        elif self._channels is self._run_channels:
+        else:
             # The time before the warm-up varies with the budget, so it has its own random numbers.
-            self._channels = self._create_channels(first_slot=offset_ns // SLOT_NS)
+            if self._attach_channels is None:
+                self._attach_channels = self._create_channels(first_slot=offset_ns // SLOT_NS)
+            self._channels = self._attach_channels
         self._channels.advance_to(offset_ns)
-        self._slot_end_ns = now_ns - offset_ns % SLOT_NS + SLOT_NS
+        self._slot_start_ns = now_ns - offset_ns % SLOT_NS
+        self._slot_end_ns = self._slot_start_ns + SLOT_NS
         capacity_mbit_s = self._channels.settings.capacity_mbit_s or self._default_capacity_mbit_s
         self._byte_ns = _BYTE_NS_AT_1_MBIT_S / capacity_mbit_s

@@ -68,7 +68,9 @@ def run_load(
     history = plan_site_history(scenario, site)
     all_contexts = build_contexts(scenario, history, bundle, pole_keys, warm_up_frame)
     contexts = [
-        dataclasses.replace(all_contexts[sector], clock_offset_ns=clock_offsets_ns[sector])
+        dataclasses.replace(
+            all_contexts[sector], clock_offset_ns=clock_offsets_ns[sector], is_remote=True
+        )
         for sector in sectors
     ]
     with (

@@ -1,5 +1,6 @@
 """A memory-mapped file through which the launcher publishes each node's faults."""
 
+import functools
 import mmap
 import struct
 from pathlib import Path
@@ -8,6 +9,11 @@ from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.scenario import MAX_NODE_COUNT
 
 _ENTRY = struct.Struct(f"{len(NodeFaults._fields)}q")
+
+
+@functools.lru_cache
+def _parse_entry(entry: bytes) -> NodeFaults:
+    return NodeFaults._make(_ENTRY.unpack(entry))
 
 
 class FaultBoard:
@@ -23,7 +29,7 @@ class FaultBoard:
             self._memory = mmap.mmap(file.fileno(), size)
 
     def get_faults(self, node: int) -> NodeFaults:
-        return NodeFaults._make(_ENTRY.unpack_from(self._memory, node * _ENTRY.size))
+        return _parse_entry(self._memory[node * _ENTRY.size : (node + 1) * _ENTRY.size])
 
     def set_faults(self, node: int, faults: NodeFaults) -> None:
         # Struct.pack_into would zero the entry before filling it, which a reader could observe.

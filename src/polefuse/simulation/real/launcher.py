@@ -77,17 +77,25 @@ def run_real(
         if history.changes:
             load.start_process("admin", lambda _: apply_site_changes(contexts[0], site_directory))
 
+        token = site_directory.load_token("subscriber")
+        schedule = FaultSchedule(scenario, cluster)
+
         def publish_cluster() -> None:
-            token = site_directory.load_token("subscriber")
-            _write_cluster_file(directory.path, site, token, cluster.get_process_ids())
+            _write_cluster_file(directory.path, site, token, cluster.process_ids)
             if announce_site:
                 announce_site(site, token)
 
+        def apply_fault_step() -> None:
+            previous_ids = dict(cluster.process_ids)
+            schedule.apply_next_step()
+            is_published = (directory.path / CLUSTER_FILE_NAME).exists()
+            if is_published and cluster.process_ids != previous_ids:
+                _write_cluster_file(directory.path, site, token, cluster.process_ids)
+
         monitor = RunMonitor(contexts[0], load, cluster.sample_usage, progress)
         monitor.loop.call_at(contexts[0].start_ns + _SERVING_OFFSET_NS, publish_cluster)
-        schedule = FaultSchedule(scenario, cluster)
         for offset_ns in schedule.list_offsets_ns():
-            monitor.loop.call_at(contexts[0].start_ns + offset_ns, schedule.apply_next_step)
+            monitor.loop.call_at(contexts[0].start_ns + offset_ns, apply_fault_step)
         while monitor.advance_run():
             for description in cluster.collect_exited_nodes():
                 progress.print_message(description)

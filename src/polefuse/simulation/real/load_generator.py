@@ -1,31 +1,35 @@
-"""The pole host, radio and subscriber processes of a set of sectors."""
+"""The processes that simulate and record a set of sectors."""
 
-import contextlib
+import os
 import sys
 import time
 from collections.abc import Callable, Sequence
+from contextlib import closing, suppress
 from functools import partial
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from polefuse.config.site import Sector
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
-from polefuse.evaluation.records import RecordBuffer
+from polefuse.evaluation.records import RecordBuffer, RecordWriter
 from polefuse.simulation.errors import InvalidRunError
-from polefuse.simulation.real.event_loop import open_udp_socket
 from polefuse.simulation.real.fault_board import FaultBoard
 from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.real.pole_host import run_pole_host
+from polefuse.simulation.real.pole_link import PoleLink
 from polefuse.simulation.real.radio_relay import run_radio_relay
+from polefuse.simulation.real.recorder import RecorderQueue, run_recorder
 from polefuse.simulation.real.subscribers import run_subscribers
+from polefuse.simulation.real.view_ring import ViewRing, run_world
 from polefuse.simulation.real.watchdog import Watchdog
-from polefuse.simulation.recording.background_writer import BackgroundRecordWriter
 from polefuse.simulation.sector_context import SectorContext, compute_attach_ns
 from polefuse.simulation.world.sector_world import SectorWorld
 
-_FORK_NS_PER_SECTOR = 100 * MILLISECOND_NS
+_FORK_NS_PER_SECTOR = 150 * MILLISECOND_NS
 # The longest that a background thread keeps the interpreter from the thread with the deadlines.
 _THREAD_SWITCH_INTERVAL_S = 0.0005
+# These processes have buffers of seconds and minutes, so they yield to those with deadlines.
+_WORLD_NICENESS, _RECORDER_NICENESS = 5, 10
 
 
 def compute_earliest_start_s(sectors: Sequence[Sector]) -> int:
@@ -35,7 +39,7 @@ def compute_earliest_start_s(sectors: Sequence[Sector]) -> int:
 
 
 class LoadGenerator:
-    """Forks three processes per sector, which inherit the compiled kernels and the worlds."""
+    """Forks five processes per sector, which inherit the compiled kernels and the worlds."""
 
     def __init__(
         self, output_directory: Path, api: NodeApi, fault_board: FaultBoard, watchdog: Watchdog
@@ -47,25 +51,30 @@ class LoadGenerator:
         self._processes: list[BaseProcess] = []
 
     def start_sector(self, context: SectorContext, world: SectorWorld) -> None:
-        sector, board = context.sector.id, self._fault_board
-        with open_udp_socket(is_shared=True) as radio_socket:
-            radio_address = radio_socket.getsockname()
-            self.start_process(
-                f"radio-{sector}", partial(run_radio_relay, context, radio_socket, board)
-            )
-        self.start_process(f"poles-{sector}", partial(run_pole_host, context, world, radio_address))
-        if context.recorded_frames:
-            self.start_process(
-                f"subscribers-{sector}", partial(run_subscribers, context, self._api, board)
-            )
+        sector, api, board = context.sector.id, self._api, self._fault_board
+        ring = ViewRing(context.layout.pole_count, context.bundle.token_width)
+        queue = RecorderQueue()
+        start = self.start_process
+        start(f"world-{sector}", partial(run_world, context, world, ring), _WORLD_NICENESS)
+        with closing(PoleLink()) as pole_end, closing(PoleLink()) as radio_end:
+            pole_end.connect_end(radio_end)
+            start(f"radio-{sector}", partial(run_radio_relay, context, radio_end, board, queue))
+            start(f"poles-{sector}", partial(run_pole_host, context, ring, pole_end))
+        if context.is_recorded:
+            start(f"subscribers-{sector}", partial(run_subscribers, context, api, board, queue))
+            start(f"recorder-{sector}", partial(run_recorder, context, queue), _RECORDER_NICENESS)
 
-    def start_process(self, name: str, run_component: Callable[[RecordBuffer], None]) -> None:
+    def start_process(
+        self, name: str, run_component: Callable[[RecordBuffer], None], niceness: int = 0
+    ) -> None:
         """Call run_component in a new process, with a writer of record files called name."""
 
         def run_child() -> None:
+            os.nice(niceness)
+            with suppress(OSError):
+                Path("/proc/self/comm").write_text(name)  # as ps and top show it
             sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
-            records = BackgroundRecordWriter(self._output_directory, name)
-            with contextlib.closing(records):
+            with closing(RecordWriter(self._output_directory, name)) as records:
                 run_component(records)
 
         self._processes.append(self._watchdog.fork_process(name, run_child))

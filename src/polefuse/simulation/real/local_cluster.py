@@ -50,6 +50,7 @@ class LocalCluster:
     ) -> None:
         directory.fault_board_path.parent.mkdir(parents=True, exist_ok=True)
         self.fault_board = FaultBoard(directory.fault_board_path)
+        self.process_ids: dict[int, int] = {}  # by node: its latest process, even if it has ended
         self._site = site
         self._directory = directory
         self._api = api
@@ -79,9 +80,6 @@ class LocalCluster:
                 if time.monotonic() > deadline_s:
                     raise InvalidRunError(f"node {node.id} is not ready after {_READY_TIMEOUT_S} s")
                 time.sleep(_READY_POLL_INTERVAL_S)
-
-    def get_process_ids(self) -> dict[int, int]:
-        return {node: process.pid for node, process in self._processes.items()}
 
     def sample_usage(self, meter: UsageMeter) -> None:
         for node, process in self._processes.items():
@@ -159,7 +157,7 @@ class LocalCluster:
             log_path = self._directory.get_log_path(node)
             process = self._spawn_module(["polefuse", "serve", *options], log_path)
         self._directory.get_log_path(node).touch()
-        self._processes[node] = process
+        self._processes[node], self.process_ids[node] = process, process.pid
 
     def _start_spare_processes(self) -> None:
         while len(self._spare_processes) < min(self._pending_restart_count, _MAX_SPARE_PROCESSES):

@@ -1,61 +1,43 @@
-"""The process that runs one sector's pole agents, each with its own key and socket."""
+"""The process that runs one sector's pole agents, each with its own key."""
 
-from collections import deque
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
-
-from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.pole_fleet import PoleFleet
-from polefuse.simulation.real.event_loop import (
-    Address,
-    RealTimeLoop,
-    open_udp_socket,
-    send_datagram,
-)
-from polefuse.simulation.real.radio_relay import ENVELOPE
-from polefuse.simulation.recording.expectations import advance_recorded_world
+from polefuse.simulation.real.event_loop import sleep_until_due
+from polefuse.simulation.real.pole_link import PoleLink, TimedDatagram, compute_batch_interval_ns
+from polefuse.simulation.real.view_ring import ViewRing
 from polefuse.simulation.recording.lag import LagRecorder
+from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.sector_context import SectorContext
-from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame
-
-# A thread computes the world ahead, so that the computation does not delay datagrams.
-_PREFETCHED_FRAME_COUNT = 3
-# It runs after most sends and before the next views are quantized, which would contend with it.
-_PREFETCH_OFFSET_NS = 25 * MILLISECOND_NS
 
 
 def run_pole_host(
-    context: SectorContext, world: SectorWorld, radio_address: Address, records: RecordBuffer
+    context: SectorContext, ring: ViewRing, link: PoleLink, records: RecordBuffer
 ) -> None:
-    """Run the poles until the run ends, and record the ground truth."""
-    loop = RealTimeLoop(context.read_time_ns)
-    sockets = [open_udp_socket() for _ in range(context.layout.pole_count)]
+    """Run the poles until the run ends.
+
+    Real poles do not wait for each other, so each agent sees the scheduled time of its event. That
+    time trails the wall clock, and the difference is recorded as lag.
+    """
+    scheduler = Scheduler(context.read_time_ns())
+    uplink: list[TimedDatagram] = []
+
+    def send_uplink(row: int, node: int, payload: bytes) -> None:
+        uplink.append((row, node, scheduler.now_ns, payload))
+
+    fleet = PoleFleet(context, scheduler, ring.read_views, send_uplink)
     lag = LagRecorder(context, records, "poles")
-    with ThreadPoolExecutor(1, "world") as executor:
-        advance_world = partial(advance_recorded_world, world, context, records)
-        prefetched = deque(executor.submit(advance_world) for _ in range(_PREFETCHED_FRAME_COUNT))
-
-        def prefetch_world_frame() -> None:
-            prefetched.append(executor.submit(advance_world))
-
-        def take_world_frame() -> WorldFrame:
-            world_frame = prefetched.popleft().result()
-            capture_ns = context.layout.get_capture_ns(context.warm_up_frame + world_frame.step)
-            loop.call_at(capture_ns + _PREFETCH_OFFSET_NS, prefetch_world_frame)
-            return world_frame
-
-        def send_uplink(row: int, node: int, payload: bytes) -> None:
-            envelope = ENVELOPE.pack(row, node, loop.now_ns)
-            send_datagram(sockets[row], envelope + payload, radio_address)
-
-        def receive_downlink(row: int, payload: bytes, _: Address) -> None:
-            fleet.receive_datagram(row, payload)
-
-        fleet = PoleFleet(context, loop, take_world_frame, send_uplink)
-        for row, pole_socket in enumerate(sockets):
-            loop.add_socket(pole_socket, partial(receive_downlink, row))
-        while loop.now_ns < context.end_ns:
-            loop.run_until(loop.now_ns + FRAME_PERIOD_NS)
-            lag.record_lag(loop.now_ns, fleet.take_max_lag_ns())
+    interval_ns, end_ns = compute_batch_interval_ns(context.scenario), context.end_ns
+    while scheduler.now_ns < end_ns:
+        batch_end_ns = min(context.read_time_ns(), end_ns)
+        for row, _, delivered_ns, payload in link.receive_datagrams():
+            scheduler.call_at(delivered_ns, fleet.receive_datagram, row, payload)
+        due_ns = min(scheduler.get_next_time_ns(), batch_end_ns)
+        scheduler.run_until(batch_end_ns)
+        if uplink:
+            link.send_datagrams(uplink)
+            uplink.clear()
+        now_ns = context.read_time_ns()
+        lag.record_lag(now_ns, now_ns - due_ns)
+        if (min_sleep_ns := batch_end_ns + interval_ns - now_ns) > 0:
+            sleep_until_due(scheduler, now_ns, min_sleep_ns, 2 * interval_ns)
     lag.flush()

@@ -1,6 +1,6 @@
 """Records of the grants and uploads that the radio relays, taken from their bytes."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,53 +10,54 @@ from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.wire.inspector import WireInspector
 
+# Payload, sent_ns, and delivered_ns or None if the datagram is lost.
+LoggedDatagram = tuple[bytes, int, int | None]
+
 _LOST_NS = -1
 
 
-class _DatagramLog:
-    def __init__(self) -> None:
-        self.payloads: list[bytes] = []
-        self.sent_ns: list[int] = []
-        self.delivered_ns: list[int] = []
-
-    def add_datagram(self, payload: bytes, sent_ns: int, delivered_ns: int | None) -> None:
-        self.payloads.append(payload)
-        self.sent_ns.append(sent_ns)
-        self.delivered_ns.append(delivered_ns or _LOST_NS)
+class DatagramLog(NamedTuple):
+    downlink: list[LoggedDatagram]
+    uplink: list[LoggedDatagram]
 
 
 class DatagramRecorder:
-    """Fills the tables `grants` and `uploads` from the datagrams added to downlink and uplink."""
+    """Fills the tables `grants` and `uploads`."""
 
     def __init__(self, context: SectorContext, records: RecordBuffer) -> None:
-        self.downlink, self.uplink = _DatagramLog(), _DatagramLog()
-        self._context = context
+        self._sector = context.sector.id
         self._records = records
         self._inspector = WireInspector(context.layout, context.pole_keys)
 
-    def flush(self) -> None:
-        downlink, uplink = self.downlink, self.uplink
-        self.downlink, self.uplink = _DatagramLog(), _DatagramLog()
-        if not self._context.is_recorded:
-            return
-        if downlink.payloads:
-            self._append_rows(
-                "grants", downlink, *self._inspector.inspect_grants(downlink.payloads)
-            )
-        if uplink.payloads:
-            rows, columns = self._inspector.inspect_uploads(
-                uplink.payloads, np.array(uplink.sent_ns)
-            )
-            if len(rows) != len(uplink.payloads):
+    def record_log(self, log: DatagramLog) -> None:
+        """Record the datagrams that follow those of the previous call."""
+        if log.downlink:
+            payloads, sent_ns, delivered_ns = _split_columns(log.downlink)
+            rows, columns = self._inspector.inspect_grants(payloads)
+            self._append_rows("grants", columns, sent_ns[rows], delivered_ns[rows])
+        if log.uplink:
+            payloads, sent_ns, delivered_ns = _split_columns(log.uplink)
+            rows, columns = self._inspector.inspect_uploads(payloads, sent_ns)
+            if len(rows) != len(payloads):
                 raise InvalidRunError("the radio could not account for an uplink datagram")
-            self._append_rows("uploads", uplink, rows, columns)
+            self._append_rows("uploads", columns, sent_ns, delivered_ns)
 
     def _append_rows(
-        self, name: str, log: _DatagramLog, rows: NDArray[np.int64], columns: dict[str, Any]
+        self,
+        name: str,
+        columns: dict[str, Any],
+        sent_ns: NDArray[np.int64],
+        delivered_ns: NDArray[np.int64],
     ) -> None:
         for list_name in ("token_indices", "token_rates"):
             columns[list_name] = build_list_column(columns["token_offsets"], columns[list_name])
-        columns["sector"] = np.full(len(rows), self._context.sector.id)
-        columns["sent_ns"] = np.array(log.sent_ns)[rows]
-        columns["delivered_ns"] = np.array(log.delivered_ns)[rows]
+        columns["sector"] = np.full(len(sent_ns), self._sector)
+        columns["sent_ns"], columns["delivered_ns"] = sent_ns, delivered_ns
         self._records.append_rows(name, columns)
+
+
+def _split_columns(
+    datagrams: list[LoggedDatagram],
+) -> tuple[tuple[bytes, ...], NDArray[np.int64], NDArray[np.int64]]:
+    payloads, sent_ns, delivered_ns = zip(*datagrams, strict=True)
+    return payloads, np.array(sent_ns), np.array([time_ns or _LOST_NS for time_ns in delivered_ns])

@@ -31,8 +31,31 @@ def compute_digest(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
 
 
-class ResultRecorder:
-    """Fills the tables `deliveries`, `objects`, `hazards` and `rereads`."""
+class RereadRecorder:
+    """Fills the table `rereads`."""
+
+    def __init__(self, records: RecordBuffer) -> None:
+        self._rows = RowBatcher(
+            records, "rereads", "intersection frame node requested_ns http_status digest"
+        )
+
+    def record_reread(
+        self,
+        intersection: int,
+        frame: int,
+        node: int,
+        requested_ns: int,
+        http_status: int,
+        digest: str | None = None,
+    ) -> None:
+        self._rows.add_row(intersection, frame, node, requested_ns, http_status, digest)
+
+    def flush(self) -> None:
+        self._rows.flush()
+
+
+class DeliveryRecorder:
+    """Fills the tables `deliveries`, `objects` and `hazards`."""
 
     def __init__(self, context: SectorContext, records: RecordBuffer) -> None:
         self._frames = context.recorded_frames
@@ -50,9 +73,6 @@ class ResultRecorder:
             "hazards",
             "intersection frame a_id a_x_m a_y_m b_id b_x_m b_y_m time_to_collision_s score",
         )
-        self._rereads = RowBatcher(
-            records, "rereads", "intersection frame node requested_ns http_status digest"
-        )
 
     def record_delivery(self, intersection: int, data: bytes, received_ns: int) -> None:
         """Record one copy, the JSON data, that the subscriber of intersection received."""
@@ -63,19 +83,8 @@ class ResultRecorder:
         if description.frame in self._frames:
             self._deliveries.add_row(received_ns, *description)
 
-    def record_reread(
-        self,
-        intersection: int,
-        frame: int,
-        node: int,
-        requested_ns: int,
-        http_status: int,
-        digest: str | None = None,
-    ) -> None:
-        self._rereads.add_row(intersection, frame, node, requested_ns, http_status, digest)
-
     def flush(self) -> None:
-        for batcher in (self._deliveries, self._objects, self._hazards, self._rereads):
+        for batcher in (self._deliveries, self._objects, self._hazards):
             batcher.flush()
 
     def _parse_copy(self, data: bytes) -> _Description:

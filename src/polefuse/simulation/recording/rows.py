@@ -5,8 +5,7 @@ from typing import Any
 
 from polefuse.evaluation.records import RecordBuffer
 
-# Converting this many rows blocks a real-time process for about a millisecond.
-_BATCH_ROW_COUNT = 256
+_BATCH_ROW_COUNT = 2048
 
 
 class RowBatcher:

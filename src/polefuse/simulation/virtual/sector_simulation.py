@@ -1,18 +1,18 @@
 """One sector's poles, radio, replicas and subscribers, connected in virtual time."""
 
 from collections import defaultdict
-from functools import partial
 from random import Random
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
+from polefuse.pole.encoder import EncodedFrame
 from polefuse.replication.interface import Effects, PeerMessage
 from polefuse.server.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.memory_disk import DiskSnapshot
 from polefuse.simulation.pole_fleet import PoleFleet
 from polefuse.simulation.radio.link import SectorRadio
-from polefuse.simulation.recording.datagrams import DatagramRecorder
+from polefuse.simulation.recording.datagrams import DatagramLog, DatagramRecorder
 from polefuse.simulation.recording.expectations import advance_recorded_world, record_expectations
 from polefuse.simulation.scenario import DiskState
 from polefuse.simulation.scheduler import Scheduler
@@ -48,10 +48,11 @@ class SectorSimulation:
         self._snapshots: dict[tuple[int, int], DiskSnapshot] = {}
         self._connection_idle_ns: dict[tuple[int, int, bool], int] = defaultdict(int)
         self._radio = SectorRadio(context.scenario, context.layout, context.start_ns)
+        self._datagram_log = DatagramLog([], [])
         self._datagram_recorder = DatagramRecorder(context, records)
         self._subscribers = VirtualSubscribers(context, scheduler, records, self.processes)
-        advance_world = partial(advance_recorded_world, world, context, records)
-        self._fleet = PoleFleet(context, scheduler, advance_world, self._send_uplink)
+        self._world = world
+        self._fleet = PoleFleet(context, scheduler, self._read_views, self._send_uplink)
         self._record_datagrams()
         self._apply_site()
 
@@ -61,7 +62,7 @@ class SectorSimulation:
     def finish_records(self, resolved_nodes: dict[int, int]) -> None:
         """Make the final reread and complete every table."""
         self._subscribers.reread_history()
-        self._datagram_recorder.flush()
+        self._record_datagrams()
         record_expectations(self.records, self.context, resolved_nodes)
 
     def rank_replicas(self) -> list[int]:
@@ -122,8 +123,13 @@ class SectorSimulation:
             self._send_output,
         )
 
+    def _read_views(self) -> list[EncodedFrame]:
+        frame = advance_recorded_world(self._world, self.context, self.records)
+        return list(map(EncodedFrame, frame.tokens, frame.salience, frame.location_xy_m))
+
     def _record_datagrams(self) -> None:
-        self._datagram_recorder.flush()
+        self._datagram_recorder.record_log(self._datagram_log)
+        self._datagram_log = DatagramLog([], [])
         self.scheduler.call_at(self.scheduler.now_ns + _RECORD_INTERVAL_NS, self._record_datagrams)
 
     def _send_uplink(self, row: int, node: int, payload: bytes) -> None:
@@ -131,7 +137,7 @@ class SectorSimulation:
         delivered_ns = self._radio.send_uplink(now_ns, row, node, len(payload))
         if self._faults[node].drops_from_poles:
             delivered_ns = None
-        self._datagram_recorder.uplink.add_datagram(payload, now_ns, delivered_ns)
+        self._datagram_log.uplink.append((payload, now_ns, delivered_ns))
         if delivered_ns and (process := self.processes.get(node)):
             self.scheduler.call_at(delivered_ns, process.receive_datagram, payload, row)
 
@@ -143,7 +149,7 @@ class SectorSimulation:
             delivered_ns = self._radio.send_downlink(now_ns, row, source.node)
             if source.faults.drops_to_poles:
                 delivered_ns = None
-            self._datagram_recorder.downlink.add_datagram(payload, now_ns, delivered_ns)
+            self._datagram_log.downlink.append((payload, now_ns, delivered_ns))
             if delivered_ns:
                 call_at(delivered_ns, self._fleet.receive_datagram, row, payload)
         if not source.faults.drops_to_subscribers:

@@ -11,7 +11,7 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.replication.interface import Decision, ReadAnswer, ReadStatus
 from polefuse.results.rendering import render_results
 from polefuse.server.api.results import READ_ERRORS
-from polefuse.simulation.recording.results import ResultRecorder, compute_digest
+from polefuse.simulation.recording.results import DeliveryRecorder, RereadRecorder, compute_digest
 from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.subscriber_behaviour import (
@@ -46,7 +46,8 @@ class VirtualSubscribers:
         self._intersections: list[int] = context.layout.intersection_ids.tolist()
         self._scheduler = scheduler
         self._processes = processes
-        self._recorder = ResultRecorder(context, records)
+        self._deliveries = DeliveryRecorder(context, records)
+        self._rereads = RereadRecorder(records)
         self._stalls = SubscriberStalls(context)
         self._request_ids = itertools.count()
         self._reads: dict[int, _Read] = {}
@@ -62,7 +63,7 @@ class VirtualSubscribers:
         now_ns = self._scheduler.now_ns
         for intersection, data in self._render_results(decision.outcome, decision.frame).items():
             if not self._stalls.is_stalled(intersection, now_ns):
-                self._recorder.record_delivery(intersection, data, now_ns)
+                self._deliveries.record_delivery(intersection, data, now_ns)
 
     def receive_answer(self, answer: ReadAnswer) -> None:
         read = self._reads.pop(answer.request_id)
@@ -84,7 +85,8 @@ class VirtualSubscribers:
             scheduler.now_ns < read.requested_ns + _READ_TIMEOUT_NS for read in self._reads.values()
         ):
             scheduler.run_until(scheduler.now_ns + 10 * MILLISECOND_NS)
-        self._recorder.flush()
+        self._deliveries.flush()
+        self._rereads.flush()
 
     def _reread_sample(self, sample: RereadSample) -> None:
         if nodes := sorted(self._processes):
@@ -110,6 +112,6 @@ class VirtualSubscribers:
         for intersection in read.intersections:
             digest = digests.get(intersection)
             http_status = HTTPStatus.OK if digest else error_status
-            self._recorder.record_reread(
+            self._rereads.record_reread(
                 intersection, frame, read.node, read.requested_ns, http_status, digest
             )

@@ -1,0 +1,66 @@
+"""The world process, and the shared memory in which it prepares the poles' views."""
+
+import mmap
+import multiprocessing
+
+import numpy as np
+
+from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, TOKENS_PER_POLE
+from polefuse.evaluation.records import RecordBuffer
+from polefuse.pole.encoder import EncodedFrame
+from polefuse.simulation.recording.expectations import advance_recorded_world
+from polefuse.simulation.sector_context import SectorContext
+from polefuse.simulation.world.objects import RecordArray
+from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame
+
+_SLOT_COUNT = 24
+# The poles take a view before its capture, and read it until its frame closes.
+_RETAINED_SLOT_COUNT = LATEST_CLOSE_NS // FRAME_PERIOD_NS + 3
+# Slots are freed in batches, so that the world computes several frames on warm caches.
+_BATCH_SLOT_COUNT = 5
+
+
+class ViewRing:
+    """A ring buffer of frames for one writer and one reader, both forked after its creation."""
+
+    def __init__(self, pole_count: int, token_width: int) -> None:
+        dtype = np.dtype(
+            [
+                ("tokens", np.float16, (pole_count, TOKENS_PER_POLE, token_width)),
+                ("salience", np.float32, (pole_count, TOKENS_PER_POLE)),
+                ("location_xy_m", np.float32, (pole_count, TOKENS_PER_POLE, 2)),
+            ]
+        )
+        self._slots: RecordArray = np.frombuffer(mmap.mmap(-1, _SLOT_COUNT * dtype.itemsize), dtype)
+        self._views = [
+            list(map(EncodedFrame, slot["tokens"], slot["salience"], slot["location_xy_m"]))
+            for slot in self._slots
+        ]
+        context = multiprocessing.get_context("fork")
+        self._free_slots = context.Semaphore(_SLOT_COUNT - _RETAINED_SLOT_COUNT)
+        self._filled_slots = context.Semaphore(0)
+        self._read_count = 0
+
+    def write_frame(self, frame: WorldFrame) -> None:
+        """Copy frame into the ring, waiting for a free slot."""
+        self._free_slots.acquire()
+        self._slots[frame.step % _SLOT_COUNT] = frame.tokens, frame.salience, frame.location_xy_m
+        self._filled_slots.release()
+
+    def read_views(self) -> list[EncodedFrame]:
+        """Return each pole's view of the next frame, waiting until it has been written."""
+        self._filled_slots.acquire()
+        views = self._views[self._read_count % _SLOT_COUNT]
+        self._read_count += 1
+        if self._read_count % _BATCH_SLOT_COUNT == 0:
+            for _ in range(_BATCH_SLOT_COUNT):
+                self._free_slots.release()
+        return views
+
+
+def run_world(
+    context: SectorContext, world: SectorWorld, ring: ViewRing, records: RecordBuffer
+) -> None:
+    """Write every frame of the run to ring, and record the ground truth."""
+    for _ in range(context.start_ns, context.end_ns + FRAME_PERIOD_NS, FRAME_PERIOD_NS):
+        ring.write_frame(advance_recorded_world(world, context, records))
