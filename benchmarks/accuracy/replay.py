@@ -39,6 +39,7 @@ from polefuse.wire.plan import Plan, allocate_plan
 from polefuse.wire.sizes import (
     MAX_DATA_DATAGRAMS,
     MAX_DATAGRAM_TOKEN_BYTES,
+    MAX_SUMMARY_BYTES,
     PARITY_HEADER_BYTES,
     PROTECTION_NONE,
     PROTECTION_PARITY,
@@ -98,6 +99,13 @@ def split_upload(pole: int, grant: Grant, selection: Selection) -> tuple[Upload,
 def convert_to_arrivals(datagrams: list[Datagram]) -> Arrivals:
     offsets_ns, poles, ordinals, wire_bytes = np.array(datagrams, np.int64).reshape(-1, 4).T.copy()
     return Arrivals(poles, ordinals, wire_bytes, offsets_ns)
+
+
+def tabulate_summaries(summaries: dict[int, bytes], pole_count: int) -> tuple[np.ndarray, ...]:
+    """Return a FrameBatch's summaries and summary_lengths from summaries by pole row."""
+    parts = [summaries.get(pole, b"") for pole in range(pole_count)]
+    content = np.array(parts, f"S{MAX_SUMMARY_BYTES}").view(np.uint8).reshape(pole_count, -1)
+    return content, np.fromiter(map(len, parts), np.int64)
 
 
 def find_readable_ordinals(upload: Upload, ordinals: set[int]) -> set[int]:
@@ -230,11 +238,13 @@ class Replay:
         poles, indices, rates = collect_tokens(uploads, readable)
         payload = encode_tokens(self.bundle, self.recording.tokens[frame, poles, indices], rates)
         measurements = decode_measurements(self.bundle, payload, rates.cumsum() - rates, rates)
-        summaries = {pole: uploads[pole].selection.summary for pole in readable}
+        summaries = tabulate_summaries(
+            {pole: uploads[pole].selection.summary for pole in readable}, len(is_complete)
+        )
         arrivals, late = map(
             convert_to_arrivals, (delivered[:on_time_count], delivered[on_time_count:])
         )
-        batch = FrameBatch(frame, poles, indices, measurements, summaries, is_complete, arrivals)
+        batch = FrameBatch(frame, poles, indices, measurements, *summaries, is_complete, arrivals)
         coverage = self.planner.compute_coverage(plan, batch)
         fused = self.fusion.fuse_frame(frame, poles, indices, measurements, coverage)
         self.planner.observe_frame(plan, batch, fused.token_slots)
@@ -242,9 +252,7 @@ class Replay:
             late_ordinals: dict[int, set[int]] = {}
             for _, pole, ordinal, _ in delivered[on_time_count:]:
                 late_ordinals.setdefault(pole, set()).add(ordinal)
-            self.planner.observe_late(
-                frame, plan, late, *collect_tokens(uploads, late_ordinals)[:2]
-            )
+            self.planner.observe_late(frame, late, *collect_tokens(uploads, late_ordinals)[:2])
         self._evidence_frames[self.layout.pole_intersection_rows[list(readable)]] = frame
         self._record_predictions(frame, fused.objects, fused.hazards)
         self.totals.update(

@@ -34,7 +34,7 @@ def test_selections_stay_within_grants(policy, bundle, budget_mbit_s):
             assert replay.recording.salience[frame, pole, indices].all()
 
 
-@pytest.mark.parametrize(("bundle", "budget_mbit_s"), [("dense", 7), ("compact", 7)])
+@pytest.mark.parametrize(("bundle", "budget_mbit_s"), [("dense", 7), ("compact", 0.7)])
 def test_silent_poles_lose_their_bytes_within_one_second(bundle, budget_mbit_s):
     cut = {"kind": "cut_poles", "at_s": 1, "fraction": 0.25, "pattern": "one_per_intersection"}
     replay, _ = run_replay(budget_mbit_s, bundle, events=[cut])
@@ -45,9 +45,23 @@ def test_silent_poles_lose_their_bytes_within_one_second(bundle, budget_mbit_s):
     assert after[~is_cut].sum() > 0.9 * before[~is_cut].sum()
 
 
+def test_full_grants_are_one_repeatable_plan_while_nothing_changes():
+    replay, _ = run_replay(7)
+    plans = [plan for plan, _ in replay.history[select_frames(0, 10)]]
+    assert len({id(plan) for plan in plans}) <= len(plans) // 10
+    assert plans[-1].is_repeatable.all() and plans[-1].byte_limits.all()
+
+
+def test_silent_pole_keeps_its_full_grant_and_delays_no_close():
+    cut = {"kind": "cut_poles", "at_s": 1, "fraction": 0.25, "pattern": "one_per_intersection"}
+    replay, result = run_replay(7, events=[cut])
+    assert replay.get_byte_limits()[select_frames(0, 10)].all()
+    assert np.median(result.close_offsets_ns) <= TARGET_CLOSE_NS
+
+
 def test_returning_poles_are_served_within_two_seconds_without_hellos():
     cut = {"kind": "cut_poles", "at_s": 0, "duration_s": 5, "fraction": 1, "pattern": "random"}
-    replay, _ = run_replay(7, events=[cut])
+    replay, _ = run_replay(7, "dense", events=[cut])
     is_served = np.array([plan.hint_lengths > 0 for plan, _ in replay.history])
     assert not is_served[select_frames(2, 5)].any()
     assert is_served[select_frames(5, 7)].any(axis=0).all()
@@ -66,7 +80,7 @@ def test_planner_backs_off_to_the_capacity(bundle, budget_mbit_s, fraction):
 def test_loss_and_delay_without_congestion_do_not_collapse_the_budget():
     event = {"kind": "set_radio", "at_s": 0, "loss": 0.4, "delay_ms": 50}
     replay, _ = run_replay(3, "dense", events=[event])
-    assert replay.planner.capacity.limit_budget(replay.budget_bytes) > 0.6 * replay.budget_bytes
+    assert replay.planner.radio.limit_budget(replay.budget_bytes) > 0.6 * replay.budget_bytes
 
 
 def test_close_rule_waits_longer_only_for_a_worse_radio():

@@ -2,9 +2,10 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from benchmarks.accuracy.replay import tabulate_summaries
 from polefuse.codec.decoding import read_measurements
-from polefuse.constants import TOKENS_PER_POLE
 from polefuse.planner.hints import DISTANCE_UNIT_M, HINT_HEADER, PREDICTION, encode_priority
+from polefuse.planner.observations import FrameBatch
 from polefuse.planner.token_history import decode_summaries
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
@@ -46,6 +47,12 @@ def select_once(encoded, grant):
     return TokenSelector(load_cached_bundle("compact")).select_tokens(100, encoded, grant)
 
 
+def decode_coverage(grant, summary):
+    no_rows, summaries = np.zeros(0, np.int64), tabulate_summaries({0: summary}, 1)
+    batch = FrameBatch(0, no_rows, no_rows, None, *summaries, np.ones(1, bool), None)
+    return decode_summaries(grant.hint[None], batch).coverage
+
+
 def test_wildcard_goes_to_the_most_valuable_prediction():
     encoded = get_busiest_view()
     indices, predictions = predict_tokens(encoded)
@@ -69,20 +76,18 @@ def test_summary_reports_ended_and_replaced_candidates():
     encoded.location_xy_m[sent[1]] += 30
     grant = build_grant(0, query_mask=np.bitwise_or.reduce(1 << sent))
     summary = selector.select_tokens(101, encoded, grant).summary
-    is_sent = np.zeros((1, TOKENS_PER_POLE), np.bool_)
-    coverage = decode_summaries(grant.hint[None], {0: summary}, np.ones(1, bool), is_sent).coverage
+    coverage = decode_coverage(grant, summary)
     assert len(summary) == 3
     assert set(np.flatnonzero(coverage.absent_tokens)) == set(sent[:2])
     assert set(np.flatnonzero(coverage.is_token_alive)) == set(sent[2:])
 
 
 @settings(derandomize=True, deadline=None)
-@given(summary=st.binary(max_size=20), query_mask=st.integers(0, 2**63 - 1))
+@given(summary=st.binary(max_size=16), query_mask=st.integers(0, 2**63 - 1))
 def test_summary_of_the_wrong_length_is_ignored(summary, query_mask):
-    hints, is_sent = build_grant(0, b"", query_mask).hint[None], np.zeros((1, 64), np.bool_)
-    decoded = decode_summaries(hints, {0: summary}, np.ones(1, bool), is_sent)
+    coverage = decode_coverage(build_grant(0, b"", query_mask), summary)
     is_valid = len(summary) == 1 + (query_mask.bit_count() + 7) // 8
-    reported = decoded.coverage.absent_tokens + decoded.coverage.is_token_alive
+    reported = coverage.absent_tokens + coverage.is_token_alive
     assert reported.sum() == is_valid * query_mask.bit_count()
 
 

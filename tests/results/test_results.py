@@ -77,8 +77,8 @@ def test_sector_abstain_has_unknown_evidence_age():
     assert (result.abstain_reason, result.evidence_age_ms) == ("outage", None)
 
 
-def test_version_1_outcome_renders_the_same_bytes():
-    fixture = json.loads(Path(__file__).with_name("outcome_version_1.json").read_text())
+def test_version_2_outcome_renders_the_same_bytes():
+    fixture = json.loads(Path(__file__).with_name("outcome_version_2.json").read_text())
     lines = render_results(bytes.fromhex(fixture["packed"]), FRAME)
     assert [line.decode() for line in lines.values()] == fixture["lines"]
 

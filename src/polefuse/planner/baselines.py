@@ -153,9 +153,9 @@ class SectorTopKPolicy(EqualSharePolicy):
         self._scores = np.zeros((layout.pole_count, 1)) + MAX_PRIORITY - _RANKS
 
     def observe_frame(self, feedback: Feedback) -> None:
-        poles = np.flatnonzero(feedback.summaries.lengths)
-        content = feedback.summaries.content[poles].astype(np.float64)
-        token_counts = feedback.is_received[poles].sum(axis=1) + content[:, 0]
+        poles = np.flatnonzero(feedback.summaries.is_valid)
+        content = feedback.batch.summaries[poles].astype(np.float64)
+        token_counts = feedback.summaries.is_sent[poles].sum(axis=1) + content[:, 0]
         quantiles = content[:, 1 : 1 + SALIENCE_QUANTILE_COUNT]
         # Interpolate between the quantiles, and extrapolate for tokens that may appear.
         last_ranks = np.maximum(token_counts - 1, 1)[:, None]

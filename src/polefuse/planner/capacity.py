@@ -1,19 +1,18 @@
-"""Estimates the capacity of a sector's shared uplink, to back off when it is below the budget."""
+"""Estimates the capacity of a sector's shared uplink, to back off when it is below the budget.
 
-import math
-import statistics
-from collections import deque
+The byte limit falls to the measured arrival rate while a queue is standing. Loss alone never lowers
+it, because radio loss says nothing about congestion. A long delay spike is harmless: its datagrams
+arrive at the pacing rate, which exceeds the limit.
+"""
+
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
-from polefuse.jit import kernel
-from polefuse.planner.observations import Arrivals
-from polefuse.planner.reachability import INITIAL_LOSS
-from polefuse.wire.plan import Plan
-from polefuse.wire.sizes import MAX_DATA_DATAGRAMS
+from polefuse.jit import inline_kernel, kernel
+from polefuse.planner.value import Record, Records
 
 # Uploads are paced this much faster than the estimate, so their arrival rate can exceed it.
 PACING_GAIN: Final = 1.25
@@ -36,95 +35,93 @@ STRAGGLER_FRACTION: Final = 0.2  # of a frame's datagrams, left out of its arriv
 MAX_LOSS: Final = 0.5
 MIN_BUDGET_FRACTION: Final = 0.005
 
-
-class CapacityEstimate:
-    """Lowers the byte limit to the measured arrival rate while a queue is standing.
-
-    Loss alone never lowers it, because radio loss says nothing about congestion. A long delay
-    spike is harmless: its datagrams arrive at the pacing rate, which exceeds the limit.
-    """
-
-    def __init__(self) -> None:
-        self._capacity_bytes = math.inf  # per frame
-        self._base_delay_ns = INITIAL_BASE_DELAY_NS
-        self._open_frames: dict[int, tuple[Plan, list[Arrivals]]] = {}
-        self._completed_frame = -1
-        self._queued_frames: deque[bool] = deque(maxlen=WINDOW_FRAMES)
-        self._uncongested_loss = INITIAL_LOSS
-        self._arrival_rates: deque[float] = deque(maxlen=WINDOW_FRAMES)  # bytes per frame
-
-    def limit_budget(self, budget_bytes: int) -> int:
-        """Return the bytes per frame that the link is expected to carry, at most budget_bytes."""
-        return int(min(budget_bytes, max(self._capacity_bytes, MIN_BUDGET_FRACTION * budget_bytes)))
-
-    def add_arrivals(self, frame: int, plan: Plan, arrivals: Arrivals) -> None:
-        """Store datagrams of frame, on time or late, until the frame is completed."""
-        if frame > self._completed_frame:
-            self._open_frames.setdefault(frame, (plan, []))[1].append(arrivals)
-
-    def complete_frames(self, last_frame: int) -> None:
-        """Update the estimate from the stored frames up to last_frame."""
-        self._completed_frame = last_frame
-        for frame in sorted(key for key in self._open_frames if key <= last_frame):
-            plan, parts = self._open_frames.pop(frame)
-            self._update_estimate(plan, Arrivals(*map(np.concatenate, zip(*parts, strict=True))))
-
-    def _update_estimate(self, plan: Plan, arrivals: Arrivals) -> None:
-        sample_count, min_delay_ns, growth_ns, arrival_rate, loss = _measure_frame(
-            plan, arrivals, arrivals.offsets_ns.argsort(kind="stable")
-        )
-        if sample_count < MIN_SAMPLE_DATAGRAMS:
-            self._capacity_bytes *= GROWTH_FACTOR
-            return
-        self._arrival_rates.append(arrival_rate)
-        self._base_delay_ns = min(self._base_delay_ns + BASE_DELAY_DRIFT_NS, min_delay_ns)
-        is_standing = min_delay_ns > self._base_delay_ns + STANDING_QUEUE_NS
-        is_queued = growth_ns > (MIN_GROWTH_NS if is_standing else SUFFICIENT_GROWTH_NS)
-        self._queued_frames.append(is_queued)
-        # A datagram that is lost in the air has occupied the link too.
-        link_rate = statistics.median(self._arrival_rates) / (1 - self._uncongested_loss)
-        if sum(self._queued_frames) >= CONGESTED_FRAME_COUNT:
-            self._capacity_bytes = DRAIN_FACTOR * link_rate
-        elif not is_queued:
-            self._uncongested_loss += LOSS_SMOOTHING * (
-                min(loss, MAX_LOSS) - self._uncongested_loss
-            )
-            grown_bytes = GROWTH_FACTOR * self._capacity_bytes
-            self._capacity_bytes = max(grown_bytes, DRAIN_FACTOR * link_rate)
+CAPACITY: Final = np.dtype(
+    [
+        ("limit_bytes", "f8"),  # per frame; infinite until the link is first congested
+        ("base_delay_ns", "i8"),
+        ("uncongested_loss", "f8"),
+        ("measured_frame_count", "i8"),
+        # Ring buffers over the newest measured frames.
+        ("arrival_rates", "f8", WINDOW_FRAMES),  # bytes per frame
+        ("is_queued", "u1", WINDOW_FRAMES),
+    ],
+    align=True,
+)
+# One per data datagram of a frame, in order of arrival.
+SAMPLE: Final = np.dtype([("send_ns", "i8"), ("arrival_ns", "i8"), ("wire_bytes", "i8")])
 
 
-@kernel
-def _measure_frame(
-    plan: Plan, arrivals: Arrivals, arrival_order: NDArray[np.int64]
-) -> tuple[int, int, int, float, float]:
-    """Return the data datagrams' count, least delay, its growth, bytes per frame period and loss.
+@inline_kernel
+def insert_sample(samples: Records, count: int, send_ns: int, arrival_ns: int, size: int) -> None:
+    """Insert a datagram of size wire bytes into samples[:count], keeping the order."""
+    while count and samples[count - 1]["arrival_ns"] > arrival_ns:
+        samples[count] = samples[count - 1]
+        count -= 1
+    sample = samples[count]
+    sample["send_ns"], sample["arrival_ns"], sample["wire_bytes"] = send_ns, arrival_ns, size
+
+
+@inline_kernel
+def _measure_samples(samples: Records) -> tuple[int, int, float]:
+    """Return the least delay of samples, its growth, and their bytes per frame period.
 
     The growth is how much the least delay among the later half of them exceeds the least of all.
     """
-    count = first_count = granted_count = send_sum_ns = 0
-    for pole, byte_limit in enumerate(plan.byte_limits):
-        granted_count += byte_limit > 0 and plan.hint_lengths[pole] > 0
-    for row in arrival_order:
-        if arrivals.ordinals[row] < MAX_DATA_DATAGRAMS:
-            arrival_order[count] = row
-            count, first_count = count + 1, first_count + (arrivals.ordinals[row] == 0)
-            send_sum_ns += plan.send_offsets_ns[arrivals.pole_rows[row]]
+    send_sum_ns = span_ns = span_bytes = 0
+    for sample in samples:
+        send_sum_ns += sample["send_ns"]
     min_delay_ns = later_delay_ns = SECOND_NS
-    span_ns = span_bytes = 0
-    for rank, row in enumerate(arrival_order[:count]):
-        send_ns, arrival_ns = (
-            plan.send_offsets_ns[arrivals.pole_rows[row]],
-            arrivals.offsets_ns[row],
-        )
-        min_delay_ns = min(min_delay_ns, arrival_ns - send_ns)
-        if send_ns * count >= send_sum_ns:
-            later_delay_ns = min(later_delay_ns, arrival_ns - send_ns)
-        if 0 < rank < count * (1 - STRAGGLER_FRACTION):
-            span_ns = arrival_ns - arrivals.offsets_ns[arrival_order[0]]
-            span_bytes += arrivals.wire_bytes[row]
+    for rank, sample in enumerate(samples):
+        delay_ns = sample["arrival_ns"] - sample["send_ns"]
+        min_delay_ns = min(min_delay_ns, delay_ns)
+        if sample["send_ns"] * len(samples) >= send_sum_ns:
+            later_delay_ns = min(later_delay_ns, delay_ns)
+        if 0 < rank < len(samples) * (1 - STRAGGLER_FRACTION):
+            span_ns = sample["arrival_ns"] - samples[0]["arrival_ns"]
+            span_bytes += sample["wire_bytes"]
     arrival_rate = span_bytes * FRAME_PERIOD_NS / max(span_ns, 1)
-    loss = max(1 - first_count / max(granted_count, 1), 0.0)
-    return count, min_delay_ns, later_delay_ns - min_delay_ns, arrival_rate, loss
+    return min_delay_ns, later_delay_ns - min_delay_ns, arrival_rate
+
+
+@inline_kernel
+def _find_median(values: NDArray[np.float64]) -> float:
+    """Return the upper median. Compiling np.median takes several seconds."""
+    median = -np.inf
+    for value in values:
+        lower_count = 0
+        for other in values:
+            lower_count += other < value
+        if lower_count <= len(values) // 2:
+            median = max(median, value)
+    return median
+
+
+@kernel
+def update_capacity(capacity: Record, samples: Records, loss: float) -> None:
+    """Learn from all samples of one frame, in which a fraction loss of the uploads was lost."""
+    if len(samples) < MIN_SAMPLE_DATAGRAMS:
+        capacity["limit_bytes"] *= GROWTH_FACTOR
+        return
+    min_delay_ns, growth_ns, arrival_rate = _measure_samples(samples)
+    capacity["base_delay_ns"] = min(capacity["base_delay_ns"] + BASE_DELAY_DRIFT_NS, min_delay_ns)
+    is_standing = min_delay_ns > capacity["base_delay_ns"] + STANDING_QUEUE_NS
+    is_queued = growth_ns > (MIN_GROWTH_NS if is_standing else SUFFICIENT_GROWTH_NS)
+    position = capacity["measured_frame_count"] % WINDOW_FRAMES
+    capacity["arrival_rates"][position], capacity["is_queued"][position] = arrival_rate, is_queued
+    capacity["measured_frame_count"] += 1
+    queued_count = 0
+    for position in range(WINDOW_FRAMES):
+        queued_count += capacity["is_queued"][position]
+    link_rate = _find_median(capacity["arrival_rates"][: capacity["measured_frame_count"]])
+    # A datagram that is lost in the air has occupied the link too.
+    link_rate /= 1 - capacity["uncongested_loss"]
+    if queued_count >= CONGESTED_FRAME_COUNT:
+        capacity["limit_bytes"] = DRAIN_FACTOR * link_rate
+    elif not is_queued:
+        error = min(loss, MAX_LOSS) - capacity["uncongested_loss"]
+        capacity["uncongested_loss"] += LOSS_SMOOTHING * error
+        grown_bytes = GROWTH_FACTOR * capacity["limit_bytes"]
+        capacity["limit_bytes"] = max(grown_bytes, DRAIN_FACTOR * link_rate)
 
 
 @kernel

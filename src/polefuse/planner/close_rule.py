@@ -1,18 +1,16 @@
-"""Decides when waiting for a frame's outstanding uploads stops paying."""
+"""Decides when waiting for a frame's outstanding uploads stops paying.
 
-import math
+It is an optimal-stopping rule over the measured distribution of uplink delays.
+"""
+
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
-from polefuse.jit import kernel
-from polefuse.planner.hints import decode_priority, get_hint_headers
-from polefuse.planner.observations import Arrivals
-from polefuse.planner.value import Records
-from polefuse.wire.plan import Plan
-from polefuse.wire.sizes import PROTECTION_NONE
+from polefuse.jit import inline_kernel, kernel
+from polefuse.planner.value import Record, Records
 
 # Closing by this offset leaves time to fuse, commit and publish within 100 ms of capture.
 TARGET_CLOSE_NS: Final = 75 * MILLISECOND_NS
@@ -27,40 +25,59 @@ HISTORY_DECAY: Final = 0.995  # per frame
 # frame waits under any history, and at full weight it would make the following frames wait too.
 SPIKE_QUANTILE: Final = 0.7
 SPIKE_WEIGHT: Final = 0.05
-LATE_FRAMES: Final = 2  # for which late datagrams are still counted
 
-# One per pole. A repeat changes the distribution of delays, so each case has its own histogram.
-_UPLOAD: Final = np.dtype([("send_offset_ns", "i8"), ("priority", "i8"), ("histogram", "i8")])
-_HISTOGRAM_COUNT: Final = 2
+# One per value of an UPLOAD's histogram field.
+DELAY_HISTOGRAM: Final = np.dtype(
+    [
+        ("counts", "f8", BIN_COUNT),  # bin b counts delays in [b - 1, b) * BIN_NS
+        ("expected_count", "f8"),  # of uploads, lost ones included
+        ("cdf", "f8", BIN_COUNT),
+    ]
+)
+HISTOGRAM_COUNT: Final = 2
 # The prior, uniform with 50% loss, keeps a share so that a delay never seen before is waited for.
-_PRIOR_CDF: Final = np.linspace(0, 0.5, BIN_COUNT)
+_PRIOR_PROBABILITY_PER_BIN: Final = 0.5 / (BIN_COUNT - 1)
 _PRIOR_COUNT: Final = 8
 _PRIOR_SHARE: Final = 0.02
 
 
+@inline_kernel
+def _update_cdf(histogram: Record) -> None:
+    total = 0.0
+    for delay_bin in range(BIN_COUNT):
+        total += histogram["counts"][delay_bin]
+        histogram["cdf"][delay_bin] = total
+    total = max(total, histogram["expected_count"])
+    prior_count = _PRIOR_COUNT + _PRIOR_SHARE * total
+    for delay_bin in range(BIN_COUNT):
+        count = histogram["cdf"][delay_bin] + prior_count * _PRIOR_PROBABILITY_PER_BIN * delay_bin
+        histogram["cdf"][delay_bin] = count / (total + prior_count)
+
+
 @kernel
-def _find_best_close_ns(
+def find_best_close_ns(
+    histograms: Records,
+    links: Records,
     uploads: Records,
     is_complete: NDArray[np.bool_],
-    delay_cdfs: NDArray[np.float64],
     now_offset_ns: int,
 ) -> int:
     """Return the offset that maximizes the expected value received minus the cost of waiting."""
+    for histogram in histograms:
+        _update_cdf(histogram)
     now_bin = now_offset_ns // BIN_NS
     expected_values = np.zeros(BIN_COUNT)
     total_value = 1e-30
     for pole, upload in enumerate(uploads):
-        # The greedy order credits a slot's first token with a gain that others can replace.
-        value = math.sqrt(decode_priority(upload["priority"])) if upload["priority"] else 0.0
+        value = 0.0 if links[pole]["is_silent"] else upload["value"]
         total_value += value
         if is_complete[pole] or not value:
             continue
+        cdf = histograms[upload["histogram"]]["cdf"]
         send_bin = (upload["send_offset_ns"] + BIN_NS - 1) // BIN_NS
-        elapsed_probability = delay_cdfs[upload["histogram"], max(now_bin - send_bin, 0)]
+        elapsed_probability = cdf[max(now_bin - send_bin, 0)]
         for close_bin in range(max(now_bin, send_bin) + 1, BIN_COUNT):
-            probability = (
-                delay_cdfs[upload["histogram"], close_bin - send_bin] - elapsed_probability
-            )
+            probability = cdf[close_bin - send_bin] - elapsed_probability
             expected_values[close_bin] += value * probability / (1 - elapsed_probability)
     best_close_ns, best_surplus = now_offset_ns, 0.0
     for close_bin in range(now_bin + 1, BIN_COUNT):
@@ -74,83 +91,25 @@ def _find_best_close_ns(
 
 
 @kernel
-def _count_delays(
-    counts: NDArray[np.float64],
-    awaited: Records,
-    pole_rows: NDArray[np.int64],
-    offsets_ns: NDArray[np.int64],
-    weight: float,
-) -> None:
-    for row, pole in enumerate(pole_rows):
-        upload = awaited[pole]
-        delay_bin = max((offsets_ns[row] - upload["send_offset_ns"]) // BIN_NS + 1, 1)
-        if upload["priority"] and delay_bin < BIN_COUNT:
-            counts[upload["histogram"], delay_bin] += weight
-            upload["priority"] = 0
+def count_expected_uploads(histograms: Records, uploads: Records, min_delay_ns: int) -> float:
+    """Add a frame whose fastest datagram took min_delay_ns; return the weight of its delays."""
+    faster_count = total_count = 0.0
+    for histogram in histograms:
+        histogram["expected_count"] *= HISTORY_DECAY
+        for delay_bin in range(BIN_COUNT):
+            count = histogram["counts"][delay_bin]
+            histogram["counts"][delay_bin] = HISTORY_DECAY * count
+            total_count += count
+            faster_count += count * (delay_bin * BIN_NS <= min_delay_ns)
+    weight = SPIKE_WEIGHT if faster_count > SPIKE_QUANTILE * total_count else 1.0
+    for upload in uploads:
+        histograms[upload["histogram"]]["expected_count"] += weight * (upload["value"] > 0)
+    return weight
 
 
-class CloseRule:
-    """An optimal-stopping rule over the measured distribution of uplink delays."""
-
-    def __init__(self) -> None:
-        # Bin b counts delays in [b - 1, b) * BIN_NS.
-        self._delay_counts = np.zeros((_HISTOGRAM_COUNT, BIN_COUNT))
-        self._expected_counts = np.zeros(_HISTOGRAM_COUNT)
-        self._delay_cdfs = self._compute_cdfs()
-        self._awaited_uploads: dict[int, tuple[Records, float]] = {}  # by frame, with its weight
-        self._described: tuple[Plan, Records] | None = None
-
-    def observe_frame(self, frame: int, plan: Plan, arrivals: Arrivals) -> None:
-        """Count the uploads that plan expected, and the arrivals before frame closed."""
-        uploads = self._describe_uploads(plan).copy()
-        weight = SPIKE_WEIGHT if self._is_in_spike(plan, arrivals) else 1.0
-        self._awaited_uploads = {
-            key: value for key, value in self._awaited_uploads.items() if key >= frame - LATE_FRAMES
-        } | {frame: (uploads, weight)}
-        self._delay_counts *= HISTORY_DECAY
-        self._expected_counts *= HISTORY_DECAY
-        self._expected_counts += weight * np.bincount(
-            uploads["histogram"], uploads["priority"] > 0, _HISTOGRAM_COUNT
-        )
-        self.add_arrivals(frame, arrivals)
-        self._delay_cdfs = self._compute_cdfs()
-
-    def add_arrivals(self, frame: int, arrivals: Arrivals) -> None:
-        """Count the delay of each pole's first datagram of frame, which may be a repeat."""
-        if frame in self._awaited_uploads:
-            awaited, weight = self._awaited_uploads[frame]
-            _count_delays(
-                self._delay_counts, awaited, arrivals.pole_rows, arrivals.offsets_ns, weight
-            )
-
-    def compute_close_offset_ns(
-        self, plan: Plan, is_complete: NDArray[np.bool_], now_offset_ns: int
-    ) -> int:
-        """Return the offset from capture at which to close; now_offset_ns means at once."""
-        if now_offset_ns >= LATEST_CLOSE_NS:
-            return LATEST_CLOSE_NS
-        uploads = self._describe_uploads(plan)
-        return _find_best_close_ns(uploads, is_complete, self._delay_cdfs, max(now_offset_ns, 0))
-
-    def _is_in_spike(self, plan: Plan, arrivals: Arrivals) -> bool:
-        delays_ns = arrivals.offsets_ns - plan.send_offsets_ns[arrivals.pole_rows]
-        fastest_bin = max(delays_ns.min(initial=LATEST_CLOSE_NS) // BIN_NS, 0)
-        faster_count = self._delay_counts[:, : fastest_bin + 1].sum()
-        return bool(faster_count > SPIKE_QUANTILE * self._delay_counts.sum())
-
-    def _describe_uploads(self, plan: Plan) -> Records:
-        """The priority is 0 for a pole without a grant, and for a probe of a silent pole."""
-        if self._described is None or self._described[0] is not plan:
-            uploads = np.empty(len(plan.byte_limits), _UPLOAD)
-            uploads["send_offset_ns"] = plan.send_offsets_ns
-            uploads["priority"] = get_hint_headers(plan.hints)["upload_priority"]
-            uploads["priority"] *= plan.byte_limits > 0
-            uploads["histogram"] = plan.protections != PROTECTION_NONE
-            self._described = plan, uploads
-        return self._described[1]
-
-    def _compute_cdfs(self) -> NDArray[np.float64]:
-        counts = self._delay_counts.cumsum(axis=1)
-        totals = np.maximum(self._expected_counts, counts[:, -1])[:, None]
-        prior_counts = _PRIOR_COUNT + _PRIOR_SHARE * totals
-        return np.asarray((counts + prior_counts * _PRIOR_CDF) / (totals + prior_counts))
+@inline_kernel
+def count_delay(histograms: Records, upload: Record, arrival_offset_ns: int, weight: float) -> None:
+    """Add the delay of the first datagram of upload to arrive, which may be a repeat."""
+    delay_bin = max((arrival_offset_ns - upload["send_offset_ns"]) // BIN_NS + 1, 1)
+    if upload["value"] and delay_bin < BIN_COUNT:
+        histograms[upload["histogram"]]["counts"][delay_bin] += weight

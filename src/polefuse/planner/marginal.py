@@ -16,12 +16,10 @@ from polefuse.planner.allocation import (
     allocate_bytes,
 )
 from polefuse.planner.candidates import build_candidates, build_geometry
-from polefuse.planner.full_grants import FullGrants
 from polefuse.planner.grants import add_wildcards, write_hints, write_token_rates
 from polefuse.planner.hints import (
     HINT_HEADER,
     RANK_BY_PREDICTIONS,
-    UNLIMITED_RANGE,
     encode_priority,
 )
 from polefuse.planner.parameters import GrantRules, LossWeights, SensorPrior, read_parameters
@@ -71,11 +69,7 @@ class MarginalPolicy(Policy):
         self._prior = read_parameters(SensorPrior, bundle.planner_parameters)
         self._rules = read_parameters(GrantRules, bundle.planner_parameters)
         self._rates, self._rate_table = _select_rates(bundle, self._rules)
-        max_range_m = int(
-            min(max(self._prior.camera_range_m, self._prior.radar_range_m), UNLIMITED_RANGE)
-        )
-        self._full_grants = FullGrants(layout, bundle, self._rules, max_range_m)
-        self._hint_header = _build_hint_header(self._rules, max_range_m, self._rates[0])
+        self._hint_header = _build_hint_header(self._rules, self._prior.max_range_m, self._rates[0])
         self._geometry = build_geometry(layout, self._prior)
         self._sightings = create_sightings(slot_count, self._geometry.columns)
         self._pending = np.zeros((slot_count, PLAN_LEAD_FRAMES), PENDING)
@@ -84,8 +78,6 @@ class MarginalPolicy(Policy):
         self._gain_per_byte = MAX_GAIN_PER_BYTE
 
     def draft_plan(self, request: PlanRequest) -> tuple[Plan, NDArray[np.int64]]:
-        if request.budget_bytes >= self._full_grants.min_budget_bytes:
-            return self._full_grants.draft_plan(request)
         frame, rules = request.frame, self._scale_novelty(request.budget_bytes)
         self._hint_header["novelty_priority"] = encode_priority(rules.novelty_value)
         targets, target_offsets, object_counts = build_targets(
@@ -139,10 +131,12 @@ class MarginalPolicy(Policy):
         if frame not in self._requests:
             return
         requests = self._requests.pop(frame)
-        record_requests(self._sightings, *requests, summaries.lengths, summaries.content, frame)
+        record_requests(
+            self._sightings, *requests, summaries.is_valid, feedback.batch.summaries, frame
+        )
         is_absent = summaries.coverage.absent_tokens > 0
         self._record_tokens(frame, feedback.previous_tracked_tokens, is_absent, False, slots)
-        is_present = feedback.is_received | summaries.coverage.is_token_alive
+        is_present = summaries.is_sent | summaries.coverage.is_token_alive
         self._record_tokens(frame, feedback.tracked_tokens, is_present, True, slots)
 
     def observe_late_tokens(

@@ -1,6 +1,5 @@
 """What ingest reports to the planner, one array per field."""
 
-from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -25,6 +24,7 @@ class FrameBatch(NamedTuple):
     pole_rows: NDArray[np.int64]  # [token]
     token_indices: NDArray[np.int64]  # [token]
     measurements: Measurements  # [token]
-    summaries: Mapping[int, bytes]  # by pole row
+    summaries: NDArray[np.uint8]  # [pole, MAX_SUMMARY_BYTES]
+    summary_lengths: NDArray[np.int64]  # [pole], 0 without a summary
     is_complete: NDArray[np.bool_]  # [pole], every token that the pole sent has arrived
     arrivals: Arrivals

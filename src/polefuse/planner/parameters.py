@@ -6,6 +6,7 @@ from typing import Annotated, Any, Final, NamedTuple, TypeVar
 import msgspec
 
 from polefuse.errors import InputError
+from polefuse.planner.hints import UNLIMITED_RANGE
 
 Parameters = TypeVar("Parameters", bound=NamedTuple)
 Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
@@ -59,6 +60,11 @@ class SensorPrior(NamedTuple):
     sighting_memory_frames: Positive = 14.0  # time constant of a detection or a miss
     error_memory_frames: Positive = 2.0  # time constant of a pole's errors
     repeat_independence: Fraction = 0.34  # of two tokens of one pole with no time between them
+
+    @property
+    def max_range_m(self) -> int:
+        """The range beyond which a pole sends no token, as a hint states it."""
+        return int(min(max(self.camera_range_m, self.radar_range_m), UNLIMITED_RANGE))
 
 
 class GrantRules(NamedTuple):

@@ -30,7 +30,6 @@ class Feedback(NamedTuple):
 
     batch: FrameBatch
     summaries: Summaries
-    is_received: NDArray[np.bool_]  # [pole, token]
     slots: SlotView
     previous_tracked_tokens: Records  # [pole, token], before this frame
     tracked_tokens: Records

@@ -8,11 +8,9 @@ from numpy.typing import NDArray
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import (
-    EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
-    PLAN_LEAD_FRAMES,
     TOKENS_PER_POLE,
 )
 from polefuse.errors import InputError
@@ -24,14 +22,16 @@ from polefuse.planner.baselines import (
     SectorTopKPolicy,
     load_settings_table,
 )
-from polefuse.planner.capacity import CapacityEstimate, pace_uploads
-from polefuse.planner.close_rule import CloseRule
+from polefuse.planner.capacity import pace_uploads
+from polefuse.planner.full_grants import FullGrants
 from polefuse.planner.hints import get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.observations import Arrivals, FrameBatch
 from polefuse.planner.parameters import GrantRules, read_parameters
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
-from polefuse.planner.reachability import Reachability
+from polefuse.planner.probes import MAX_EARLY_PROBE_BUDGET_FRACTION, add_probes, select_probes
+from polefuse.planner.radio import RadioEstimate
+from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.token_history import (
     Summaries,
     compute_query_masks,
@@ -56,7 +56,6 @@ MAX_LEAD_FRAMES: Final = 20
 # Bytes that leave the link later than this before LATEST_CLOSE_NS miss the frame's last batch.
 DELIVERY_MARGIN_NS: Final = 31 * MILLISECOND_NS
 ON_TIME_LINK_FRACTION: Final = min((LATEST_CLOSE_NS - DELIVERY_MARGIN_NS) / FRAME_PERIOD_NS, 1.0)
-MAX_PROBE_BUDGET_FRACTION: Final = 0.1
 
 
 class FusionState(Protocol):
@@ -94,72 +93,48 @@ class SectorPlanner:
         self._probe_rate = int(bundle.rates[0])
         self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)
         self._tracked_tokens = create_tracked_tokens(layout.pole_count)
-        self._close_rule = CloseRule()
-        self._evidence_frames = np.zeros(layout.intersection_count, np.int64)
-        # The poles of each intersection that abstains unless the next frame has an upload.
-        self._required_pole_groups: list[NDArray[np.bool_]] = []
-        self._decoded: tuple[FrameBatch, Summaries, NDArray[np.bool_]] | None = None
-        self.reachability = Reachability(layout.pole_count)
-        self.capacity = CapacityEstimate()
+        self.radio = RadioEstimate(layout.pole_intersection_rows)
+        is_marginal = isinstance(policy, MarginalPolicy)
+        self._full_grants = FullGrants(layout, bundle, self.radio) if is_marginal else None
+        self._is_choosing = True  # the newest plan came from the policy, which needs feedback
+        self._decoded: tuple[FrameBatch, Summaries] | None = None
 
-    def plan_frame(self, frame: int, budget_bytes: int, reachable: NDArray[np.bool_]) -> Plan:
-        """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes."""
-        link_bytes = self.capacity.limit_budget(max(int(budget_bytes), 0))
+    def plan_frame(self, frame: int, budget_bytes: int, is_reachable: NDArray[np.bool_]) -> Plan:
+        """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes.
+
+        The caller must not modify the plan, which may be returned again.
+        """
+        link_bytes = self.radio.limit_budget(max(int(budget_bytes), 0))
         budget_bytes = int(ON_TIME_LINK_FRACTION * link_bytes)
-        probes = (self.reachability.select_early_probes(frame) & reachable).nonzero()[0]
-        probes = probes[: int(MAX_PROBE_BUDGET_FRACTION * budget_bytes) // self._probe_bytes]
-        request = PlanRequest(
-            frame,
-            min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
-            budget_bytes - len(probes) * self._probe_bytes,
-            self.reachability.compute_arrival_probabilities() * reachable,
-            self._fusion.pole_health.weights,
-            self._fusion.slots,
-            self._tracked_tokens,
-            compute_query_masks(
-                self._tracked_tokens, self._fusion.slots.existence, self._rules.max_query_existence
-            ),
-        )
-        plan, expected_bytes = self._policy.draft_plan(request)
-        headers = get_hint_headers(plan.hints)
-        headers["query_mask"] = request.query_masks
-        order = headers["upload_priority"].argsort(kind="stable")
-        pace_uploads(
-            plan.send_offsets_ns, order, self._intersection_rows, expected_bytes, link_bytes
-        )
-        if self.reachability.is_silent.any():
-            self._add_probes(plan, probes)
-            probes = np.flatnonzero(self.reachability.select_periodic_probes(frame) & reachable)
-            spare_bytes = budget_bytes - int(plan.byte_limits.sum())
-            self._add_probes(plan, np.roll(probes, frame)[: spare_bytes // self._probe_bytes])
+        if self._full_grants and budget_bytes >= self._full_grants.min_budget_bytes:
+            self._is_choosing = False
+            return self._full_grants.update_plan(budget_bytes, link_bytes, is_reachable)
+        self._is_choosing = True
+        probes, early_count = select_probes(self.radio.links, is_reachable, frame)
+        max_early_count = int(MAX_EARLY_PROBE_BUDGET_FRACTION * budget_bytes) // self._probe_bytes
+        reserved_bytes = min(early_count, max_early_count) * self._probe_bytes
+        plan = self._choose_tokens(frame, budget_bytes - reserved_bytes, link_bytes, is_reachable)
+        if len(probes):
+            probe_count = (budget_bytes - int(plan.byte_limits.sum())) // self._probe_bytes
+            add_probes(plan, probes[:probe_count], self._probe_rate, self._probe_bytes)
         return plan
 
     def compute_close_offset_ns(
-        self, plan: Plan, complete: NDArray[np.bool_], now_offset_ns: int
+        self, plan: Plan, is_complete: NDArray[np.bool_], now_offset_ns: int
     ) -> int:
         """Return the offset from capture at which to close, given the poles that are complete."""
-        for poles in self._required_pole_groups:
-            if (
-                plan.hint_lengths[poles].any()
-                and not complete[poles][plan.byte_limits[poles] > 0].any()
-            ):
-                return LATEST_CLOSE_NS
-        return self._close_rule.compute_close_offset_ns(plan, complete, now_offset_ns)
+        return self.radio.compute_close_offset_ns(plan, is_complete, now_offset_ns)
 
     def compute_coverage(self, plan: Plan, batch: FrameBatch) -> Coverage:
         """Return what batch's summaries say about the tokens that it does not contain."""
-        return self._decode_batch(plan, batch)[0].coverage
+        return self._decode_batch(plan, batch).coverage
 
     def observe_frame(self, plan: Plan, batch: FrameBatch, token_slots: NDArray[np.int64]) -> None:
         """Learn from batch, which fusion has just assigned to token_slots."""
-        summaries, is_received = self._decode_batch(plan, batch)
-        has_answered = np.zeros(len(plan.byte_limits), np.bool_)
-        has_answered[batch.arrivals.pole_rows] = True
-        self.reachability.observe_frame(batch.frame, plan.byte_limits > 0, has_answered)
-        self._update_evidence(batch.frame, has_answered)
-        self._close_rule.observe_frame(batch.frame, plan, batch.arrivals)
-        self.capacity.add_arrivals(batch.frame, plan, batch.arrivals)
-        self.capacity.complete_frames(batch.frame - PLAN_LEAD_FRAMES + 1)
+        self.radio.observe_frame(batch.frame, plan, batch.arrivals)
+        if not self._is_choosing:
+            return
+        summaries = self._decode_batch(plan, batch)
         slots, previous = self._fusion.slots, self._tracked_tokens
         self._tracked_tokens = update_tracked_tokens(
             previous,
@@ -171,51 +146,53 @@ class SectorPlanner:
             slots.object_ids,
         )
         self._policy.observe_frame(
-            Feedback(batch, summaries, is_received, slots, previous, self._tracked_tokens)
+            Feedback(batch, summaries, slots, previous, self._tracked_tokens)
         )
 
     def observe_late(
         self,
         frame: int,
-        plan: Plan,
         arrivals: Arrivals,
         pole_rows: NDArray[np.int64],
         token_indices: NDArray[np.int64],
     ) -> None:
         """Learn from datagrams and tokens that arrived after frame closed."""
-        self.reachability.observe_datagrams(arrivals.pole_rows)
-        self._close_rule.add_arrivals(frame, arrivals)
-        self.capacity.add_arrivals(frame, plan, arrivals)
-        is_received = self._mark_tokens(pole_rows, token_indices)
-        self._policy.observe_late_tokens(
-            frame, is_received, self._tracked_tokens, self._fusion.slots
+        self.radio.observe_late(frame, arrivals)
+        if self._is_choosing:
+            is_received = np.zeros((len(self._tracked_tokens), TOKENS_PER_POLE), np.bool_)
+            is_received[pole_rows, token_indices] = True
+            self._policy.observe_late_tokens(
+                frame, is_received, self._tracked_tokens, self._fusion.slots
+            )
+
+    def observe_hellos(self, pole_rows: NDArray[np.int64]) -> None:
+        """Record that the poles of pole_rows have sent a hello."""
+        record_hellos(self.radio.links, pole_rows)
+
+    def _choose_tokens(
+        self, frame: int, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
+    ) -> Plan:
+        radio, slots, tracked_tokens = self.radio, self._fusion.slots, self._tracked_tokens
+        request = PlanRequest(
+            frame,
+            min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
+            budget_bytes,
+            compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable),
+            self._fusion.pole_health.weights,
+            slots,
+            tracked_tokens,
+            compute_query_masks(tracked_tokens, slots.existence, self._rules.max_query_existence),
         )
+        plan, expected_bytes = self._policy.draft_plan(request)
+        headers = get_hint_headers(plan.hints)
+        headers["query_mask"] = request.query_masks
+        order = headers["upload_priority"].argsort(kind="stable")
+        pace_uploads(
+            plan.send_offsets_ns, order, self._intersection_rows, expected_bytes, link_bytes
+        )
+        return plan
 
-    def observe_hellos(self, frame: int, pole_rows: NDArray[np.int64]) -> None:
-        """Record that the poles of pole_rows sent a hello during frame."""
-        self.reachability.observe_hellos(frame, pole_rows)
-
-    def _update_evidence(self, frame: int, has_answered: NDArray[np.bool_]) -> None:
-        self._evidence_frames[self._intersection_rows[has_answered]] = frame
-        (rows,) = (self._evidence_frames == frame + 1 - EVIDENCE_WINDOW_FRAMES).nonzero()
-        self._required_pole_groups = [self._intersection_rows == row for row in rows]
-
-    def _mark_tokens(
-        self, pole_rows: NDArray[np.int64], token_indices: NDArray[np.int64]
-    ) -> NDArray[np.bool_]:
-        is_marked = np.zeros((len(self._tracked_tokens), TOKENS_PER_POLE), np.bool_)
-        is_marked[pole_rows, token_indices] = True
-        return is_marked
-
-    def _decode_batch(self, plan: Plan, batch: FrameBatch) -> tuple[Summaries, NDArray[np.bool_]]:
+    def _decode_batch(self, plan: Plan, batch: FrameBatch) -> Summaries:
         if self._decoded is None or self._decoded[0] is not batch:
-            is_sent = self._mark_tokens(batch.pole_rows, batch.token_indices)
-            summaries = decode_summaries(plan.hints, batch.summaries, batch.is_complete, is_sent)
-            self._decoded = batch, summaries, is_sent
-        return self._decoded[1:]
-
-    def _add_probes(self, plan: Plan, poles: NDArray[np.int64]) -> None:
-        """Grant each of poles, which are silent, one token without a hint."""
-        plan.byte_limits[poles], plan.send_offsets_ns[poles] = self._probe_bytes, 0
-        plan.wildcard_counts[poles], plan.wildcard_rates[poles] = 1, self._probe_rate
-        plan.hints[poles], plan.hint_lengths[poles] = 0, 0
+            self._decoded = batch, decode_summaries(plan.hints, batch)
+        return self._decoded[1]

@@ -58,13 +58,13 @@ def record_requests(
     targets: Records,
     candidates: Records,
     candidate_offsets: NDArray[np.int64],
-    summary_lengths: NDArray[np.int64],
+    has_summary: NDArray[np.bool_],
     summary_content: NDArray[np.uint8],
     frame: int,
 ) -> None:
     """Record a miss for each candidate above its pole's cutoff; record_tokens then adds hits."""
-    for pole in range(len(summary_lengths)):
-        if not summary_lengths[pole]:
+    for pole in range(len(has_summary)):
+        if not has_summary[pole]:
             continue
         cutoff_value = _CUTOFF_MARGIN * decode_priority(summary_content[pole, 0])
         for candidate in candidates[candidate_offsets[pole] : candidate_offsets[pole + 1]]:

@@ -1,6 +1,5 @@
 """What the server knows about each token index of each pole, from uploads and summaries."""
 
-from collections.abc import Mapping
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -8,15 +7,17 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT, Coverage
-from polefuse.jit import kernel
+from polefuse.jit import inline_kernel, kernel
 from polefuse.planner.hints import (
+    HINT_HEADER,
+    HINT_HEADER_BYTES,
     RANK_BY_PREDICTIONS,
     SALIENCE_QUANTILE_COUNT,
     decode_priority,
-    get_hint_headers,
     get_summary_prefix_bytes,
 )
-from polefuse.planner.value import Records
+from polefuse.planner.observations import FrameBatch
+from polefuse.planner.value import Record, Records
 
 MAX_SUMMARY_BYTES: Final = 1 + SALIENCE_QUANTILE_COUNT + TOKENS_PER_POLE // 8
 # The value of a typical new candidate, relative to that of a certainly real one.
@@ -29,8 +30,8 @@ TRACKED_TOKEN: Final = np.dtype([("slot", "i4"), ("object_id", "u4")])
 class Summaries(NamedTuple):
     """One frame's summaries of the tokens that were not sent."""
 
-    lengths: NDArray[np.int64]  # [pole], 0 if no valid summary arrived with a complete upload
-    content: NDArray[np.uint8]  # [pole, MAX_SUMMARY_BYTES]
+    is_valid: NDArray[np.bool_]  # [pole], a well-formed summary arrived with a complete upload
+    is_sent: NDArray[np.bool_]  # [pole, TOKENS_PER_POLE], the token is in the batch
     coverage: Coverage
 
 
@@ -41,51 +42,68 @@ def create_tracked_tokens(pole_count: int) -> Records:
     return tracked
 
 
+@inline_kernel
+def _decode_summary(
+    summaries: Summaries, pole: int, header: Record, content: NDArray[np.uint8]
+) -> None:
+    coverage, is_sent = summaries.coverage, summaries.is_sent[pole]
+    bit, sent_count, reported_count = 8 * get_summary_prefix_bytes(header["ranking"]), 0, 0
+    for index in range(TOKENS_PER_POLE):
+        sent_count += is_sent[index]
+        reported_count += header["query_mask"] >> index & (not is_sent[index])
+    if len(content) != (bit + reported_count + 7) // 8:
+        return
+    summaries.is_valid[pole] = True
+    for index in range(TOKENS_PER_POLE if reported_count else 0):
+        is_reported = header["query_mask"] >> index & (not is_sent[index])
+        is_alive = content[min(bit >> 3, len(content) - 1)] >> (bit & 7) & is_reported
+        coverage.is_token_alive[pole, index] = is_alive
+        coverage.absent_tokens[pole, index] = is_reported - is_alive
+        bit += is_reported
+    if header["ranking"] == RANK_BY_PREDICTIONS:
+        novelty = _TYPICAL_NOVELTY * decode_priority(header["novelty_priority"])
+        coverage.new_candidates[pole] = novelty / (novelty + decode_priority(content[0]))
+    else:
+        coverage.new_candidates[pole] = (sent_count + 1) / (sent_count + 1 + content[0])
+
+
 @kernel
-def _decode_summaries(summaries: Summaries, headers: Records, is_sent: NDArray[np.bool_]) -> None:
-    coverage = summaries.coverage
-    for pole, header in enumerate(headers):
-        if not summaries.lengths[pole]:
-            continue
-        content = summaries.content[pole]
-        bit, sent_count = 8 * get_summary_prefix_bytes(header["ranking"]), 0
-        for index in range(TOKENS_PER_POLE):
-            sent_count += is_sent[pole, index]
-            if header["query_mask"] >> index & 1 and not is_sent[pole, index]:
-                is_alive = content[bit // 8] >> bit % 8 & 1
-                coverage.is_token_alive[pole, index] = is_alive
-                coverage.absent_tokens[pole, index] = 1 - is_alive
-                bit += 1
-        if summaries.lengths[pole] != (bit + 7) // 8:
-            summaries.lengths[pole] = 0
-            coverage.is_token_alive[pole, :], coverage.absent_tokens[pole, :] = False, 0
-        elif header["ranking"] == RANK_BY_PREDICTIONS:
-            novelty = _TYPICAL_NOVELTY * decode_priority(header["novelty_priority"])
-            coverage.new_candidates[pole] = novelty / (novelty + decode_priority(content[0]))
-        else:
-            coverage.new_candidates[pole] = (sent_count + 1) / (sent_count + 1 + content[0])
-
-
-def decode_summaries(
+def _decode_summaries(
+    summaries: Summaries,
     hints: NDArray[np.uint8],
-    received: Mapping[int, bytes],
+    pole_rows: NDArray[np.int64],
+    token_indices: NDArray[np.int64],
+    content: NDArray[np.uint8],
+    lengths: NDArray[np.int64],
     is_complete: NDArray[np.bool_],
-    is_sent: NDArray[np.bool_],
-) -> Summaries:
-    """Decode the summaries received, by pole row, against the hints that they answer."""
-    pole_count = len(hints)
-    parts = [received.get(pole, b"") for pole in range(pole_count)]
-    lengths = np.fromiter(map(len, parts), np.int64, pole_count)
-    content = np.array(parts, f"S{MAX_SUMMARY_BYTES}")  # padded or truncated
-    coverage = Coverage(
-        np.zeros(pole_count, np.float32),
-        np.zeros(is_sent.shape, np.float32),
-        np.zeros_like(is_sent),
-    )
+) -> None:
+    for row, pole in enumerate(pole_rows):
+        summaries.is_sent[pole, token_indices[row]] = True
+    for pole in range(len(hints)):
+        if is_complete[pole]:
+            header = hints[pole, :HINT_HEADER_BYTES].view(HINT_HEADER)[0]
+            _decode_summary(summaries, pole, header, content[pole, : lengths[pole]])
+
+
+def decode_summaries(hints: NDArray[np.uint8], batch: FrameBatch) -> Summaries:
+    """Decode the summaries of batch against the hints that they answer."""
+    shape = len(hints), TOKENS_PER_POLE
     summaries = Summaries(
-        lengths * is_complete, content.view(np.uint8).reshape(pole_count, -1), coverage
+        np.zeros(len(hints), np.bool_),
+        np.zeros(shape, np.bool_),
+        Coverage(
+            np.zeros(len(hints), np.float32), np.zeros(shape, np.float32), np.zeros(shape, np.bool_)
+        ),
     )
-    _decode_summaries(summaries, get_hint_headers(hints).copy(), is_sent)
+    _decode_summaries(
+        summaries,
+        hints,
+        batch.pole_rows,
+        batch.token_indices,
+        batch.summaries,
+        batch.summary_lengths,
+        batch.is_complete,
+    )
     return summaries
 
 

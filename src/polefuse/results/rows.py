@@ -1,17 +1,23 @@
-"""Version 1 of the stored outcome: fixed-point rows, split into byte planes and compressed."""
+"""The stored outcome: a header, fixed-point rows with bit-packed columns, and a checksum."""
 
 import functools
 import struct
-import threading
+import zlib
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-import zstandard
 from numpy.typing import NDArray
+
+from polefuse.results.column_code import (
+    compute_max_word_count,
+    decode_table,
+    describe_fields,
+    encode_table,
+)
 
 Rows = NDArray[Any]  # structured array
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 
 RESULT_ROW: Final = np.dtype(
     [
@@ -56,10 +62,17 @@ POLE_ROW: Final = np.dtype([("pole", "<u4"), ("token_count", "u1")])
 TOKEN_ROW: Final = np.dtype([("index_step", "u1"), ("rate", "<u2")])
 
 ROW_DTYPES: Final = (RESULT_ROW, OBJECT_ROW, HAZARD_ROW, POLE_ROW, TOKEN_ROW)
-# Version, phase_ns, length of the model hash, and one row count per entry of ROW_DTYPES.
-_HEADER: Final = struct.Struct("<BIB5I")
-# A byte plane of at least this length repays its own entropy table.
-_OWN_BLOCK_MIN_BYTES: Final = 200
+# Results and hazards are stored first, so that a replica's status needs to decode nothing else.
+_STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, POLE_ROW, TOKEN_ROW)
+_STORED_FIELDS: Final = tuple(map(describe_fields, _STORED_DTYPES))
+_FIELD_COUNT: Final = sum(map(len, _STORED_FIELDS))
+# Version, whether any row is not an abstain, length of the model hash, phase_ns, word count, and
+# one row count per entry of _STORED_DTYPES. Its size keeps the words aligned.
+_HEADER: Final = struct.Struct("<B?HII5I")
+_HAS_RESULT_OFFSET: Final = 1
+_CHECKSUM: Final = struct.Struct("<I")
+# The CRC-32 of any bytes that end with the CRC-32 of the others.
+_CHECKSUM_RESIDUE: Final = zlib.crc32(_CHECKSUM.pack(zlib.crc32(b"")))
 
 
 class OutcomeRows(NamedTuple):
@@ -74,48 +87,56 @@ class OutcomeRows(NamedTuple):
     tokens: Rows
 
 
-class _ZstandardContexts(threading.local):
-    """Contexts are expensive to create and are not thread-safe."""
-
-    def __init__(self) -> None:
-        self.compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
-        self.decompressor = zstandard.ZstdDecompressor()
-
-
-_contexts = _ZstandardContexts()
-
-
 def encode_rows(rows: OutcomeRows) -> bytes:
-    """Return the stored form of rows."""
-    tables = rows[2:]
-    model_hash = rows.model_hash.encode("ascii")
-    header = _HEADER.pack(FORMAT_VERSION, rows.phase_ns, len(model_hash), *map(len, tables))
-    stream = _contexts.compressor.compressobj(size=sum(table.nbytes for table in tables))
-    chunks = [header, model_hash]
-    for table in tables:
-        planes = table.view(np.uint8).reshape(len(table), table.itemsize).T
-        if len(table) < _OWN_BLOCK_MIN_BYTES:
-            chunks.append(stream.compress(planes.tobytes()))
-            continue
-        for plane in planes:
-            chunks.append(stream.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK))
-            chunks.append(stream.compress(plane.tobytes()))
-    chunks.append(stream.flush())
-    return b"".join(chunks)
+    """Return the stored form of rows, whose tables are contiguous."""
+    tables = rows.results, rows.hazards, rows.objects, rows.poles, rows.tokens
+    content_bytes = sum([table.nbytes for table in tables])
+    words, position = np.zeros(compute_max_word_count(content_bytes, _FIELD_COUNT), np.uint64), 0
+    for table, fields in zip(tables, _STORED_FIELDS, strict=True):
+        content = table.view(np.uint8).reshape(-1, table.itemsize)
+        position = encode_table(content, fields, words, position)
+    word_count, model_hash = position // 64 + 2, rows.model_hash.encode("ascii")
+    has_result = 0 in rows.results["abstain_reason"].tobytes()
+    header = _HEADER.pack(
+        FORMAT_VERSION, has_result, len(model_hash), rows.phase_ns, word_count, *map(len, tables)
+    )
+    packed = header + words[:word_count].tobytes() + model_hash
+    return packed + _CHECKSUM.pack(zlib.crc32(packed))
 
 
-# A replica reads each decided outcome twice in a row: for its evidence ages and to render it.
+def has_any_result(packed: bytes) -> bool:
+    """Return whether some intersection does not abstain, without decoding packed."""
+    return bool(packed[_HAS_RESULT_OFFSET])
+
+
+def _decode_tables(packed: bytes, table_count: int) -> tuple[str, int, list[Rows]]:
+    """Return the model hash, phase_ns and the first table_count stored tables."""
+    version, _, hash_length, phase_ns, word_count, *row_counts = _HEADER.unpack_from(packed)
+    if version != FORMAT_VERSION:
+        raise ValueError(f"outcome has format version {version}, expected {FORMAT_VERSION}")
+    if zlib.crc32(packed) != _CHECKSUM_RESIDUE:
+        raise ValueError(f"outcome of {len(packed)} bytes has a wrong checksum")
+    words = np.frombuffer(packed, np.uint64, word_count, _HEADER.size)
+    tables, position = [], 0
+    for dtype, fields, row_count in zip(
+        _STORED_DTYPES[:table_count], _STORED_FIELDS, row_counts, strict=False
+    ):
+        content = np.empty((row_count, dtype.itemsize), np.uint8)
+        position = decode_table(content, fields, words, position)
+        tables.append(np.ndarray(row_count, dtype, content))
+    hash_start = _HEADER.size + words.nbytes
+    return str(packed[hash_start : hash_start + hash_length], "ascii"), phase_ns, tables
+
+
+def decode_results_and_hazards(packed: bytes) -> list[Rows]:
+    """Return the results and the hazards of decode_rows, in a fraction of its time."""
+    return _decode_tables(packed, 2)[2]
+
+
+# A replica reads a decided outcome once for each format that its subscribers use.
 @functools.lru_cache(maxsize=1)
 def decode_rows(packed: bytes) -> OutcomeRows:
     """Invert encode_rows. Callers share the arrays and must not modify them."""
-    version, phase_ns, hash_length, *row_counts = _HEADER.unpack_from(packed)
-    if version != FORMAT_VERSION:
-        raise ValueError(f"outcome has format version {version}, expected {FORMAT_VERSION}")
-    body_start = _HEADER.size + hash_length
-    body = np.frombuffer(_contexts.decompressor.decompress(packed[body_start:]), np.uint8)
-    tables = []
-    for dtype, row_count in zip(ROW_DTYPES, row_counts, strict=True):
-        byte_count = dtype.itemsize * row_count
-        planes, body = body[:byte_count].reshape(dtype.itemsize, row_count), body[byte_count:]
-        tables.append(planes.T.flatten().view(dtype))
-    return OutcomeRows(str(packed[_HEADER.size : body_start], "ascii"), phase_ns, *tables)
+    model_hash, phase_ns, tables = _decode_tables(packed, len(_STORED_DTYPES))
+    results, hazards, objects, poles, tokens = tables
+    return OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.replication.values import NO_FRAME
 from polefuse.results.packing import unpack_outcome
-from polefuse.results.rows import RESULT_ROW, OutcomeRows, Rows, decode_rows
+from polefuse.results.rows import RESULT_ROW, Rows, decode_results_and_hazards, has_any_result
 from polefuse.results.tables import (
     DEFAULT_ALARM_THRESHOLD,
     UNKNOWN_EVIDENCE_AGE_MS,
@@ -22,17 +22,20 @@ from polefuse.server.sector.status import IntersectionStatus
 
 FRAME_PERIOD_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
 _ALARM_PERMILLE: Final = round(1000 * DEFAULT_ALARM_THRESHOLD)
+_MAX_UNREAD_COUNT: Final = 32
 
 
 class DecidedOutcomes:
     """Follows the decided stream, so that its state is the same whichever replica proposed.
 
-    Evidence in this replica's own proposals does not count until it is decided.
+    Evidence in this replica's own proposals does not count until it is decided. Outcomes are
+    decoded in batches or on demand, which is several times cheaper than on each wake-up.
     """
 
     def __init__(self) -> None:
         self.newest_frame = NO_FRAME
         self.frame_count = 0
+        self._unread: list[tuple[int, bytes]] = []  # frames and outcomes
         self._newest_results: Rows = np.zeros(0, RESULT_ROW)
         self._abstain_counts: Counter[int] = Counter()  # by intersection ID
         self._alarm_frames: dict[int, int] = {}  # by intersection ID
@@ -44,24 +47,20 @@ class DecidedOutcomes:
 
     def add_outcome(self, frame: int, outcome: bytes, is_own: bool) -> None:
         """Record the decided outcome of frame; is_own if this replica run proposed it."""
-        rows = decode_rows(outcome)
-        results = rows.results
-        self._record_alarms(frame, rows)
-        self.newest_frame, self._newest_results = frame, results
+        self.newest_frame = frame
         self.frame_count += 1
-        reasons = results["abstain_reason"].tolist()
-        if any(reasons):
-            self._abstain_counts.update(compress(results["intersection"].tolist(), reasons))
-        if not all(reasons) or results["evidence_age_ms"].max() != UNKNOWN_EVIDENCE_AGE_MS:
-            self._evidence.append((frame, results))
-        if not all(reasons):
+        self._unread.append((frame, outcome))
+        if has_any_result(outcome):
             self.result_frame, self._result_outcome = frame, outcome
             self.is_result_foreign = not is_own
+        if len(self._unread) >= _MAX_UNREAD_COUNT:
+            self._read_outcomes()
 
     def compute_evidence_ages_ms(
         self, frame: int, intersection_ids: NDArray[np.int64]
     ) -> NDArray[np.int64]:
         """Return the age at frame of each intersection's newest upload in a decided outcome."""
+        self._read_outcomes()
         ages_ms: dict[int, int] = {}
         for decided_frame, results in self._evidence:
             elapsed_ms = (frame - decided_frame) * FRAME_PERIOD_MS
@@ -83,6 +82,7 @@ class DecidedOutcomes:
 
     def list_intersections(self) -> tuple[IntersectionStatus, ...]:
         """Return the status of the intersections of the newest outcome."""
+        self._read_outcomes()
         ids, reasons = self._newest_results["intersection"], self._newest_results["abstain_reason"]
         ages_ms = self.compute_evidence_ages_ms(self.newest_frame, ids)
         return tuple(
@@ -96,8 +96,16 @@ class DecidedOutcomes:
             for key, reason, age_ms in np.column_stack([ids, reasons, ages_ms]).tolist()
         )
 
-    def _record_alarms(self, frame: int, rows: OutcomeRows) -> None:
-        scores = rows.hazards["score_permille"]
-        if max(scores.tolist(), default=0) >= _ALARM_PERMILLE:
-            ids = rows.results["intersection"].repeat(rows.results["hazard_count"])
-            self._alarm_frames |= dict.fromkeys(ids[scores >= _ALARM_PERMILLE].tolist(), frame)
+    def _read_outcomes(self) -> None:
+        for frame, outcome in self._unread:
+            results, hazards = decode_results_and_hazards(outcome)
+            self._newest_results = results
+            reasons, scores = results["abstain_reason"].tolist(), hazards["score_permille"]
+            if any(reasons):
+                self._abstain_counts.update(compress(results["intersection"].tolist(), reasons))
+            if not all(reasons) or results["evidence_age_ms"].max() != UNKNOWN_EVIDENCE_AGE_MS:
+                self._evidence.append((frame, results))
+            if max(scores.tolist(), default=0) >= _ALARM_PERMILLE:
+                ids = results["intersection"].repeat(results["hazard_count"])
+                self._alarm_frames |= dict.fromkeys(ids[scores >= _ALARM_PERMILLE].tolist(), frame)
+        self._unread.clear()

@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.decoding import decode_measurements
 from polefuse.config.layout import SectorLayout
-from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAMES_PER_SECOND, PLAN_LEAD_FRAMES
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAMES_PER_SECOND
 from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.sector_fusion import SectorFusion
+from polefuse.jit import kernel
 from polefuse.planner.observations import Arrivals, FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner
 from polefuse.results.packing import pack_abstain, pack_outcome
@@ -26,12 +27,51 @@ from polefuse.server.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.plan import Plan
-from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES
+from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_SUMMARY_BYTES
 
 # A planner that has not observed a frame for this long is replaced: its estimates are stale.
 _MAX_PLANNER_IDLE_FRAMES: Final = FRAMES_PER_SECOND
 # Late uploads reach the planner for this many frames after their own.
 _LATE_FRAME_COUNT: Final = 5
+
+
+@kernel
+def _mark_evidence(
+    has_evidence: NDArray[np.bool_],
+    upload_frames: NDArray[np.int64],
+    frame: int,
+    has_body: NDArray[np.bool_],
+    pole_weights: NDArray[np.float32],
+    intersection_rows: NDArray[np.int64],
+) -> bool:
+    """Record which poles and intersections uploaded in frame; return whether all the latter did."""
+    evidence_count = 0
+    for pole, row in enumerate(intersection_rows):
+        if has_body[pole]:
+            upload_frames[pole] = frame
+            # The upload of a pole that fusion distrusts completely is not evidence (P7).
+            if pole_weights[pole] > 0 and not has_evidence[row]:
+                has_evidence[row] = True
+                evidence_count += 1
+    return evidence_count == len(has_evidence)
+
+
+@kernel
+def _gather_tokens(
+    batch_rows: NDArray[np.int64],
+    pole_ids: NDArray[np.int64],
+    pole_rows: NDArray[np.int64],
+    token_indices: NDArray[np.int64],
+    rates: NDArray[np.int64],
+) -> tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.uint16]]:
+    """Return the columns of a TokenTable for batch_rows."""
+    count = len(batch_rows)
+    ids, indices = np.empty(count, np.int64), np.empty(count, np.uint8)
+    listed_rates = np.empty(count, np.uint16)
+    for position, row in enumerate(batch_rows):
+        ids[position], indices[position] = pole_ids[pole_rows[row]], token_indices[row]
+        listed_rates[position] = rates[row]
+    return ids, indices, listed_rates
 
 
 class SectorPipeline:
@@ -53,6 +93,8 @@ class SectorPipeline:
         self._outcomes, self._counters = outcomes, counters
         self._planner = SectorPlanner(layout, bundle, policy, self.fusion)
         self._pole_rows = {pole: row for row, pole in enumerate(self.pole_ids)}
+        self._no_reasons = np.zeros(layout.intersection_count, np.uint8)
+        self._zero_ages_ms = np.zeros(layout.intersection_count, np.int64)
         self._fused_frame: int | None = None
         self._closed: deque[tuple[FrameCollection, Plan]] = deque(maxlen=_LATE_FRAME_COUNT)
 
@@ -73,12 +115,17 @@ class SectorPipeline:
         self._observe_late_uploads()
         uploads = self._take_uploads(collection, plan)
         log, reassembly, parsed = uploads
+        summaries = np.zeros((self.layout.pole_count, MAX_SUMMARY_BYTES), np.uint8)
+        summary_lengths = np.zeros(self.layout.pole_count, np.int64)
+        for row, summary in uploads.extract_summaries().items():
+            summaries[row, : len(summary)], summary_lengths[row] = list(summary), len(summary)
         batch = FrameBatch(
             frame,
             parsed.pole_rows,
             parsed.token_indices,
             decode_measurements(self._bundle, log, parsed.payload_offsets, parsed.rates),
-            uploads.extract_summaries(),
+            summaries,
+            summary_lengths,
             reassembly.is_complete,
             Arrivals(*reassembly.arrivals),
         )
@@ -107,8 +154,9 @@ class SectorPipeline:
         self, frame: int, budget_bytes: int, is_reachable: NDArray[np.bool_], hello_poles: set[int]
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
-        rows = sorted(self._pole_rows[pole] for pole in hello_poles if pole in self._pole_rows)
-        self._planner.observe_hellos(frame - PLAN_LEAD_FRAMES, np.array(rows, np.int64))
+        if hello_poles:
+            rows = [self._pole_rows[pole] for pole in hello_poles if pole in self._pole_rows]
+            self._planner.observe_hellos(np.array(rows, np.int64))
         return self._planner.plan_frame(frame, budget_bytes, is_reachable)
 
     def _resume_from_decided(self, frame: int) -> None:
@@ -139,35 +187,46 @@ class SectorPipeline:
                 late = self._take_uploads(collection, plan)
                 tokens = late.parsed.pole_rows, late.parsed.token_indices
                 self._planner.observe_late(
-                    collection.frame, plan, Arrivals(*late.reassembly.arrivals), *tokens
+                    collection.frame, Arrivals(*late.reassembly.arrivals), *tokens
                 )
                 self._counters.late_bytes += late.reassembly.arrived_wire_bytes
 
     def _build_outcome(
         self, frame: int, uploads: UploadBatch, fused: FusedFrame, reason: AbstainReason
     ) -> SectorOutcome:
-        layout, parsed, token_rows = self.layout, uploads.parsed, fused.result_token_rows
-        pole_rows = uploads.reassembly.bodies[0][~(parsed.is_malformed | parsed.is_ungranted)]
-        self.upload_frames[pole_rows] = frame
-        # The upload of a pole that fusion distrusts completely is not evidence (P7).
-        pole_rows = pole_rows[self.fusion.pole_health.weights[pole_rows] > 0]
-        ages_ms = self._outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids)
-        ages_ms[layout.pole_intersection_rows[pole_rows]] = 0
-        lacks_evidence = (ages_ms == UNKNOWN_EVIDENCE_AGE_MS) | (
-            ages_ms >= EVIDENCE_WINDOW_FRAMES * FRAME_PERIOD_MS
-        )
+        layout, parsed = self.layout, uploads.parsed
+        has_body = np.zeros(layout.pole_count, np.bool_)
+        has_body[uploads.reassembly.bodies[0][~(parsed.is_malformed | parsed.is_ungranted)]] = True
+        has_evidence = np.zeros(layout.intersection_count, np.bool_)
+        reasons, ages_ms = self._no_reasons, self._zero_ages_ms
+        if not _mark_evidence(
+            has_evidence,
+            self.upload_frames,
+            frame,
+            has_body,
+            self.fusion.pole_health.weights,
+            layout.pole_intersection_rows,
+        ):
+            ages_ms = self._outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids)
+            ages_ms[has_evidence] = 0
+            is_stale = ages_ms >= EVIDENCE_WINDOW_FRAMES * FRAME_PERIOD_MS
+            reasons = (is_stale | (ages_ms == UNKNOWN_EVIDENCE_AGE_MS)) * np.uint8(reason)
         return SectorOutcome(
             model_hash=self._bundle.hash,
             phase_ns=layout.phase_ns,
             intersection_ids=layout.intersection_ids,
-            abstain_reasons=lacks_evidence * np.uint8(reason),
+            abstain_reasons=reasons,
             evidence_age_ms=ages_ms,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(
                 fused.result_token_offsets,
-                layout.pole_ids[parsed.pole_rows[token_rows]],
-                parsed.token_indices[token_rows].astype(np.uint8),
-                parsed.rates[token_rows].astype(np.uint16),
+                *_gather_tokens(
+                    fused.result_token_rows,
+                    layout.pole_ids,
+                    parsed.pole_rows,
+                    parsed.token_indices,
+                    parsed.rates,
+                ),
             ),
         )

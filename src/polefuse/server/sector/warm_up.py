@@ -17,6 +17,7 @@ from polefuse.wire.reassembly import ENTRY_HEADER
 
 # The planner runs its allocation kernels only if the budget binds.
 _BINDING_BUDGET_BYTES = 300
+_AMPLE_BUDGET_BYTES = 1_000_000
 _EMPTY_BODY = b"\0"
 
 
@@ -35,6 +36,7 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
     outcomes = DecidedOutcomes()
     pipeline = SectorPipeline(layout, bundle, policy, outcomes, SectorCounters())
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
+        pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set())
         plan = pipeline.plan_frame(frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1})
         frame_plan = FramePlan(bundle.hash, (0,), 0, byte_limits=plan.byte_limits.tolist())
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)

@@ -1,0 +1,42 @@
+"""Minimal grants for silent poles, which show when a pole is back."""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.jit import kernel
+from polefuse.planner.value import Records
+from polefuse.wire.plan import Plan
+
+# Hellos are rare at small budgets, so a pole is probed at these ages of its silence.
+EARLY_PROBE_AGES: Final = (4, 15)
+MAX_EARLY_PROBE_BUDGET_FRACTION: Final = 0.1
+# If there is spare budget, a silent pole is also probed at this period.
+PROBE_PERIOD_FRAMES: Final = 5
+
+
+@kernel
+def select_probes(
+    links: Records, is_reachable: NDArray[np.bool_], frame: int
+) -> tuple[NDArray[np.int64], int]:
+    """Return the poles to probe in frame, and how many of the first are early probes."""
+    poles, count, early_count = np.empty(len(links), np.int64), 0, 0
+    for offset in range(len(links)):
+        pole = (frame + offset) % len(links)
+        age = frame - links[pole]["silent_since_frame"]
+        is_early = age == EARLY_PROBE_AGES[0] or age == EARLY_PROBE_AGES[1]
+        is_due = is_early or age % PROBE_PERIOD_FRAMES == 0
+        if is_due and links[pole]["is_silent"] and is_reachable[pole]:
+            poles[count] = pole
+            if is_early:
+                poles[count], poles[early_count] = poles[early_count], pole
+            count, early_count = count + 1, early_count + is_early
+    return poles[:count], early_count
+
+
+def add_probes(plan: Plan, poles: NDArray[np.int64], rate: int, wire_bytes: int) -> None:
+    """Grant each of poles one token of rate, without a hint."""
+    plan.byte_limits[poles], plan.send_offsets_ns[poles] = wire_bytes, 0
+    plan.wildcard_counts[poles], plan.wildcard_rates[poles] = 1, rate
+    plan.hints[poles], plan.hint_lengths[poles] = 0, 0

@@ -1,0 +1,41 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from polefuse.results.packing import pack_outcome
+from polefuse.results.rows import ROW_DTYPES, OutcomeRows, decode_rows, encode_rows
+from tests.results.outcomes import build_outcome
+
+
+def assert_round_trip(tables):
+    packed = encode_rows(OutcomeRows("ab", 5, *tables))
+    for actual, expected in zip(decode_rows(packed)[2:], tables, strict=True):
+        assert actual.tolist() == expected.tolist()
+    return packed
+
+
+@settings(derandomize=True, max_examples=60, deadline=None)
+@given(st.tuples(*(arrays(dtype, st.integers(0, 40)) for dtype in ROW_DTYPES)))
+def test_tables_with_extreme_outliers_decode_exactly(tables):
+    assert_round_trip(tables)
+
+
+@pytest.mark.parametrize("row_count", [1, 2, 3, 500])
+def test_incompressible_tables_grow_only_by_their_headers(row_count):
+    generator = np.random.default_rng(row_count)
+    tables = [
+        generator.integers(0, 256, row_count * dtype.itemsize, np.uint8).view(dtype)
+        for dtype in ROW_DTYPES
+    ]
+    assert len(assert_round_trip(tables)) < sum(table.nbytes for table in tables) + 200
+
+
+def test_any_changed_byte_is_refused():
+    packed = pack_outcome(build_outcome(intersection_count=1))
+    for position in range(len(packed)):
+        damaged = bytearray(packed)
+        damaged[position] ^= 0x10
+        with pytest.raises(ValueError, match=r"checksum|version"):
+            decode_rows(bytes(damaged))
