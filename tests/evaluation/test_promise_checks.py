@@ -1,8 +1,10 @@
 """Each check passes on a correct run and fails on a planted fault."""
 
+import os
 import shutil
 
 import pytest
+from msgspec.structs import asdict, replace
 
 from polefuse.errors import InputError
 from polefuse.evaluation.directory import evaluate_directory
@@ -10,6 +12,7 @@ from polefuse.evaluation.reading import open_buffer
 from polefuse.evaluation.records import SCHEMAS, RecordBuffer, RecordWriter
 from polefuse.evaluation.report import ServerUsage, build_report
 from polefuse.evaluation.summary import summarize_sector
+from polefuse.evaluation.text_report import describe_report
 
 MS = 1_000_000
 FIRST_FRAME = 17_993_000_000
@@ -180,3 +183,37 @@ def test_missing_or_truncated_records_are_input_errors(tmp_path):
     (tmp_path / "records/uploads/all.parquet").write_bytes(b"PAR1")
     with pytest.raises(InputError, match=r"uploads/all\.parquet"):
         evaluate_directory(tmp_path)
+
+
+def test_incident_gives_the_time_the_sector_and_the_concurrent_lag():
+    rows = build_rows()
+    rows["deliveries"][ROW]["received_ns"] += 200 * MS
+    rows["deliveries"][ROW - 5] |= {"status": "abstain", "abstain_reason": "overload"}
+    del rows["deliveries"][20]
+    rows["generator_lag"][ROW + 2]["lag_ns"] = 40 * MS
+    rows["generator_lag"][100]["lag_ns"] = 90 * MS
+    report = evaluate_rows(rows)
+    assert report.incidents[0].capture_time_ms == (FIRST_FRAME + 20) * 100
+    report.incidents += [replace(report.incidents[1], sectors=[sector]) for sector in (3, 7)]
+    lines = describe_report(report)["Incidents"]
+    assert {label: text.partition(" UTC, ")[2] for label, text in lines.items()} == {
+        "2 to 2.1 s": "sector 2: 1 missing; lag of poles 1 ms",
+        "30 to 30.6 s": "sectors 2-3, 7: 3 late (up to 280 ms), 3 overload; lag of poles 40 ms",
+    }
+
+
+def test_shards_are_found_at_any_depth_and_validated(tmp_path):
+    rows, shard_directory = build_rows(), tmp_path / "machine" / "shard"
+    usage = ServerUsage(0, 1.0, 0, site_intersection_count=1)
+    rows["servers"] = [asdict(usage)]
+    append_tables(RecordWriter(shard_directory, "all"), rows).close()
+    evaluate_directory(shard_directory)
+    shutil.rmtree(shard_directory / "records")
+    assert evaluate_directory(tmp_path) == evaluate_rows(rows, [usage])
+
+    shutil.copytree(shard_directory, tmp_path / "other")
+    with pytest.raises(InputError, match="same sector"):
+        evaluate_directory(tmp_path)
+    os.truncate(shard_directory / "summaries/sector-2.npz", 100)
+    with pytest.raises(InputError, match=r"sector-2\.npz is truncated"):
+        evaluate_directory(shard_directory)

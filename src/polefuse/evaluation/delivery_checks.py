@@ -1,5 +1,6 @@
 """Checks of P1, P2, P3 and P7 against what subscribers received."""
 
+from collections import Counter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -49,6 +50,14 @@ class Outcomes(NamedTuple):
     @property
     def is_usable(self) -> Mask:
         return self.is_on_time & self.is_result
+
+    @property
+    def is_unusable(self) -> Mask:
+        return self.is_expected & ~self.is_usable & ~self.is_stalled
+
+    def count_abstains(self) -> dict[str, int]:
+        """Return the number of received abstains by reason."""
+        return dict(Counter(map(str, self.abstain_reasons[self.is_received & ~self.is_result])))
 
 
 def collect_outcomes(records: SectorRecords, deliveries: Columns) -> Outcomes:

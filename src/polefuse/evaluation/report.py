@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from polefuse.constants import CLASS_COUNT, DEADLINE_NS, FRAMES_PER_SECOND, MILLISECOND_NS
+from polefuse.evaluation.incidents import Incident
 from polefuse.evaluation.scoring import Accuracy, ScoreCounts, compute_accuracy, sum_counts
 from polefuse.evaluation.summary import (
     HISTOGRAM_STEP_NS,
@@ -74,6 +75,7 @@ class Report(Accuracy):
     promises: dict[str, bool]
     violations: list[Violation]
     invalid_reasons: list[str]
+    incidents: list[Incident]  # of one sector each, in time order
 
     def get_exit_code(self) -> int:
         """Return the exit status. A lagging load generator can explain a broken P1 only."""
@@ -151,6 +153,10 @@ def _merge_lag(sectors: Sequence[SectorStatistics]) -> dict[str, Percentiles]:
     }
 
 
+def _find_most_lagging_sector(sectors: Sequence[SectorStatistics], component: str) -> int:
+    return max(sectors, key=lambda item: max(item.lag_by_component.get(component, [0]))).sector
+
+
 def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsage] = ()) -> Report:
     """Merge summaries, one per sector, into the report of the run."""
     sectors = [summary.statistics for summary in summaries]
@@ -196,8 +202,13 @@ def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsa
         violations=violations,
         invalid_reasons=[
             f"the simulated {component} lagged by {lag.p99:g} ms at p99 and {lag.max:g} ms at most;"
-            f" the limits are {MAX_LAG_P99_MS:g} and {MAX_LAG_MS:g} ms"
+            f" the limits are {MAX_LAG_P99_MS:g} and {MAX_LAG_MS:g} ms;"
+            f" sector {_find_most_lagging_sector(sectors, component)} lagged most"
             for component, lag in lag_ms.items()
             if lag.p99 > MAX_LAG_P99_MS or lag.max > MAX_LAG_MS
         ],
+        incidents=sorted(
+            (incident for sector in sectors for incident in sector.incidents),
+            key=lambda incident: incident.start_s,
+        ),
     )

@@ -1,12 +1,15 @@
 """Reduction of one sector's records to a small summary that merges with other sectors'."""
 
+import zipfile
+import zlib
 from collections import Counter
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, Literal, NamedTuple
 
 import msgspec
 import numpy as np
 
+from polefuse.errors import InputError
 from polefuse.evaluation.alarms import AlarmStatistics, measure_alarms
 from polefuse.evaluation.columns import Columns, Integers, Mask, select_rows
 from polefuse.evaluation.delivery_checks import (
@@ -16,6 +19,7 @@ from polefuse.evaluation.delivery_checks import (
     check_rereads,
     collect_outcomes,
 )
+from polefuse.evaluation.incidents import Incident, find_incidents
 from polefuse.evaluation.reading import Datasets, SectorRecords
 from polefuse.evaluation.scoring import ScoreCounts, allocate_counts, count_matches
 from polefuse.evaluation.uplink_checks import UplinkWindow
@@ -25,11 +29,20 @@ from polefuse.evaluation.violations import Violation, ViolationLog
 Histogram = dict[int, int]
 HISTOGRAM_STEP_NS: Final = 100_000
 _WINDOW_FRAMES: Final = 300
+_FORMAT_ERRORS: Final = (
+    EOFError,
+    KeyError,
+    ValueError,
+    msgspec.DecodeError,
+    zipfile.BadZipFile,
+    zlib.error,
+)
 
 
 class SectorStatistics(msgspec.Struct):
     """Everything in a sector's summary except the score histograms."""
 
+    version: Literal[1]
     sector: int
     first_frame: int
     intersection_ids: list[int]
@@ -41,6 +54,7 @@ class SectorStatistics(msgspec.Struct):
     lag_by_component: dict[str, Histogram]
     alarms: AlarmStatistics
     violations: list[Violation]
+    incidents: list[Incident]
     max_latency_ns_by_frame: list[int]
     unusable_count_by_frame: list[int]
 
@@ -99,10 +113,10 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
 
     is_received = outcomes.is_received
     latency_ns = np.where(is_received, outcomes.received_ns - outcomes.capture_ns, 0)
-    is_unusable = outcomes.is_expected & ~outcomes.is_usable & ~outcomes.is_stalled
-    is_unusable = is_unusable.reshape(len(records.frames), -1)
+    is_unusable = outcomes.is_unusable.reshape(len(records.frames), -1)
     lag = records.read_columns("generator_lag")
     statistics = SectorStatistics(
+        version=1,
         sector=sector,
         first_frame=records.frames.start,
         intersection_ids=records.intersection_ids.tolist(),
@@ -114,9 +128,7 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
             "multiple_faults": int((outcomes.is_expected & outcomes.has_multiple_faults).sum()),
             "reread": len(rereads["frame"]),
         },
-        abstain_counts=dict(
-            Counter(map(str, outcomes.abstain_reasons[is_received & ~outcomes.is_result]))
-        ),
+        abstain_counts=outcomes.count_abstains(),
         byte_counts=dict(byte_counts),
         longest_gap_frames=_find_longest_run(is_unusable),
         latency=_build_histogram(latency_ns[is_received]),
@@ -126,6 +138,7 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
         },
         alarms=measure_alarms(*hazards, hazard_matches),
         violations=log.violations,
+        incidents=find_incidents(records, outcomes, lag),
         max_latency_ns_by_frame=latency_ns.reshape(is_unusable.shape).max(axis=1).tolist(),
         unusable_count_by_frame=is_unusable.sum(axis=1).tolist(),
     )
@@ -141,8 +154,10 @@ def save_summary(summary: SectorSummary, path: Path) -> None:
 
 def load_summary(path: Path) -> SectorSummary:
     """Invert save_summary."""
-    with np.load(path) as arrays:
-        statistics = msgspec.json.decode(arrays["statistics"].tobytes(), type=SectorStatistics)
-        return SectorSummary(
-            statistics, ScoreCounts(*(arrays[name] for name in ScoreCounts._fields))
-        )
+    try:
+        with np.load(path) as arrays:
+            statistics = msgspec.json.decode(arrays["statistics"].tobytes(), type=SectorStatistics)
+            counts = ScoreCounts(*(arrays[name] for name in ScoreCounts._fields))
+    except _FORMAT_ERRORS as error:
+        raise InputError(f"{path} is truncated, or is not a summary of version 1") from error
+    return SectorSummary(statistics, counts)

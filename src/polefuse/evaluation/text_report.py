@@ -1,9 +1,13 @@
 """The report as labelled lines of text."""
 
+import itertools
+from datetime import UTC, datetime
+
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
+from polefuse.evaluation.incidents import Incident, merge_concurrent_incidents
 from polefuse.evaluation.report import (
     EXIT_INVALID_RUN,
     EXIT_PASSED,
@@ -18,6 +22,7 @@ VERDICTS = {
     EXIT_PROMISE_BROKEN: "FAILED: a promise was broken",
     EXIT_INVALID_RUN: "INVALID: the load generator fell behind; use idle cores or --clock virtual",
 }
+_MAX_LISTED_INCIDENTS = 10
 
 
 def _format_number(value: float | None, template: str = "{:.1f}") -> str:
@@ -70,6 +75,39 @@ def _describe_delivery(report: Report) -> dict[str, str]:
     return lines
 
 
+def _format_ranges(values: list[int]) -> str:
+    """Return ascending values in the form "0-2, 5"."""
+    groups = itertools.groupby(enumerate(values), lambda item: item[1] - item[0])
+    runs = ([value for _, value in group] for _, group in groups)
+    return ", ".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
+
+
+def _describe_incident(incident: Incident) -> str:
+    counts = {
+        f"late (up to {incident.max_latency_ms:g} ms)": incident.late_count,
+        "missing": incident.missing_count,
+        **incident.abstain_counts,
+    }
+    start_time = datetime.fromtimestamp(incident.capture_time_ms / 1000, UTC)
+    unit = "sectors" if len(incident.sectors) > 1 else "sector"
+    text = f"{start_time:%H:%M:%S} UTC, {unit} {_format_ranges(incident.sectors)}: "
+    text += ", ".join(f"{count:,} {label}" for label, count in counts.items() if count)
+    lags = ", ".join(f"{name} {lag_ms:g}" for name, lag_ms in incident.generator_lag_ms.items())
+    return f"{text}; lag of {lags} ms" if lags else text
+
+
+def _describe_incidents(report: Report) -> dict[str, str]:
+    incidents = merge_concurrent_incidents(report.incidents)
+    largest = sorted(incidents, key=Incident.count_outcomes)[-_MAX_LISTED_INCIDENTS:]
+    lines = {
+        f"{incident.start_s:g} to {incident.end_s:g} s": _describe_incident(incident)
+        for incident in sorted(largest, key=lambda incident: incident.start_s)
+    }
+    if omitted_count := len(incidents) - len(largest):
+        lines["Smaller ones"] = f"{omitted_count:,}, listed by sector in report.json"
+    return lines
+
+
 def _describe_cost(report: Report) -> dict[str, str]:
     memory_bytes = report.server_peak_memory_bytes
     return {
@@ -102,12 +140,14 @@ def _describe_promises(report: Report) -> dict[str, str]:
 
 def describe_report(report: Report) -> dict[str, dict[str, str]]:
     """Return the text of report by section and label."""
-    return {
+    sections = {
         "Accuracy": _describe_accuracy(report),
         "Delivery": _describe_delivery(report),
+        "Incidents": _describe_incidents(report),
         "Cost": _describe_cost(report),
         "Promises": _describe_promises(report),
     }
+    return {title: lines for title, lines in sections.items() if lines}
 
 
 def print_report(report: Report) -> None:
