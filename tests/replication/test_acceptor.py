@@ -61,7 +61,9 @@ class ScriptedGroup:
         return self.collect_messages(reply_type)
 
     def send_heartbeat(self, node, echoed_incarnation=IDENTITY.incarnation, **fields):
-        summary = replace(self.summary, has_decision=True, **{"highest_frame": FRAME - 5, **fields})
+        summary = replace(
+            self.summary, known_bounds=[0, 1], **{"highest_frame": FRAME - 5, **fields}
+        )
         self.send_message(
             node, messages.Heartbeat(summary, messages.Echo(echoed_incarnation, self.now_ns, 0))
         )

@@ -259,7 +259,7 @@ def test_frame_set_matches_a_python_set(operations):
         assert {frame for frame in range(30) if frame in frames} == expected
         assert frames.count_frames() == len(expected)
         assert frames.bounds == sorted(set(frames.bounds))
-        assert next(frames.iterate_absent(start)) == min(set(range(start, 30)) - expected)
+        assert frames.find_absent(start) == min(set(range(start, 30)) - expected)
 
 
 def test_copy_is_written_again_after_a_failed_index_sync():

@@ -1,6 +1,6 @@
 """The Paxos acceptor of all registers of one sector."""
 
-from typing import Final, NamedTuple
+from typing import Final
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.fence import Fence, compute_vote_weight
@@ -28,18 +28,13 @@ from polefuse.replication.values import Ballot
 from polefuse.replication.vote_writer import VoteWriter
 
 _MAX_PROMISE_COUNT: Final = 128
-
-
-class _Vote(NamedTuple):
-    start: int
-    stop: int
-    ballot: Ballot
-    record: PromiseRecord | AcceptRecord
+# The start, the stop and the ballot of a record, and the record.
+_Vote = tuple[int, int, Ballot, PromiseRecord | AcceptRecord]
 
 
 def _build_vote(record: PromiseRecord | AcceptRecord) -> _Vote:
     frames = record.span if isinstance(record, AcceptRecord) else record
-    return _Vote(frames.start, frames.stop, record.ballot, record)
+    return frames.start, frames.stop, record.ballot, record
 
 
 class Acceptor:
@@ -51,6 +46,7 @@ class Acceptor:
         self._learner = learner
         self._writer = writer
         self._votes: list[_Vote] = []
+        self._vote_stop = 0  # No vote covers this frame or a later one.
         self._sealed_frame: int | None = None
 
     def restore_record(self, record: PromiseRecord | AcceptRecord | SealRecord) -> None:
@@ -62,7 +58,7 @@ class Acceptor:
 
     def list_records(self) -> list[LogRecord]:
         """Return the records from which restore_record rebuilds this state."""
-        records: list[LogRecord] = [vote.record for vote in self._votes]
+        records: list[LogRecord] = [record for *_, record in self._votes]
         if (sealed_frame := self.get_sealed_frame()) is not None:
             records.append(SealRecord(sealed_frame))
         return records
@@ -82,19 +78,20 @@ class Acceptor:
         vote = _build_vote(PromiseRecord(message.ballot, start, stop))
         if self._admit_vote(node, vote, message.revision, EARLIEST_PROMISE_NS):
             accepted = [
-                old.record
-                for old in self._votes
-                if old.start < stop and start < old.stop and isinstance(old.record, AcceptRecord)
+                record
+                for old_start, old_stop, _, record in self._votes
+                if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
             ]
             weight = compute_vote_weight(start, self._fence.frame)
             self._cast_vote(node, vote, Promise(message.ballot, start, weight, accepted))
 
     def receive_accept(self, node: int, message: Accept) -> None:
         """Accept a value."""
-        vote = _build_vote(AcceptRecord(message.ballot, message.span))
+        ballot, span = message.ballot, message.span
+        vote = span.start, span.stop, ballot, AcceptRecord(ballot, span)
         if self._admit_vote(node, vote, message.revision, EARLIEST_ACCEPT_NS):
-            weight = compute_vote_weight(vote.start, self._fence.frame)
-            self._cast_vote(node, vote, Accepted(message.ballot, vote.start, weight))
+            weight = compute_vote_weight(span.start, self._fence.frame)
+            self._cast_vote(node, vote, Accepted(ballot, span.start, weight))
 
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise not to vote in the possible new epoch until message.frame is decided."""
@@ -113,8 +110,8 @@ class Acceptor:
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
         stored = self._learner.stored
-        self._votes = [vote for vote in self._votes if not stored.covers(vote.start, vote.stop)]
-        promises = [vote for vote in self._votes if isinstance(vote.record, PromiseRecord)]
+        self._votes = [vote for vote in self._votes if not stored.covers(*vote[:2])]
+        promises = [record for *_, record in self._votes if isinstance(record, PromiseRecord)]
         if len(promises) > _MAX_PROMISE_COUNT:
             # Promising more frames at a higher ballot is always safe.
             oldest = sorted(promises, key=lambda vote: vote.stop)[: -_MAX_PROMISE_COUNT // 2]
@@ -123,55 +120,62 @@ class Acceptor:
 
     def _admit_vote(self, node: int, vote: _Vote, revision: int, earliest_ns: int) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""
-        group = self._group
+        group, learner = self._group, self._learner
         start, stop, ballot, _ = vote
         # Safeguard "no vote after decision": the votes on a known frame may have been pruned.
         if self._learner.known.overlaps(start, stop):
-            spans = self._learner.list_cached_spans(start, stop)[:CACHED_FRAMES]
+            spans = learner.list_cached_spans(start, stop)[:CACHED_FRAMES]
             if spans and node != group.node:
                 is_bulk = start < group.get_first_live_frame()
                 group.send_message((node,), Decided(len(group.epochs.items), spans), is_bulk)
             return False
-        for old_start, old_stop, old_ballot, _ in self._votes:
+        for old_start, old_stop, old_ballot, _ in self._votes if start < self._vote_stop else ():
             if start < old_stop and old_start < stop and old_ballot > ballot:
                 group.send_message((node,), Reject(ballot, start, old_ballot.number))
                 return False
+        # Safeguard "damaged frame": only the local proposer knows that it must not get a new value.
+        if learner.damaged.bounds and node != group.node and learner.damaged.overlaps(start, stop):
+            return False
         return (
             self._writer.can_vote
-            and not self._learner.is_backlogged
-            # Only the local proposer knows that a damaged frame must not get a new value.
-            and (node == group.node or not self._learner.damaged.overlaps(start, stop))
+            and not learner.is_backlogged
             # Safeguard "no early vote".
             and group.clock.is_synchronized
-            and group.get_age_ns(stop - 1) >= earliest_ns
-            and self._is_epoch_current(revision, stop - 1)
+            and group.now.monotonic_ns >= group.get_capture_ns(stop - 1) + earliest_ns
+            # Safeguards "epoch match" and "seal". They extend to the frames that the value plans.
+            and revision == group.epochs.get_plan_revision(stop - 1)
+            and (self._sealed_frame is None or not self._is_sealed(stop - 1 + PLAN_HORIZON_FRAMES))
         )
 
-    def _is_epoch_current(self, revision: int, last_frame: int) -> bool:
-        """Safeguards "epoch match" and "seal". They extend to the frame that last_frame plans."""
+    def _is_sealed(self, frame: int) -> bool:
+        """Return whether frame lies in an epoch that may have been decided."""
         sealed_frame = self.get_sealed_frame()
-        return revision == self._group.epochs.get_plan_revision(last_frame) and (
-            sealed_frame is None
-            or last_frame + PLAN_HORIZON_FRAMES < sealed_frame + EPOCH_LEAD_FRAMES
-        )
+        return sealed_frame is not None and frame >= sealed_frame + EPOCH_LEAD_FRAMES
 
     def _cast_vote(self, node: int, vote: _Vote, reply: Message) -> None:
-        is_repeat = vote in self._votes
-        if not is_repeat:
+        start, _, _, record = vote
+        if start < self._vote_stop and vote in self._votes:
+            self._writer.write_vote([], node, reply)
+        else:
             self._add_vote(vote)
-        self._writer.write_vote([] if is_repeat else [vote.record], node, reply)
+            self._writer.write_vote([record], node, reply)
 
     def _add_vote(self, vote: _Vote) -> None:
-        if vote.start <= self._group.highest_frame:
+        start, stop, _, _ = vote
+        if start < self._vote_stop:
             self._votes = [old for old in self._votes if not _supersedes(vote, old)]
         self._votes.append(vote)
-        self._group.highest_frame = max(self._group.highest_frame, vote.stop - 1)
+        if stop > self._vote_stop:
+            self._vote_stop = stop
+        if stop > self._group.highest_frame:
+            self._group.highest_frame = stop - 1
 
 
 def _supersedes(new: _Vote, old: _Vote) -> bool:
+    (start, stop, ballot, record), (old_start, old_stop, old_ballot, old_record) = new, old
     return (
-        new.start <= old.start
-        and old.stop <= new.stop
-        and old.ballot <= new.ballot
-        and (isinstance(new.record, AcceptRecord) or isinstance(old.record, PromiseRecord))
+        start <= old_start
+        and old_stop <= stop
+        and old_ballot <= ballot
+        and (isinstance(record, AcceptRecord) or isinstance(old_record, PromiseRecord))
     )

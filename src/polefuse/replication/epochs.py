@@ -25,10 +25,11 @@ class EpochList:
     def __init__(self) -> None:
         self.items: list[Epoch] = []
         self.checksum = 0
+        self._newest_first: list[Epoch] = []
 
     def get_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch that contains frame."""
-        for epoch in reversed(self.items):
+        for epoch in self._newest_first:
             if epoch.first_frame <= frame:
                 return epoch
         return None
@@ -57,6 +58,7 @@ class EpochList:
         for index, epoch in enumerate(items[:-_PAYLOAD_EPOCH_COUNT]):
             items[index] = Epoch(epoch.first_frame, replace(epoch.configuration, payload=b""))
         self.items, self.checksum = items, compute_checksum(keys)
+        self._newest_first = items[::-1]
         return True
 
 

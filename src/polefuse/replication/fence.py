@@ -22,19 +22,15 @@ class Fence:
 
     def __init__(self, group: Group) -> None:
         self._group = group
-        self._restart_frame = MAX_FRAME
+        self.frame = self._restart_frame = MAX_FRAME  # frame is the newest fenced frame
         self._corrupt_frame = NO_FRAME
         self._is_exact = False
         self._reports: dict[int, Summary] = {}
 
-    @property
-    def frame(self) -> int:
-        """The newest fenced frame."""
-        return max(self._restart_frame, self._corrupt_frame)
-
     def cover_corrupt_frame(self, frame: int) -> None:
         """Raise the fence to frame, whose stored outcome has been lost."""
         self._corrupt_frame = max(self._corrupt_frame, frame)
+        self.frame = max(self.frame, frame)
 
     def add_report(self, node: int, summary: Summary) -> None:
         """Lower the fence by a summary that node produced after this incarnation started."""
@@ -56,6 +52,7 @@ class Fence:
         else:
             bound = max(bound, self._compute_clock_bound(summary))
         self._restart_frame = min(self._restart_frame, bound)
+        self.frame = max(self._restart_frame, self._corrupt_frame)
 
     def _is_conclusive(self, node: int, summary: Summary) -> bool:
         """Safeguard "conclusive report": node rules out an epoch that this replica forgot."""

@@ -1,7 +1,7 @@
 """A set of frames, stored as sorted half-open ranges."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 
 class FrameSet:
@@ -17,7 +17,11 @@ class FrameSet:
 
     def add_range(self, start: int, stop: int) -> None:
         """Add the frames in [start, stop)."""
-        self._assign_range(start, stop, outside_parity=0)
+        bounds = self.bounds
+        if bounds and bounds[-1] == start < stop:
+            bounds[-1] = stop
+        else:
+            self._assign_range(start, stop, outside_parity=0)
 
     def remove_range(self, start: int, stop: int) -> None:
         """Remove the frames in [start, stop)."""
@@ -33,13 +37,10 @@ class FrameSet:
         index = bisect_right(self.bounds, start)
         return index % 2 == 1 or (index < len(self.bounds) and self.bounds[index] < stop)
 
-    def iterate_absent(self, frame: int) -> Iterator[int]:
-        """Yield, without end, the frames from frame on that are not in the set."""
-        while True:
-            index = bisect_right(self.bounds, frame)
-            frame = self.bounds[index] if index % 2 else frame
-            yield frame
-            frame += 1
+    def find_absent(self, frame: int) -> int:
+        """Return the first frame from frame on that is not in the set."""
+        index = bisect_right(self.bounds, frame)
+        return self.bounds[index] if index % 2 else frame
 
     def list_ranges(self) -> list[tuple[int, int]]:
         """Return the (start, stop) ranges in ascending order."""
@@ -59,5 +60,7 @@ class FrameSet:
     def _assign_range(self, start: int, stop: int, outside_parity: int) -> None:
         if start < stop:
             low, high = bisect_left(self.bounds, start), bisect_right(self.bounds, stop)
-            edges = ((low, start), (high, stop))
-            self.bounds[low:high] = [edge for index, edge in edges if index % 2 == outside_parity]
+            edges = [start] if low % 2 == outside_parity else []
+            if high % 2 == outside_parity:
+                edges.append(stop)
+            self.bounds[low:high] = edges

@@ -2,7 +2,8 @@
 
 from collections import deque
 from collections.abc import Iterable
-from typing import NamedTuple
+
+import msgspec
 
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.replication.epochs import EpochList
@@ -22,7 +23,7 @@ from polefuse.replication.messages import (
 from polefuse.replication.values import NO_FRAME, Configuration, Owner
 
 
-class Peer(NamedTuple):
+class Peer(msgspec.Struct, frozen=True, gc=False):
     """A peer's latest heartbeat and its arrival time on the local monotonic clock."""
 
     summary: Summary
@@ -79,7 +80,8 @@ class Group:
 
     def get_first_live_frame(self) -> int:
         """Return the oldest frame that is still taken over and streamed individually."""
-        return self.get_current_frame() - LIVE_FRAMES + 1
+        unix_ns = self.now.monotonic_ns + self.clock.offset_ns
+        return (unix_ns - self._phase_ns) // FRAME_PERIOD_NS - (LIVE_FRAMES - 1)
 
     def get_capture_ns(self, frame: int) -> int:
         """Return the capture time of frame on the monotonic clock."""
@@ -103,10 +105,11 @@ class Group:
 
     def get_current_summaries(self) -> dict[int, Summary]:
         """Return the summaries of the reachable peers that know the same epochs."""
+        oldest_ns = self.now.monotonic_ns - PEER_TIMEOUT_NS
         return {
-            node: self.peers[node].summary
-            for node in self.list_reachable_peers()
-            if self.peers[node].summary.epoch_checksum == self.epochs.checksum
+            node: peer.summary
+            for node, peer in self.peers.items()
+            if peer.received_ns > oldest_ns and peer.summary.epoch_checksum == self.epochs.checksum
         }
 
     def get_implicit_votes(self, members: tuple[int, ...]) -> dict[int, int]:

@@ -1,13 +1,13 @@
 """The median of the members' wall clocks, held as an offset from the monotonic clock."""
 
-from typing import NamedTuple
+import msgspec
 
 from polefuse.replication.interface import Instant
 from polefuse.replication.limits import CLOCK_SAMPLE_LIFETIME_NS
 from polefuse.replication.messages import Echo, Summary
 
 
-class _Sample(NamedTuple):
+class _Sample(msgspec.Struct, frozen=True, gc=False):
     """Bounds on a peer's wall clock minus the local monotonic clock."""
 
     lowest_ns: int

@@ -32,7 +32,7 @@ class Heartbeats:
     @property
     def is_ready(self) -> bool:
         newest_frame = self._learner.newest_frame
-        return newest_frame >= max(self._fence.frame + 1, self._group.get_first_live_frame())
+        return self._fence.frame < newest_frame >= self._group.get_first_live_frame()
 
     def send_heartbeats(self) -> None:
         """Send the summary to all contacts, each with an echo of its latest heartbeat."""
@@ -60,7 +60,7 @@ class Heartbeats:
             group.clock.add_sample(group.now, node, summary, echo)
             # Safeguard "unanimous first decision": without fences it takes three votes, so all
             # three disks hold the founding epoch, and the sector cannot be founded again.
-            if summary.has_decision or self._learner.known.bounds:
+            if summary.known_bounds or self._learner.known.bounds:
                 self._fence.add_report(node, summary)
 
     def _build_summary(self) -> Summary:
@@ -73,10 +73,9 @@ class Heartbeats:
             epoch_checksum=group.epochs.checksum,
             target_checksum=self._reconfigurer.target_checksum,
             highest_frame=group.highest_frame,
-            has_decision=bool(self._learner.known.bounds),
             fence_frame=self._fence.frame,
             sealed_frame=self._acceptor.get_sealed_frame(),
-            stored_bounds=self._learner.stored.bounds,
+            known_bounds=self._learner.known.bounds,
             manifest_bounds=self._learner.durable_manifest.stored_bounds,
             expiry_frame=self._learner.expiry_frame,
             can_own=self.is_ready,

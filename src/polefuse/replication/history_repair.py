@@ -5,18 +5,21 @@ from polefuse.replication.group import Group
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
-    COPY_INTERVAL_NS,
+    COPY_PAUSE_FACTOR,
+    COPY_PAUSE_RANGE_NS,
+    MAX_FRAME,
+    MAX_SCRUB_BYTES,
+    MAX_SCRUB_FRAMES,
     NEVER_NS,
     PEER_TIMEOUT_NS,
-    SCRUB_FRAMES,
-    SCRUB_INTERVAL_NS,
+    SCRUB_PAUSE_PER_FRAME_NS,
 )
 from polefuse.replication.storage_requests import WriteHistory
 from polefuse.replication.values import HistoryEntry
 
 
 class HistoryCopier:
-    """Keeps one batch in flight: it is fetched, written, and followed by COPY_INTERVAL_NS."""
+    """Keeps one batch in flight: it is fetched, written, and followed by a pause."""
 
     def __init__(self, group: Group, learner: Learner, sources: HistorySources) -> None:
         self.deadline_ns = NEVER_NS
@@ -25,6 +28,7 @@ class HistoryCopier:
         self._sources = sources
         self._is_writing = False
         self._batch_count = 0
+        self._batch_start_ns = 0
 
     def resume_copy(self) -> None:
         """Look for missing history, unless a batch is in flight."""
@@ -37,9 +41,10 @@ class HistoryCopier:
         missing = self._learner.find_missing_frames()
         if not missing.bounds or self._learner.is_backlogged:
             return
+        self._batch_start_ns = self._group.now.monotonic_ns
         offers = []
         for node, summary in self._group.get_current_summaries().items():
-            available = missing.subtract(missing.subtract(FrameSet(summary.stored_bounds)))
+            available = missing.subtract(missing.subtract(FrameSet(summary.known_bounds)))
             offers += [(node, start, stop) for start, stop in available.list_ranges()[:1]]
         if offers:
             self._batch_count += 1
@@ -62,7 +67,9 @@ class HistoryCopier:
     def complete_write(self) -> None:
         """Schedule the next batch."""
         self._is_writing = False
-        self.deadline_ns = self._group.now.monotonic_ns + COPY_INTERVAL_NS
+        now_ns, (shortest_ns, longest_ns) = self._group.now.monotonic_ns, COPY_PAUSE_RANGE_NS
+        pause_ns = COPY_PAUSE_FACTOR * (now_ns - self._batch_start_ns)
+        self.deadline_ns = now_ns + min(max(pause_ns, shortest_ns), longest_ns)
 
     def _write_batch(self, entries: list[HistoryEntry]) -> None:
         if self._is_writing:
@@ -81,29 +88,34 @@ class Scrubber:
         self._learner = learner
         self._sources = sources
         self._frame: int | None = None
+        # A cycle leaves out the frames that are decided during it, which would never run out.
+        self._cycle_stop = MAX_FRAME
         self._scrub_ns = group.now.monotonic_ns
 
     def scrub_batch(self) -> None:
-        """Read the next SCRUB_FRAMES stored frames when that is due."""
+        """Read the next stored frames when that is due."""
         group = self._group
         if group.now.monotonic_ns < self._scrub_ns:
             return
         remaining = FrameSet(self._learner.stored.bounds)
         remaining.remove_range(0, max(self._learner.expiry_frame, self._frame or 0))
-        # The cycle ends short of the newest frames, which would otherwise never run out.
-        if remaining.count_frames() < SCRUB_FRAMES:
-            self._frame = 0
+        remaining.remove_range(self._cycle_stop, MAX_FRAME)
+        if not remaining.bounds:
+            self._frame, self._cycle_stop = 0, group.get_current_frame()
             return
         start, stop = remaining.list_ranges()[0]
         if self._frame is None:
             # A random start lets a node that restarts often cover its whole history.
             start += group.identity.incarnation % (stop - start)
+            self._cycle_stop = group.get_current_frame()
         self._frame, self._scrub_ns = start + 1, NEVER_NS
-        stop = min(stop, start + SCRUB_FRAMES)
-        self._sources.fetch_entries(group.node, start, stop, self._advance_cursor)
+        stop = min(stop, start + MAX_SCRUB_FRAMES)
+        self._sources.fetch_entries(
+            group.node, start, stop, self._advance_cursor, MAX_SCRUB_BYTES, is_deferrable=True
+        )
 
     def _advance_cursor(self, entries: list[HistoryEntry]) -> None:
         self._scrub_ns = self._group.now.monotonic_ns
         if entries:
             self._frame = entries[-1].stop
-            self._scrub_ns += SCRUB_INTERVAL_NS
+            self._scrub_ns += len(entries) * SCRUB_PAUSE_PER_FRAME_NS

@@ -7,7 +7,12 @@ from typing import NamedTuple
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import MAX_PENDING_DISK_READS, READ_TIMEOUT_NS
+from polefuse.replication.limits import (
+    MAX_PEER_READ_BYTES,
+    MAX_PENDING_DISK_READS,
+    MAX_READ_BYTES,
+    READ_TIMEOUT_NS,
+)
 from polefuse.replication.messages import HistoryReply, HistoryRequest
 from polefuse.replication.storage_requests import ReadHistory, StorageCompletion
 from polefuse.replication.values import HistoryEntry
@@ -34,18 +39,30 @@ class HistorySources:
         self._peer_fetches: dict[int, _PeerFetch] = {}
         self._salvage_ids: set[int] = set()
 
-    def fetch_entries(self, node: int, start: int, stop: int, callback: EntriesCallback) -> None:
-        """Ask node for [start, stop). callback is not called if node does not answer."""
+    def fetch_entries(
+        self,
+        node: int,
+        start: int,
+        stop: int,
+        callback: EntriesCallback,
+        max_bytes: int = MAX_READ_BYTES,
+        is_deferrable: bool = False,
+    ) -> None:
+        """Ask node for [start, stop). callback is not called if node does not answer.
+
+        max_bytes and is_deferrable apply if node is this replica.
+        """
         group, read_id = self._group, next(self._read_ids)
         if node != group.node:
             expiry_ns = group.now.monotonic_ns + READ_TIMEOUT_NS
             self._peer_fetches[read_id] = _PeerFetch(start, expiry_ns, callback)
             group.send_message((node,), HistoryRequest(read_id, start, stop), is_bulk=True)
-        elif entries := self._read_cache(start, stop):
+        elif entries := self._read_cache(start, stop, max_bytes):
             callback(entries)
         elif self._is_on_disk(start) and len(self._disk_callbacks) < MAX_PENDING_DISK_READS:
             self._disk_callbacks[read_id] = callback
-            group.effects.storage_requests.append(ReadHistory(read_id, start, stop))
+            request = ReadHistory(read_id, start, stop, max_bytes, is_deferrable)
+            group.effects.storage_requests.append(request)
         else:
             callback([])
 
@@ -78,7 +95,7 @@ class HistorySources:
             reply = HistoryReply(message.read_id, len(group.epochs.items), entries)
             group.send_message((node,), reply, is_bulk=True)
 
-        self.fetch_entries(group.node, message.start, message.stop, send_reply)
+        self.fetch_entries(group.node, message.start, message.stop, send_reply, MAX_PEER_READ_BYTES)
 
     def receive_reply(self, _node: int, message: HistoryReply) -> None:
         """Pass on a peer's answer, unless it was meant for an earlier incarnation's request."""
@@ -100,10 +117,11 @@ class HistorySources:
     def _is_on_disk(self, frame: int) -> bool:
         return frame >= self._learner.expiry_frame and frame in self._learner.stored
 
-    def _read_cache(self, start: int, stop: int) -> list[HistoryEntry]:
+    def _read_cache(self, start: int, stop: int, max_bytes: int) -> list[HistoryEntry]:
         entries = []
         for span in sorted(self._learner.list_cached_spans(start, stop), key=lambda s: s.start):
-            if span.start <= start < min(span.stop, stop):
+            if span.start <= start < min(span.stop, stop) and max_bytes > 0:
                 entries.append(HistoryEntry(start, min(span.stop, stop), span.value.outcome))
                 start = span.stop
+                max_bytes -= len(span.value.outcome)
         return entries

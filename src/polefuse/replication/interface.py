@@ -1,6 +1,5 @@
 """The types that a Replica exchanges with the application and the runtime."""
 
-from dataclasses import dataclass, field
 from enum import Enum
 from typing import NamedTuple
 
@@ -39,7 +38,7 @@ class ProposalRequest(NamedTuple):
     is_takeover: bool
 
 
-class Decision(NamedTuple):
+class Decision(msgspec.Struct, frozen=True, gc=False):
     """The decided value of frame. plan and next_owner apply to frame + PLAN_LEAD_FRAMES.
 
     A frame of an outage has an empty plan and no author, and may lack a next_owner. The plan is
@@ -72,19 +71,18 @@ class ReadAnswer(NamedTuple):
     outcomes: list[bytes]
 
 
-@dataclass(slots=True)
-class Effects:
+class Effects(msgspec.Struct, gc=False):
     """What the caller must do after an input. Sending messages first minimizes commit latency.
 
     decisions is the live stream: frames only increase, and a frame that this replica learns too
     late is skipped and stays available through Replica.read_outcomes.
     """
 
-    messages: list[PeerMessage] = field(default_factory=list)
-    storage_requests: list[StorageRequest] = field(default_factory=list)
-    decisions: list[Decision] = field(default_factory=list)
-    proposal_requests: list[ProposalRequest] = field(default_factory=list)
-    read_answers: list[ReadAnswer] = field(default_factory=list)
+    messages: list[PeerMessage] = msgspec.field(default_factory=list)
+    storage_requests: list[StorageRequest] = msgspec.field(default_factory=list)
+    decisions: list[Decision] = msgspec.field(default_factory=list)
+    proposal_requests: list[ProposalRequest] = msgspec.field(default_factory=list)
+    read_answers: list[ReadAnswer] = msgspec.field(default_factory=list)
 
 
 class PeerStatus(msgspec.Struct, frozen=True):

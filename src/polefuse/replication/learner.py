@@ -8,9 +8,11 @@ from polefuse.replication.interface import Decision
 from polefuse.replication.limits import (
     CACHED_FRAMES,
     HISTORY_FLUSH_INTERVAL_NS,
+    LIVE_FRAMES,
     MAX_UNSTORED_SPANS,
     MIN_RETENTION_FRAMES,
     NEVER_NS,
+    RECOVERY_FLUSH_INTERVAL_NS,
     SEGMENT_FRAMES,
 )
 from polefuse.replication.storage_requests import (
@@ -37,7 +39,7 @@ class Learner:
         self._group = group
         self._writer = writer
         self.stream_frame = NO_FRAME
-        self._flush_ns = group.now.monotonic_ns
+        self._flushed_ns = -NEVER_NS  # NEVER_NS during a flush
         self._deleted_segment = 0
 
     @property
@@ -77,8 +79,10 @@ class Learner:
             self.learn_epochs([span.value.next_epoch])
         self.cache[span.start] = span
         self.known.add_range(span.start, span.stop)
-        self.newest_frame = max(self.newest_frame, span.stop - 1)
-        self._raise_highest_frame()
+        if span.stop > self.newest_frame:
+            self.newest_frame = span.stop - 1
+        if span.stop > self._group.highest_frame:
+            self._group.highest_frame = span.stop - 1
 
     def advance_stream(self) -> list[Decision]:
         """Return the next decisions in frame order. A missing frame blocks only while live."""
@@ -105,25 +109,32 @@ class Learner:
 
     def find_missing_frames(self) -> FrameSet:
         """Return the unknown frames that are retained and no longer live."""
-        past = FrameSet()
-        if epochs := self._group.epochs.items:
-            past.add_range(epochs[0].first_frame, self._group.get_first_live_frame())
-        return past.subtract(self.known)
+        epochs, stop = self._group.epochs.items, self._group.get_first_live_frame()
+        if epochs and (start := self.known.find_absent(epochs[0].first_frame)) < stop:
+            return FrameSet((start, stop)).subtract(self.known)
+        return FrameSet()
 
-    def flush_history(self) -> None:
-        """Write the unstored spans when a flush is due, and trim the cache."""
-        self._trim_cache()
-        if self._group.now.monotonic_ns < self._flush_ns:
+    def flush_history(self, fence_frame: int) -> None:
+        """Write the unstored spans when a flush is due."""
+        if len(self.cache) > MAX_UNSTORED_SPANS:
+            self._trim_cache()
+        idle_ns = self._group.now.monotonic_ns - self._flushed_ns
+        if idle_ns < RECOVERY_FLUSH_INTERVAL_NS:
+            return
+        unstored = self.known.subtract(self.stored)
+        is_recovering = self.error or unstored.overlaps(0, fence_frame + LIVE_FRAMES)
+        if idle_ns < HISTORY_FLUSH_INTERVAL_NS and not is_recovering:
             return
         entries = [
             HistoryEntry(span.start, span.stop, span.value.outcome)
             for span in self.cache.values()
-            if not self.stored.covers(span.start, span.stop)
+            if unstored.overlaps(span.start, span.stop)
         ]
         if not entries:
             self.error = None
+            self._trim_cache()
             return
-        self._flush_ns = NEVER_NS
+        self._flushed_ns = NEVER_NS
         # One entry is enough to probe a failing disk.
         request = WriteHistory(entries[:1] if self.error else entries, is_deferrable=True)
         self._group.effects.storage_requests.append(request)
@@ -132,14 +143,13 @@ class Learner:
         """Mark the entries of request as stored."""
         if not request.is_copy:
             has_recovered = self.error is not None and error is None
-            interval_ns = 0 if has_recovered else HISTORY_FLUSH_INTERVAL_NS
-            self._flush_ns = self._group.now.monotonic_ns + interval_ns
+            self._flushed_ns = -NEVER_NS if has_recovered else self._group.now.monotonic_ns
         self.error = error
         if error is None:
             for entry in request.entries:
                 self.stored.add_range(entry.start, entry.stop)
-                self.damaged.remove_range(entry.start, entry.stop)
-            self._add_stored_to_known()
+            self._adopt_stored_frames()
+            self._trim_cache()
             self._writer.defer_manifest(self.build_manifest())
 
     def forget_frames(self, start: int, stop: int) -> None:
@@ -156,8 +166,7 @@ class Learner:
             expiry_frame = max(expiry_frame, self.newest_frame - retention_frames)
         self.expiry_frame = expiry_frame
         self.stored.add_range(0, expiry_frame)
-        self.damaged.remove_range(0, expiry_frame)
-        self._add_stored_to_known()
+        self._adopt_stored_frames()
 
     def delete_expired_history(self) -> None:
         """Delete the segments below the watermark that is already in the vote log."""
@@ -172,9 +181,11 @@ class Learner:
         plan = value.plan if is_current else b""
         return Decision(frame, value.outcome, plan, value.next_owner, value.author)
 
-    def _add_stored_to_known(self) -> None:
+    def _adopt_stored_frames(self) -> None:
         for start, stop in self.stored.list_ranges():
             self.known.add_range(start, stop)
+            if self.damaged.bounds:
+                self.damaged.remove_range(start, stop)
         self._raise_highest_frame()
 
     def _raise_highest_frame(self) -> None:

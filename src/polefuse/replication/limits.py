@@ -54,7 +54,7 @@ OUTAGE_STAGGER_NS: Final = SECOND_NS
 MAX_OUTAGE_ROUNDS: Final = 16
 
 HEARTBEAT_INTERVAL_NS: Final = 450 * MILLISECOND_NS
-# Periodic work runs up to this much early if it can share a wake-up with a vote's completion.
+# A ready replica's periodic work waits this much longer for a wake-up that it can share.
 HEARTBEAT_SLACK_NS: Final = 150 * MILLISECOND_NS
 STARTUP_HEARTBEAT_INTERVAL_NS: Final = FRAME_PERIOD_NS
 PEER_TIMEOUT_NS: Final = SECOND_NS
@@ -70,7 +70,7 @@ assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_HORIZON_FRA
 
 CHECKPOINT_INTERVAL_NS: Final = 10 * SECOND_NS
 # A checkpoint runs up to this much early if it can follow a history flush, when few votes remain.
-CHECKPOINT_SLACK_NS: Final = 2 * SECOND_NS
+CHECKPOINT_SLACK_NS: Final = 4 * SECOND_NS
 DISK_RETRY_INTERVAL_NS: Final = SECOND_NS // 2
 DISK_STALL_NS: Final = SECOND_NS
 # These bound the memory that a stalled disk can hold.
@@ -79,14 +79,19 @@ MAX_UNSTORED_SPANS: Final = 512
 MAX_PENDING_DISK_READS: Final = 1024
 
 CACHED_FRAMES: Final = 32
-HISTORY_FLUSH_INTERVAL_NS: Final = 3 * SECOND_NS // 2
+HISTORY_FLUSH_INTERVAL_NS: Final = 7 * SECOND_NS // 2
+# Applies until a replica has stored the frames on which it may have lost votes.
+RECOVERY_FLUSH_INTERVAL_NS: Final = SECOND_NS
 SEGMENT_FRAMES: Final = 4096
 MAX_READ_BYTES: Final = 256 * 1024
 MAX_READ_ENTRIES: Final = 256
-# History is copied at no more than MAX_READ_BYTES per interval: 5 MB/s per sector.
-COPY_INTERVAL_NS: Final = 50 * MILLISECOND_NS
+MAX_PEER_READ_BYTES: Final = 128 * 1024
+# A history copy pauses for this multiple of each batch's duration, so it yields to any load.
+COPY_PAUSE_FACTOR: Final = 7
+COPY_PAUSE_RANGE_NS: Final = (20 * MILLISECOND_NS, 400 * MILLISECOND_NS)
 # A read asks its next source after READ_HEDGE_NS, and fails after READ_TIMEOUT_NS.
 READ_HEDGE_NS: Final = 100 * MILLISECOND_NS
 READ_TIMEOUT_NS: Final = 2 * SECOND_NS
-SCRUB_INTERVAL_NS: Final = SECOND_NS
-SCRUB_FRAMES: Final = 20
+SCRUB_PAUSE_PER_FRAME_NS: Final = FRAME_PERIOD_NS // 2
+MAX_SCRUB_FRAMES: Final = 80
+MAX_SCRUB_BYTES: Final = 1024 * 1024

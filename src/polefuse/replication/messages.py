@@ -1,6 +1,6 @@
 """The messages between the replicas of one sector. A changed layout takes a new tag."""
 
-from typing import Final, NamedTuple
+from typing import Final
 
 import msgspec
 
@@ -109,7 +109,7 @@ class HistoryReply(_Message, frozen=True, tag=12):
     entries: list[HistoryEntry]
 
 
-class Echo(NamedTuple):
+class Echo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Identifies the receiver's latest heartbeat, which the sender has held for held_ns."""
 
     incarnation: int
@@ -131,17 +131,16 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     epoch_checksum: int  # 0 without epochs
     target_checksum: int
     highest_frame: int  # that it proposed, voted on or learned
-    has_decision: bool
     fence_frame: int
     sealed_frame: int | None
-    stored_bounds: list[int]
+    known_bounds: list[int]  # the decided frames that it can supply, and the expired ones
     manifest_bounds: list[int]  # the stored frames that it would still know after a restart
     expiry_frame: int
     can_own: bool
     penalty_frame: int  # when it last failed as the owner; NO_FRAME after the back-off
 
 
-class Heartbeat(_Message, frozen=True, tag=13):
+class Heartbeat(_Message, frozen=True, tag=14):
     """A periodic Summary."""
 
     summary: Summary

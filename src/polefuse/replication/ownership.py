@@ -51,7 +51,7 @@ class Ownership:
         group = self._group
         owner = self._owners.pop(decision.frame, None)
         self._unproposed_frames.discard(decision.frame)
-        if owner is not None and decision.author not in (owner, None):
+        if owner is not None and decision.author != owner and decision.author is not None:
             self._penalties[owner.node].add_failure(decision.frame)
             self.takeover_count += decision.author == group.identity
         if len(self._owners) > PLAN_LEAD_FRAMES:  # The stream has skipped frames.
@@ -92,10 +92,14 @@ class Ownership:
         for priority, node in enumerate(group.epochs.get_members(frame + PLAN_LEAD_FRAMES)):
             penalty_frame = self._penalties[node].get_active_start(frame)
             if node == group.node:
-                candidates.append((not can_own, penalty_frame, priority, group.identity))
+                owner, is_ready = group.identity, can_own
             elif group.is_reachable(node):
                 summary = group.peers[node].summary
                 penalty_frame = max(penalty_frame, summary.penalty_frame)
-                owner = Owner(node, summary.incarnation)
-                candidates.append((not summary.can_own, penalty_frame, priority, owner))
+                owner, is_ready = Owner(node, summary.incarnation), summary.can_own
+            else:
+                continue
+            if is_ready and penalty_frame == NO_FRAME:
+                return owner
+            candidates.append((not is_ready, penalty_frame, priority, owner))
         return min(candidates)[-1] if candidates else group.identity

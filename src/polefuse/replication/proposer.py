@@ -2,7 +2,8 @@
 
 import itertools
 from collections.abc import Callable, Collection
-from dataclasses import dataclass, field
+
+import msgspec
 
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.frame_set import FrameSet
@@ -31,8 +32,7 @@ from polefuse.replication.storage_requests import AcceptRecord
 from polefuse.replication.values import OWNER_BALLOT_NUMBER, Ballot, Epoch, Span, Value
 
 
-@dataclass(slots=True)
-class _Round:
+class _Round(msgspec.Struct, gc=False):
     """One phase of one ballot. request is None while the application prepares a proposal."""
 
     start: int
@@ -43,9 +43,10 @@ class _Round:
     request: Prepare | Accept | None = None
     retransmit_ns: int = NEVER_NS
     retransmit_interval_ns: int = RETRANSMIT_INTERVAL_NS
-    weights: dict[int, int] = field(default_factory=dict)
-    skipped_nodes: Collection[int] = ()  # get request only with its first retransmission
-    accepted: list[AcceptRecord] = field(default_factory=list)
+    weights: dict[int, int] = msgspec.field(default_factory=dict)
+    # The members that get request only with its first retransmission.
+    skipped_nodes: list[int] = msgspec.field(default_factory=list)
+    accepted: list[AcceptRecord] = msgspec.field(default_factory=list)
 
 
 class Proposer:
@@ -53,23 +54,23 @@ class Proposer:
 
     def __init__(self, group: Group, damaged: FrameSet, learn_span: Callable[[Span], None]) -> None:
         self.proposals: dict[int, Value] = {}
-        self.deadline_ns = NEVER_NS
+        self.rounds: dict[int, _Round] = {}  # by start
         self._group = group
         self._damaged = damaged
         self._learn_span = learn_span
-        self._rounds: dict[int, _Round] = {}  # by start
+        self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *group.identity)
         self._ballot_number = OWNER_BALLOT_NUMBER
         self._previous_round: _Round | None = None  # the latest that decided a value
 
     def has_round(self, start: int, stop: int) -> bool:
         """Return whether a round for any frame of [start, stop) is in progress."""
-        return any(item.start < stop and start < item.stop for item in self._rounds.values())
+        return any(item.start < stop and start < item.stop for item in self.rounds.values())
 
     def submit_proposal(self, frame: int, value: Value, is_owner: bool) -> None:
         """Propose value at the owner's ballot, or in the takeover round that waits for it."""
         group = self._group
         span = Span(frame, frame + 1, self.proposals.setdefault(frame, value))
-        if (round_ := self._rounds.get(frame)) is not None:
+        if (round_ := self.rounds.get(frame)) is not None:
             if round_.request is None:
                 self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
         elif is_owner and (epoch := group.epochs.get_epoch(frame)):
@@ -111,21 +112,21 @@ class Proposer:
             grace_end_ns = self._group.now.monotonic_ns + PREEMPTION_GRACE_NS
             round_.expiry_ns = min(round_.expiry_ns, grace_end_ns)
 
-    def poll_rounds(self, known: FrameSet) -> None:
-        """Drop finished rounds, retransmit, and update deadline_ns."""
+    def poll_rounds(self, known: FrameSet) -> int:
+        """Drop finished rounds, retransmit, and return the time at which that is next due."""
         now_ns = self._group.now.monotonic_ns
         deadline_ns = NEVER_NS
-        for round_ in list(self._rounds.values()):
+        for round_ in list(self.rounds.values()):
             if now_ns >= round_.expiry_ns or known.overlaps(round_.start, round_.stop):
-                del self._rounds[round_.start]
+                del self.rounds[round_.start]
                 continue
             if now_ns >= round_.retransmit_ns:
                 self._retransmit_request(round_)
             deadline_ns = min(deadline_ns, round_.expiry_ns, round_.retransmit_ns)
-        self.deadline_ns = deadline_ns
+        return deadline_ns
 
     def _find_round(self, ballot: Ballot, start: int) -> _Round | None:
-        round_ = self._rounds.get(start)
+        round_ = self.rounds.get(start)
         # Safeguard "round timeout": no quorum combines votes from across two disk losses.
         if round_ and round_.ballot == ballot and self._group.now.monotonic_ns < round_.expiry_ns:
             return round_
@@ -133,13 +134,12 @@ class Proposer:
 
     def _start_owner_round(self, epoch: Epoch, span: Span) -> None:
         """Ask only the previous frame's quorum at first, which saves the third member's fsync."""
-        group, previous = self._group, self._previous_round
-        ballot = Ballot(OWNER_BALLOT_NUMBER, *group.identity)
-        skipped_nodes: Collection[int] = ()
+        previous = self._previous_round
+        first_nodes: Collection[int] = ()
         if previous and previous.epoch is epoch and previous.stop >= span.start - PLAN_LEAD_FRAMES:
-            skipped_nodes = {*epoch.configuration.members} - {*previous.weights, group.node}
-        expiry_ns = group.now.monotonic_ns + ROUND_TIMEOUT_NS
-        self._start_accept(ballot, epoch, expiry_ns, span, skipped_nodes)
+            first_nodes = previous.weights
+        expiry_ns = self._group.now.monotonic_ns + ROUND_TIMEOUT_NS
+        self._start_accept(self._owner_ballot, epoch, expiry_ns, span, first_nodes)
 
     def _start_accept(
         self,
@@ -147,46 +147,42 @@ class Proposer:
         epoch: Epoch,
         expiry_ns: int,
         span: Span,
-        skipped_nodes: Collection[int] = (),
+        first_nodes: Collection[int] = (),
     ) -> None:
         request = Accept(self._group.epochs.get_plan_revision(span.stop - 1), ballot, span)
-        self._start_round(
-            _Round(
-                span.start,
-                span.stop,
-                ballot,
-                epoch,
-                expiry_ns,
-                request,
-                skipped_nodes=skipped_nodes,
-            )
-        )
+        round_ = _Round(span.start, span.stop, ballot, epoch, expiry_ns, request)
+        self._start_round(round_, first_nodes)
 
-    def _start_round(self, round_: _Round) -> None:
+    def _start_round(self, round_: _Round, first_nodes: Collection[int] = ()) -> None:
+        """Send the request to this replica and first_nodes, or to all members if that is empty."""
         group, members = self._group, round_.epoch.configuration.members
+        if group.node not in members:
+            return
         # Safeguard "proposer reports": a fence covers every round that may count an old vote.
-        if group.node in members:
-            group.highest_frame = max(group.highest_frame, round_.stop - 1)
-            round_.weights = group.get_implicit_votes(members)
-            self._rounds[round_.start] = round_
-            self._send_request(
-                round_, [node for node in members if node not in round_.skipped_nodes]
-            )
-            if round_.skipped_nodes:
-                hedge_ns = group.get_capture_ns(round_.start) + HEDGE_OFFSET_NS
-                now_ns = group.now.monotonic_ns
-                round_.retransmit_ns = min(max(hedge_ns, now_ns), now_ns + HEDGE_TIMEOUT_NS)
+        if round_.stop > group.highest_frame:
+            group.highest_frame = round_.stop - 1
+        round_.weights = group.get_implicit_votes(members)
+        self.rounds[round_.start] = round_
+        nodes: list[int] = []
+        for node in members:
+            is_asked = node in first_nodes or node == group.node or not first_nodes
+            (nodes if is_asked else round_.skipped_nodes).append(node)
+        self._send_request(round_, nodes)
+        if round_.skipped_nodes:
+            hedge_ns = group.get_capture_ns(round_.start) + HEDGE_OFFSET_NS
+            round_.retransmit_ns = min(hedge_ns, group.now.monotonic_ns + HEDGE_TIMEOUT_NS)
 
     def _retransmit_request(self, round_: _Round) -> None:
         round_.retransmit_interval_ns *= 2
         self._send_request(round_, round_.skipped_nodes or round_.epoch.configuration.members)
-        round_.skipped_nodes = ()
+        round_.skipped_nodes = []
 
     def _send_request(self, round_: _Round, nodes: Collection[int]) -> None:
         assert round_.request is not None
         round_.retransmit_ns = self._group.now.monotonic_ns + round_.retransmit_interval_ns
-        recipients = [node for node in nodes if node not in round_.weights]
-        self._group.send_message(recipients, round_.request)
+        if round_.weights:
+            nodes = sorted({*nodes} - round_.weights.keys())
+        self._group.send_message(nodes, round_.request)
 
     def _finish_prepare(self, round_: _Round) -> None:
         round_.request, round_.retransmit_ns = None, NEVER_NS
@@ -205,19 +201,23 @@ class Proposer:
             self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
 
     def _announce_decision(self, round_: _Round, span: Span) -> None:
-        group = self._group
-        del self._rounds[round_.start]
+        group, members = self._group, round_.epoch.configuration.members
+        del self.rounds[round_.start]
         self._learn_span(span)
         self._previous_round = round_
         # A replica keeps only live values until their Commit.
         is_live = span.start >= group.get_first_live_frame()
-        members = {*round_.epoch.configuration.members} - {group.node}
-        informed_nodes = members.difference(round_.skipped_nodes) if is_live else set()
-        commit = Commit(len(group.epochs.items), round_.ballot, span.start)
-        group.send_message(sorted(informed_nodes), commit)
-        recipients = sorted(members.union(group.list_reachable_peers()) - informed_nodes)
-        if recipients:
-            group.send_message(recipients, Decided(len(group.epochs.items), [span]))
+        informed_nodes: list[int] = []
+        uninformed_nodes = [
+            node for node in group.peers if node not in members and group.is_reachable(node)
+        ]
+        for node in members:
+            if node != group.node:
+                has_value = is_live and node not in round_.skipped_nodes
+                (informed_nodes if has_value else uninformed_nodes).append(node)
+        epoch_count = len(group.epochs.items)
+        group.send_message(informed_nodes, Commit(epoch_count, round_.ballot, span.start))
+        group.send_message(uninformed_nodes, Decided(epoch_count, [span]))
 
 
 def _select_values(

@@ -71,12 +71,12 @@ class Reader:
         if is_exhausted or group.now.monotonic_ns >= read.expiry_ns:
             self._answer_read(read, self._classify_frame(read.start) or ReadStatus.UNKNOWN, [])
         elif peers:
-            self._ask_node(read, max(peers, key=lambda node: self._has_stored(node, read.start)))
+            self._ask_node(read, max(peers, key=lambda node: self._knows_frame(node, read.start)))
         else:
             read.deadline_ns = read.expiry_ns
 
-    def _has_stored(self, node: int, frame: int) -> bool:
-        return frame in FrameSet(self._group.peers[node].summary.stored_bounds)
+    def _knows_frame(self, node: int, frame: int) -> bool:
+        return frame in FrameSet(self._group.peers[node].summary.known_bounds)
 
     def _ask_node(self, read: _Read, node: int) -> None:
         read.asked_nodes.append(node)

@@ -84,7 +84,8 @@ class Replica:
         self._scrubber = Scrubber(group, learner, sources)
         self._uncommitted: dict[int, messages.Accept] = {}  # the latest Accept of each live frame
         self._is_loaded = False
-        self._tick_ns = self._round_deadline_ns = NEVER_NS
+        # Periodic work runs with a vote or a decision from _early_tick_ns, or else at _tick_ns.
+        self._early_tick_ns = self._tick_ns = self._deadline_ns = NEVER_NS
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             messages.Prepare: self._receive_prepare,
             messages.Promise: self._proposer.receive_promise,
@@ -120,7 +121,7 @@ class Replica:
         request = completion.request
         if isinstance(request, WriteVotes):
             self._writer.complete_write(request, completion.error)
-            if now.monotonic_ns >= self._tick_ns - HEARTBEAT_SLACK_NS and self.is_ready:
+            if now.monotonic_ns >= self._early_tick_ns and not request.is_deferrable:
                 self._run_periodic_work()
         elif isinstance(request, WriteHistory):
             self._learner.complete_write(request, completion.error)
@@ -131,6 +132,7 @@ class Replica:
                 self._write_checkpoint()
         elif isinstance(request, ReadHistory):
             self._sources.complete_read(request, completion)
+            self._takeovers.first_due_ns = 0
         elif isinstance(request, LoadVotes):
             self._restore_state(completion)
         self._finish_input()
@@ -178,6 +180,7 @@ class Replica:
             raise ValueError(f"frame_count must be positive, got {frame_count}")
         self._group.now = now
         self._reader.start_read(request_id, first_frame, frame_count)
+        self._deadline_ns = min(self._deadline_ns, self._reader.deadline_ns)
 
     def set_target(self, configuration: Configuration) -> None:
         """Request an epoch with configuration. Two members must make the same request."""
@@ -190,12 +193,7 @@ class Replica:
 
     def get_deadline_ns(self) -> int:
         """Return the monotonic time at which handle_timer is due."""
-        return min(
-            self._tick_ns,
-            self._round_deadline_ns,
-            self._reader.deadline_ns,
-            self._copier.deadline_ns,
-        )
+        return self._deadline_ns
 
     def get_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch of frame. Only the three newest epochs keep their payload."""
@@ -224,17 +222,23 @@ class Replica:
         )
 
     def _finish_input(self) -> None:
-        """Deliver this replica's messages to itself, and start or end rounds."""
-        local_messages = self._group.local_messages
+        """Deliver this replica's messages to itself, start or end rounds, and set the deadline."""
+        group, proposer = self._group, self._proposer
+        now_ns, local_messages = group.now.monotonic_ns, group.local_messages
         while True:
             while local_messages:
                 message = local_messages.popleft()
-                self._handlers[type(message)](self._group.node, message)
-            self._proposer.poll_rounds(self._learner.known)
-            takeover_ns = self._takeovers.take_over_frames()
+                self._handlers[type(message)](group.node, message)
+            if now_ns >= self._early_tick_ns and group.effects.decisions:
+                self._run_periodic_work()
+            round_ns = proposer.poll_rounds(self._learner.known) if proposer.rounds else NEVER_NS
+            if (takeover_ns := self._takeovers.first_due_ns) <= now_ns:
+                takeover_ns = self._takeovers.take_over_frames()
             if not local_messages:
                 break
-        self._round_deadline_ns = min(takeover_ns, self._proposer.deadline_ns)
+        self._deadline_ns = min(
+            takeover_ns, round_ns, self._tick_ns, self._reader.deadline_ns, self._copier.deadline_ns
+        )
 
     def _restore_state(self, completion: StorageCompletion) -> None:
         self._writer.error = completion.error
@@ -260,10 +264,11 @@ class Replica:
             return
         has_fence = self._fence.frame < MAX_FRAME
         interval_ns = HEARTBEAT_INTERVAL_NS if has_fence else STARTUP_HEARTBEAT_INTERVAL_NS
-        self._tick_ns = group.now.monotonic_ns + interval_ns
+        self._early_tick_ns = group.now.monotonic_ns + interval_ns
+        self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
         learner.advance_expiry(item.expiry_frame for item in group.get_current_summaries().values())
         learner.delete_expired_history()
-        learner.flush_history()
+        learner.flush_history(self._fence.frame)
         self._writer.flush_manifest()
         if group.now.monotonic_ns >= self._writer.checkpoint_ns:
             self._write_checkpoint()
@@ -285,7 +290,10 @@ class Replica:
         previous = self._group.peers.get(node)
         if previous is None or previous.summary.incarnation != message.summary.incarnation:
             self._tick_ns = self._group.now.monotonic_ns  # A restarted peer waits for its fence.
+        offset_ns = self._group.clock.offset_ns
         self._heartbeats.receive_heartbeat(node, message)
+        if self._group.clock.offset_ns != offset_ns:
+            self._takeovers.first_due_ns = 0
 
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
         if node != self._group.node:
@@ -293,15 +301,16 @@ class Replica:
         self._acceptor.receive_prepare(node, message)
 
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
-        self._uncommitted[message.span.start] = message
-        if len(self._uncommitted) > LIVE_FRAMES:
-            del self._uncommitted[min(self._uncommitted)]
         if node != self._group.node:
+            self._uncommitted[message.span.start] = message
+            if len(self._uncommitted) > LIVE_FRAMES:
+                del self._uncommitted[min(self._uncommitted)]
             self._takeovers.observe_progress(message.span.start, message.ballot, phase=2)
         self._acceptor.receive_accept(node, message)
 
     def _receive_commit(self, node: int, message: messages.Commit) -> None:
         accept = self._uncommitted.pop(message.frame, None)
+        # Safeguard "commit ballot": another ballot's Accept may hold another value.
         if accept is not None and accept.ballot == message.ballot:
             self._receive_decided(node, messages.Decided(message.epoch_count, [accept.span]))
 
@@ -309,13 +318,14 @@ class Replica:
         epochs = self._group.epochs.items
         for span in message.spans:
             next_epoch = span.value.next_epoch
-            is_new = bool(epochs and next_epoch and next_epoch.first_frame > epochs[-1].first_frame)
+            is_new = bool(next_epoch and epochs and next_epoch.first_frame > epochs[-1].first_frame)
             # Safeguard "epochs before values": a known frame never hides an unknown epoch.
             if message.epoch_count <= len(epochs) + is_new:
                 self._learn_span(span)
 
     def _learn_span(self, span: Span) -> None:
         self._learner.learn_span(span)
+        self._takeovers.first_due_ns = 0
         self._stream_decisions()
 
     def _stream_decisions(self) -> None:

@@ -1,7 +1,8 @@
 """Decides when this replica starts phase 1: for a late live frame, or for an outage."""
 
 import itertools
-from dataclasses import dataclass
+
+import msgspec
 
 from polefuse.constants import DEADLINE_NS, FIRST_TAKEOVER_NS, FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.fence import Fence, compute_vote_weight
@@ -30,8 +31,7 @@ from polefuse.replication.proposer import Proposer
 from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner
 
 
-@dataclass(slots=True)
-class _Contention:
+class _Contention(msgspec.Struct, gc=False):
     """The rounds of one live frame. progress is the newest (ballot, phase) that a peer sent."""
 
     progress: tuple[Ballot, int] = (NO_BALLOT, 0)
@@ -56,6 +56,7 @@ class TakeoverScheduler:
     def __init__(
         self, group: Group, fence: Fence, learner: Learner, proposer: Proposer, ownership: Ownership
     ) -> None:
+        self.first_due_ns = 0  # No takeover is due earlier, unless a clock or a disk changes.
         self._group = group
         self._fence = fence
         self._learner = learner
@@ -68,10 +69,11 @@ class TakeoverScheduler:
     def observe_progress(self, start: int, ballot: Ballot, phase: int) -> None:
         """Note a peer's request, so as not to preempt its round. Retransmissions do not count."""
         group = self._group
-        self._proposer.observe_ballot(ballot.number)
         if ballot.number == OWNER_BALLOT_NUMBER:
             self._contentions.setdefault(start, _Contention(owner_accept_ns=group.now.monotonic_ns))
-        elif start < group.get_first_live_frame():
+            return
+        self._proposer.observe_ballot(ballot.number)
+        if start < group.get_first_live_frame():
             self._outage_progress_ns = group.now.monotonic_ns
         elif start <= group.get_current_frame():
             contention = self._contentions.setdefault(start, _Contention())
@@ -81,35 +83,15 @@ class TakeoverScheduler:
 
     def take_over_frames(self) -> int:
         """Start the takeovers that are due, and return the time of the next one."""
-        group = self._group
-        now_ns = group.now.monotonic_ns
+        group, known = self._group, self._learner.known
+        frame = known.find_absent(group.get_first_live_frame())
+        due_ns = self.first_due_ns = group.get_capture_ns(frame) + FIRST_TAKEOVER_NS
         deadline_ns = NEVER_NS
-        for frame in self._learner.known.iterate_absent(group.get_first_live_frame()):
-            earliest_ns = group.get_capture_ns(frame) + FIRST_TAKEOVER_NS
-            if now_ns < earliest_ns:
-                return min(deadline_ns, earliest_ns)
-            epoch = group.epochs.get_epoch(frame)
-            if epoch is None or group.node not in epoch.configuration.members:
-                continue
-            # A round that cannot finish could only preempt others.
-            if not self._has_quorum(frame):
-                continue
-            if self._shows_congestion(frame):
-                self._congestion_end_ns = now_ns + CONGESTION_HOLD_NS
-            if self._proposer.has_round(frame, frame + 1):
-                continue
-            takeover_ns = self._compute_takeover_ns(frame, epoch.configuration.members)
-            if now_ns < takeover_ns:
-                deadline_ns = min(deadline_ns, takeover_ns)
-            else:
-                contention = self._contentions.setdefault(frame, _Contention())
-                contention.attempt_count += 1
-                contention.progress_ns = now_ns
-                self._proposer.start_prepare(frame, frame + 1, epoch)
-                if contention.is_first_round and group.get_age_ns(frame) < OWNER_RETRY_NS:
-                    # Phase 1 is unlikely to find a value, so fusion overlaps its round trip.
-                    group.effects.proposal_requests.append(ProposalRequest(frame, is_takeover=True))
-        return deadline_ns
+        while due_ns <= group.now.monotonic_ns:
+            deadline_ns = min(deadline_ns, self._take_over_frame(frame))
+            frame = known.find_absent(frame + 1)
+            due_ns = group.get_capture_ns(frame) + FIRST_TAKEOVER_NS
+        return min(deadline_ns, due_ns)
 
     def fill_outages(self, sealed_frame: int | None) -> None:
         """Start rounds for the past frames that no reachable replica has stored."""
@@ -121,7 +103,7 @@ class TakeoverScheduler:
                 group.get_current_frame() - ROUND_TIMEOUT_NS // FRAME_PERIOD_NS, MAX_FRAME
             )
             for summary in group.get_current_summaries().values():
-                undecided = undecided.subtract(FrameSet(summary.stored_bounds))
+                undecided = undecided.subtract(FrameSet(summary.known_bounds))
         if not undecided.bounds:
             self._outage_progress_ns = group.now.monotonic_ns
             return
@@ -150,6 +132,31 @@ class TakeoverScheduler:
         for table in (self._contentions, self._proposer.proposals):
             for frame in [frame for frame in table if frame < first_live_frame]:
                 del table[frame]
+
+    def _take_over_frame(self, frame: int) -> int:
+        """Start a round for the late frame, or return the time at which to start it."""
+        group = self._group
+        now_ns, epoch = group.now.monotonic_ns, group.epochs.get_epoch(frame)
+        if epoch is None or group.node not in epoch.configuration.members:
+            return NEVER_NS
+        # A round that cannot finish could only preempt others.
+        if not self._has_quorum(frame):
+            return NEVER_NS
+        if self._shows_congestion(frame):
+            self._congestion_end_ns = now_ns + CONGESTION_HOLD_NS
+        if self._proposer.has_round(frame, frame + 1):
+            return NEVER_NS
+        takeover_ns = self._compute_takeover_ns(frame, epoch.configuration.members)
+        if now_ns < takeover_ns:
+            return takeover_ns
+        contention = self._contentions.setdefault(frame, _Contention())
+        contention.attempt_count += 1
+        contention.progress_ns = now_ns
+        self._proposer.start_prepare(frame, frame + 1, epoch)
+        if contention.is_first_round and group.get_age_ns(frame) < OWNER_RETRY_NS:
+            # Phase 1 is unlikely to find a value, so fusion overlaps its round trip.
+            group.effects.proposal_requests.append(ProposalRequest(frame, is_takeover=True))
+        return NEVER_NS
 
     def _shows_congestion(self, frame: int) -> bool:
         """Return whether frame is overdue for another reason than an outage that just ended."""
