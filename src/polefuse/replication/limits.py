@@ -18,7 +18,8 @@ NEVER_NS: Final = 2**62
 MAX_FRAME: Final = 2**48
 
 # An owner without a quorum also asks the third member after this timeout, or from this offset.
-HEDGE_TIMEOUT_NS: Final = 15 * MILLISECOND_NS
+# The timeout counts from the input that closes the frame, so it includes fusion.
+HEDGE_TIMEOUT_NS: Final = 35 * MILLISECOND_NS
 HEDGE_OFFSET_NS: Final = FIRST_TAKEOVER_NS - 15 * MILLISECOND_NS
 # Offsets from capture at which the first standby, the second and the owner start phase 1.
 TAKEOVER_OFFSETS_NS: Final = (FIRST_TAKEOVER_NS, SECOND_TAKEOVER_NS, 240 * MILLISECOND_NS)
