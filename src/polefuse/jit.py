@@ -18,6 +18,11 @@ _NUMBA_CONFIG: Any = numba.config
 _CACHE_DIRECTORY = Path(_NUMBA_CONFIG.CACHE_DIR or platformdirs.user_cache_dir("polefuse"))
 # Allows vectorized reductions and fused multiply-add, and preserves NaN and infinity.
 _FASTMATH_FLAGS = {"reassoc", "contract", "arcp", "nsz", "afn"}
+_OPTIONS: dict[str, Any] = {
+    "error_model": "numpy",
+    "fastmath": _FASTMATH_FLAGS,
+    "no_cfunc_wrapper": True,
+}
 
 
 @functools.cache
@@ -42,10 +47,9 @@ def _compile_function(function: Function, inline: str) -> Function:
     source_hash = _hash_sources(Path(function.__code__.co_filename))
     previous_directory = _NUMBA_CONFIG.CACHE_DIR
     _NUMBA_CONFIG.CACHE_DIR = str(_CACHE_DIRECTORY / source_hash)
-    options: dict[str, Any] = {"error_model": "numpy", "fastmath": _FASTMATH_FLAGS}
     try:
         return cast(
-            Function, numba.njit(cache=True, nogil=True, inline=inline, **options)(function)
+            Function, numba.njit(cache=True, nogil=True, inline=inline, **_OPTIONS)(function)
         )
     finally:
         _NUMBA_CONFIG.CACHE_DIR = previous_directory
@@ -59,3 +63,12 @@ def kernel(function: Function) -> Function:
 def inline_kernel(function: Function) -> Function:
     """Compile function like kernel, and inline it into the kernels that call it."""
     return _compile_function(function, inline="always")
+
+
+def internal_kernel(function: Function) -> Function:
+    """Compile function for calls from other kernels only, which takes less time than kernel.
+
+    It counts no references, so it can neither allocate nor return an array.
+    """
+    compile_function = numba.njit(no_cpython_wrapper=True, _nrt=False, forceinline=True, **_OPTIONS)
+    return cast(Function, compile_function(function))
