@@ -198,7 +198,8 @@ class Cluster:
             self.call_later(
                 DISK_DELAY_NS, drive, replica, SectorReplica.complete_storage, completion
             )
-        for frame, outcome, *_ in effects.decisions:
+        for decision in effects.decisions:
+            frame, outcome = decision.frame, decision.outcome
             assert self.outcomes.setdefault(frame, outcome) == outcome
             latency_ns = self.now_ns - self.settings.layout.get_capture_ns(frame)
             self.latencies_ns.setdefault(frame, latency_ns)
