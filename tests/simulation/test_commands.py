@@ -80,10 +80,12 @@ def test_bad_input_exits_with_one_line_and_no_output(tmp_path, override, key):
 @pytest.mark.processes
 def test_real_run_survives_a_power_loss(tmp_path):
     events = 'events=[{kind="kill_node", at_s=1.05, duration_s=1, disk="power_loss"}]'
-    result = run_command(
-        "run", *SMALL_SITE, "--set=duration_s=6", "--set", events, "--output", tmp_path
-    )
-    assert "Deadline misses" in result.stdout, result.stderr
+    arguments = [*SMALL_SITE, "--set=duration_s=6", "--set", events]
+    with start_command("run", *arguments, "--output", tmp_path) as launcher:
+        initial_nodes = wait_for_cluster(launcher, tmp_path)["nodes"]
+        assert b"Deadline misses" in launcher.communicate()[0]
+    final_nodes = wait_for_cluster(launcher, tmp_path)["nodes"]
+    assert sorted(node in initial_nodes for node in final_nodes) == [False, True, True]
     assert_safety_promises(tmp_path, expected_count=120)
     logs = [path.read_text() for path in (tmp_path / "nodes").glob("*.log")]
     assert sorted(log.count("node_started") for log in logs) == [1, 1, 2]
