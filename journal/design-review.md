@@ -53,3 +53,36 @@ As in aioquic and etcd's raft, state machines take the time and return effects. 
 production logic runs under seeded faults with separate checkers. The median source file has 88
 lines and the largest 328. One exception remains: `server/sector/sessions.py` logs a refused bundle
 directly instead of returning it as an effect.
+
+## Commands, configuration and adapters
+
+The tests of `site` and `keys` all used one fresh, complete site directory. The commands were read
+again with an old copy, a hand edit and a second administrator in mind.
+
+| Finding | Consequence | Change |
+|---|---|---|
+| Numbers in the `intersection` column were IDs only if all cells were numbers | After one cell such as `12a`, `subscribe 7` followed another intersection than the one named 7 | Each number is its own ID |
+| `site apply` accepted a file without a removed node's ID | `--force` could restore a destroyed node, against an assumption of P2; deleting a node's table freed its ID while its certificate stayed valid | Both are refused |
+| `site apply --force` took `retention_days` from the old file | It deleted history | Refused if shorter |
+| HTTP 409 from a node was reported as "will fetch the change later" | A revocation could be lost with exit status 0 | An error |
+| The access list was read from the node with the newest site | The next change could drop a newer revocation | Each comes from its newest node |
+| `site pull` rewrote key files by changed sector only | A replaced pole key stayed stale | Files follow their own inputs |
+| `keys add-pole` pushed before it read the root key | Without that key, the pole was locked out | Read first |
+| `status` listed the local file's nodes and sectors | "No problems" could omit newer ones | It asks the site |
+| `--servers` had two parsers | Port 0 became 7400; IPv6 worked in one command | One parser |
+| `--bundle dense` beside a directory `dense` | The site pointed at that directory | Shipped names win |
+| An empty `ca.pem` selected the system's authorities | Tokens could go to any publicly certified host of that name | Refused |
+
+Of 65 variants of `examples/poles.csv`, as spreadsheets and people save them, none was misread. Two
+put control characters into a name, which `status` would have printed; they are now refused.
+
+`get`, `subscribe` and `status` parsed the whole site file, 0.46 s at 5,000 intersections, to find the
+nodes. Parsing now stops after the last node table. A cached binary copy would have sped up `site`
+too, but adds a file that can go stale. Medians of three runs, old and new in turn:
+
+| Seconds at 5,000 intersections | Before | After | At 2 intersections |
+|---|--:|--:|--:|
+| `status` | 1.25 | 0.79 | 0.64 |
+| `get` | 1.26 | 0.76 | 0.69 |
+| `subscribe --count 1` | 1.22 | 0.76 | 0.78 |
+| `keys list` | 1.16 | 0.52 | 0.51 |
