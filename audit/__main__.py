@@ -10,7 +10,7 @@ import uvloop
 
 from audit.history import load_history
 from audit.local_run import audit_scenario
-from audit.recorder import RecorderOptions, record_site
+from audit.recorder import DEFAULT_REREAD_INTERVAL_S, RecorderOptions, record_site
 from audit.site_changes import load_commands
 from audit.verdict import audit_history, report_verdict
 
@@ -45,6 +45,7 @@ def build_parser() -> argparse.ArgumentParser:
     )
     record.add_argument("--adapters", action="store_true", help="also run both adapters")
     record.add_argument("--commands", type=Path, help='a file of "SECONDS SHELL_COMMAND" lines')
+    record.add_argument("--reread-interval-s", type=float, default=DEFAULT_REREAD_INTERVAL_S)
     for command in (run, record):
         command.add_argument("--sample", type=int, help="intersections per sector; default: all")
     check = commands.add_parser("check", help="check a recording")
@@ -86,6 +87,7 @@ def main() -> int:
         arguments.clock_offset_ms,
         arguments.adapters,
         load_commands(arguments.commands) if arguments.commands else [],
+        arguments.reread_interval_s,
     )
     uvloop.run(record_site(options))
     return 0

@@ -26,7 +26,7 @@ CLIENT_NODE = -1  # the node ID recorded for reads through polefuse.client
 NO_RESPONSE = 0
 CONNECT_TIMEOUT_S = 60
 RECONNECT_INTERVAL_S = 0.2
-REREAD_INTERVAL_S = 0.05
+DEFAULT_REREAD_INTERVAL_S = 0.05
 LAG_INTERVAL_S = 0.005
 MIN_RECORDED_LAG_S = 0.01
 DRAIN_S = 1.0
@@ -49,6 +49,7 @@ class RecorderOptions:
     clock_offset_ms: float | None = 0.0  # nodes minus this machine; None: measure it
     with_adapters: bool = False  # needs the program mosquitto
     commands: list[tuple[float, str]] = field(default_factory=list)  # see load_commands
+    reread_interval_s: float = DEFAULT_REREAD_INTERVAL_S
 
 
 def compute_digest(data: bytes) -> str:
@@ -231,11 +232,11 @@ class Recorder:
             if (lag_s := time.monotonic() - before_s - LAG_INTERVAL_S) > MIN_RECORDED_LAG_S:
                 self.write_event("lag", round(lag_s * 1e9))
 
-    async def start_rereads(self, group: asyncio.TaskGroup) -> None:
+    async def start_rereads(self, group: asyncio.TaskGroup, interval_s: float) -> None:
         """Alternate between the newest delivery, which some replicas lack, and a random one."""
         while True:
             for select in (lambda keys: keys[-1], self.random.choice):
-                await asyncio.sleep(REREAD_INTERVAL_S * self.random.uniform(0.5, 1.5))
+                await asyncio.sleep(interval_s * self.random.uniform(0.5, 1.5))
                 if self.delivered:
                     intersection, frame = select(self.delivered)
                     group.create_task(self.reread_with_client(intersection, frame))
@@ -251,7 +252,7 @@ class Recorder:
                 group.create_task(
                     record_adapters(*directories, min(self.sector_of), self.write_event)
                 )
-            group.create_task(self.start_rereads(group))
+            group.create_task(self.start_rereads(group, options.reread_interval_s))
             group.create_task(self.record_commands(options.commands, start_s))
             subscribed = set()
             while True:
