@@ -36,9 +36,13 @@ FORGOTTEN_QUORUM = Schedule(
     ),
     is_single_fault=False,
 )
+# The slow disks let frames be decided between a history flush and the checkpoint that follows it.
 POWER_FAILURE_AFTER_CHECKPOINT = Schedule(
     0,
-    tuple(build_fault(10.6, 1, FaultKind.CRASH, node) for node in range(3)),
+    (
+        *(build_fault(5, 6, FaultKind.STALL_DISK, node, SECOND_NS // 8) for node in range(3)),
+        *(build_fault(10.6, 1, FaultKind.CRASH, node) for node in range(3)),
+    ),
     is_single_fault=False,
 )
 FAST_CLOCK = Schedule(

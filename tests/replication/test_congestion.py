@@ -2,7 +2,9 @@
 
 from dataclasses import replace
 
-from polefuse.constants import DEADLINE_NS, MILLISECOND_NS, SECOND_NS
+import pytest
+
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
@@ -51,3 +53,60 @@ def test_third_member_does_not_vote_while_two_are_enough():
     log = []
     Cluster(Schedule(1), log.append).environment.run_until(30 * SECOND_NS)
     assert 300 <= sum(" Accepted(" in line for line in log) < 330
+
+
+def list_authors(trace, start_s, stop_s):
+    deliveries = index_first_deliveries(trace)
+    frames = range(get_frame(start_s * SECOND_NS), get_frame(stop_s * SECOND_NS))
+    return [deliveries[frame].decision.author.node for frame in frames]
+
+
+def count_prepares(faults, stop_s):
+    log = []
+    cluster = Cluster(Schedule(1, tuple(faults), is_single_fault=False), log.append)
+    cluster.environment.run_until(4 * SECOND_NS)
+    log.clear()
+    cluster.environment.run_until(stop_s * SECOND_NS)
+    assert count_late_frames(cluster.environment.trace, 4, stop_s - 1) == 0
+    return sum(" Prepare(" in line for line in log)
+
+
+def test_single_takeover_moves_a_single_frame_to_the_standby():
+    trace = run_with_input_costs({9: 0}, (build_fault(3.04, 0.13, FaultKind.PAUSE, 0),))
+    assert 1 <= sum(node != 0 for node in list_authors(trace, 2, 8)) <= 2
+
+
+def test_lagging_standby_reads_its_messages_before_it_takes_over():
+    pauses = [build_fault(4 + 0.51 * index, 0.09, FaultKind.PAUSE, 1) for index in range(20)]
+    assert count_prepares(pauses, 16) == 0
+
+
+def test_late_owner_is_not_taken_over_while_the_third_member_is_down():
+    pauses = [build_fault(4 + 0.51 * index, 0.08, FaultKind.PAUSE, 0) for index in range(20)]
+    assert count_prepares(pauses, 16) > 0
+    assert count_prepares([*pauses, build_fault(2, 20, FaultKind.CRASH, 2)], 16) == 0
+
+
+@pytest.mark.parametrize(
+    ("kind", "duration_s", "busy_nodes", "expected_node"),
+    [
+        (FaultKind.PAUSE, 0.4, (), 1),
+        (FaultKind.PAUSE, 0.4, (1,), 2),
+        (FaultKind.PAUSE, 0.4, (1, 2), 0),
+        (FaultKind.PAUSE, 0.01, (0,), 0),
+        (FaultKind.CRASH, 5, (0, 1, 2), 1),
+        (FaultKind.DROP_RECEIVED, 5, (0, 1, 2), 1),
+        (FaultKind.LOSE_POLES, 5, (0, 1, 2), 1),
+    ],
+)
+def test_only_a_failed_owner_is_replaced_by_a_busy_member(
+    kind, duration_s, busy_nodes, expected_node
+):
+    cluster = Cluster(Schedule(1, (build_fault(3, duration_s, kind, 0),)))
+    for time_ns in range(SECOND_NS, 8 * SECOND_NS, FRAME_PERIOD_NS):
+        cluster.environment.run_until(time_ns)
+        for node in cluster.processes.keys() & busy_nodes:
+            cluster.processes[node].replica.observe_lag(30 * MILLISECOND_NS)
+    trace = cluster.run_schedule()
+    assert find_violations(trace) == {}
+    assert set(list_authors(trace, 5, 7)) == {expected_node}

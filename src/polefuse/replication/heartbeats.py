@@ -78,6 +78,5 @@ class Heartbeats:
             known_bounds=self._learner.known.bounds,
             manifest_bounds=self._learner.durable_manifest.stored_bounds,
             expiry_frame=self._learner.expiry_frame,
-            can_own=self.is_ready,
-            penalty_frame=self._ownership.get_penalty_frame(),
+            health=self._ownership.build_health(group.get_current_frame(), self.is_ready),
         )

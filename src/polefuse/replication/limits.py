@@ -48,6 +48,8 @@ RETRANSMIT_INTERVAL_NS: Final = 400 * MILLISECOND_NS
 PROGRESS_TIMEOUT_NS: Final = 60 * MILLISECOND_NS
 # A takeover also waits this long after the owner's Accept, since it would then need no fusion.
 OWNER_COMMIT_TIMEOUT_NS: Final = 25 * MILLISECOND_NS
+# A replica that was busy runs its timer before it has read the Commit that waits in its socket.
+INPUT_DRAIN_NS: Final = MILLISECOND_NS
 PREEMPTION_GRACE_NS: Final = 10 * MILLISECOND_NS
 ROUND_TIMEOUT_NS: Final = 2 * SECOND_NS
 # Each member waits this much longer than the previous one before it fills an outage.

@@ -121,6 +121,15 @@ class Echo(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return max(0, received_ns - self.monotonic_ns - self.held_ns)
 
 
+class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """How well a replica can own frames."""
+
+    is_ready: bool
+    starved_frame: int  # when it received no uploads as the owner; NO_FRAME after the back-off
+    is_slow: bool  # in the back-off after takeovers or an overload
+    is_busy: bool  # its worker has no time for more sectors
+
+
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The state that a replica reports to all its peers."""
 
@@ -136,8 +145,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     known_bounds: list[int]  # the decided frames that it can supply, and the expired ones
     manifest_bounds: list[int]  # the stored frames that it would still know after a restart
     expiry_frame: int
-    can_own: bool
-    penalty_frame: int  # when it last failed as the owner; NO_FRAME after the back-off
+    health: OwnerHealth
 
 
 class Heartbeat(_Message, frozen=True, tag=14):

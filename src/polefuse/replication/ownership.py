@@ -1,12 +1,13 @@
 """Chooses the owner of future frames: the healthy member of highest priority."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
-from polefuse.constants import FRAMES_PER_SECOND, PLAN_LEAD_FRAMES
+from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.group import Group
 from polefuse.replication.interface import Decision, ProposalRequest
+from polefuse.replication.messages import OwnerHealth
 from polefuse.replication.values import NO_FRAME, Owner
 
 _FIRST_BACKOFF_FRAMES: Final = 5 * FRAMES_PER_SECOND
@@ -15,11 +16,15 @@ _MAX_BACKOFF_FRAMES: Final = 320 * FRAMES_PER_SECOND
 _INCIDENT_FRAMES: Final = 2 * FRAMES_PER_SECOND
 # A node that fails within this time after its back-off ends gets twice the back-off.
 _PROBATION_FRAMES: Final = 10 * FRAMES_PER_SECOND
+# A worker is busy if _BUSY_LAG_COUNT of its timers within _BUSY_FRAMES ran _BUSY_LAG_NS late.
+_BUSY_LAG_NS: Final = 10 * MILLISECOND_NS
+_BUSY_LAG_COUNT: Final = 4
+_BUSY_FRAMES: Final = 5 * FRAMES_PER_SECOND
 
 
 @dataclass(slots=True)
 class _Penalty:
-    """The back-off of a node that missed a frame or received no uploads as its owner."""
+    """The back-off of a node that failed as the owner."""
 
     start_frame: int = NO_FRAME
     frame_count: int = 0
@@ -31,12 +36,26 @@ class _Penalty:
         doubled_count = min(2 * self.frame_count, _MAX_BACKOFF_FRAMES) if is_repeat else 0
         self.start_frame, self.frame_count = frame, max(doubled_count, _FIRST_BACKOFF_FRAMES)
 
-    def get_active_start(self, frame: int) -> int:
-        return self.start_frame if frame < self.start_frame + self.frame_count else NO_FRAME
+    def is_active(self, frame: int) -> bool:
+        return frame < self.start_frame + self.frame_count
+
+
+class _Candidate(NamedTuple):
+    """A reachable member. The lowest tuple becomes the owner."""
+
+    is_unready: bool
+    failure_frame: int  # of a failure that load does not explain, or NO_FRAME
+    lacks_time: bool
+    priority: int
+    owner: Owner
 
 
 class Ownership:
-    """owner_node is the owner that the newest streamed decision names."""
+    """owner_node is the owner that the newest streamed decision names.
+
+    A slow owner is passed over only for a member with spare time. Otherwise the sectors of a busy
+    cluster would collect on whichever node was the last to be late.
+    """
 
     def __init__(self, group: Group) -> None:
         self.owner_node: int | None = None
@@ -44,7 +63,10 @@ class Ownership:
         self._group = group
         self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
         self._unproposed_frames: set[int] = set()
-        self._penalties: defaultdict[int, _Penalty] = defaultdict(_Penalty)
+        self._starvation = _Penalty()
+        self._slowness: defaultdict[int, _Penalty] = defaultdict(_Penalty)  # by node
+        self._missed_frames: dict[int, int] = {}  # each node's newest frame that was taken over
+        self._lagging_frames = deque([NO_FRAME] * _BUSY_LAG_COUNT, _BUSY_LAG_COUNT)
 
     def observe_decision(self, decision: Decision) -> None:
         """Penalize an owner whose frame was taken over, and request a proposal if named."""
@@ -52,7 +74,7 @@ class Ownership:
         owner = self._owners.pop(decision.frame, None)
         self._unproposed_frames.discard(decision.frame)
         if owner is not None and decision.author != owner and decision.author is not None:
-            self._penalties[owner.node].add_failure(decision.frame)
+            self._record_miss(owner.node, decision.frame)
             self.takeover_count += decision.author == group.identity
         if len(self._owners) > PLAN_LEAD_FRAMES:  # The stream has skipped frames.
             self._owners = {key: item for key, item in self._owners.items() if key > decision.frame}
@@ -77,29 +99,65 @@ class Ownership:
 
     def report_starvation(self, frame: int) -> None:
         """Penalize this replica, which received no granted upload for frame."""
-        self._penalties[self._group.node].add_failure(frame)
+        self._starvation.add_failure(frame)
 
-    def get_penalty_frame(self) -> int:
-        """Return the start of this replica's back-off, or NO_FRAME."""
-        return self._penalties[self._group.node].get_active_start(self._group.get_current_frame())
+    def report_overload(self, frame: int) -> None:
+        """Penalize this replica, whose worker would have to shed load from frame on."""
+        self._slowness[self._group.node].add_failure(frame)
 
-    def choose_next_owner(self, frame: int, can_own: bool) -> Owner:
-        """Return the owner that frame names. If all are penalized, the oldest penalty wins."""
+    def observe_lag(self, lag_ns: int) -> None:
+        """Record how late one of the worker's timers ran."""
+        if lag_ns > _BUSY_LAG_NS:
+            self._lagging_frames.append(self._group.get_current_frame())
+
+    def build_health(self, frame: int, is_ready: bool) -> OwnerHealth:
+        """Return how well this replica can own frames, as of frame."""
+        starvation = self._starvation
+        return OwnerHealth(
+            is_ready,
+            starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
+            is_slow=self._slowness[self._group.node].is_active(frame),
+            is_busy=frame < self._lagging_frames[0] + _BUSY_FRAMES,
+        )
+
+    def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
+        """Return the owner that frame names. If all have failed, the oldest failure wins."""
         group = self._group
         if (owner := self._owners.get(frame, group.identity)) != group.identity:
-            self._penalties[owner.node].add_failure(frame)
-        candidates = []
+            self._record_miss(owner.node, frame)
+        candidates: list[_Candidate] = []
+        has_slow_candidate = False
         for priority, node in enumerate(group.epochs.get_members(frame + PLAN_LEAD_FRAMES)):
-            penalty_frame = self._penalties[node].get_active_start(frame)
             if node == group.node:
-                owner, is_ready = group.identity, can_own
+                owner, health = group.identity, self.build_health(frame, is_ready)
+                failure_frame, is_slow = health.starved_frame, health.is_slow
             elif group.is_reachable(node):
                 summary = group.peers[node].summary
-                penalty_frame = max(penalty_frame, summary.penalty_frame)
-                owner, is_ready = Owner(node, summary.incarnation), summary.can_own
+                owner, health = Owner(node, summary.incarnation), summary.health
+                failure_frame = max(health.starved_frame, self._get_open_miss(node, frame))
+                is_slow = health.is_slow or self._slowness[node].is_active(frame)
             else:
                 continue
-            if is_ready and penalty_frame == NO_FRAME:
-                return owner
-            candidates.append((not is_ready, penalty_frame, priority, owner))
-        return min(candidates)[-1] if candidates else group.identity
+            lacks_time = is_slow or (health.is_busy and has_slow_candidate)
+            if health.is_ready and failure_frame == NO_FRAME:
+                if not lacks_time:
+                    return owner
+                has_slow_candidate = True
+            candidates.append(
+                _Candidate(not health.is_ready, failure_frame, lacks_time, priority, owner)
+            )
+        return min(candidates).owner if candidates else group.identity
+
+    def _record_miss(self, node: int, frame: int) -> None:
+        """Count consecutive takeovers as a failure. A single one is a brief stall."""
+        previous_frame = self._missed_frames.get(node, NO_FRAME)
+        if frame == previous_frame + 1:
+            self._slowness[node].add_failure(frame)
+        self._missed_frames[node] = max(previous_frame, frame)
+
+    def _get_open_miss(self, node: int, frame: int) -> int:
+        """Return the missed frame since which the peer node may be down or deaf, or NO_FRAME."""
+        missed_frame = self._missed_frames.get(node, NO_FRAME)
+        known_stop = max(self._group.peers[node].summary.known_bounds, default=0)
+        is_suspect = frame == missed_frame or self._slowness[node].is_active(frame)
+        return missed_frame if is_suspect and known_stop <= missed_frame else NO_FRAME

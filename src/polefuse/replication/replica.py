@@ -148,16 +148,26 @@ class Replica:
             self._run_periodic_work()
         self._finish_input()
 
-    def choose_next_owner(self, now: Instant, frame: int, is_starved: bool) -> Owner:
+    def choose_next_owner(
+        self, now: Instant, frame: int, is_starved: bool, is_overloaded: bool = False
+    ) -> Owner:
         """Return the owner that the proposal for frame should name.
 
         is_starved means that frame had grants and this replica received no granted upload.
+        is_overloaded means that this worker must shed load unless a peer has spare time.
         """
         self._group.now = now
         if is_starved:
             self._ownership.report_starvation(frame)
+        if is_overloaded:
+            self._ownership.report_overload(frame)
+        if is_starved or is_overloaded:
             self._heartbeats.send_heartbeats()
         return self._ownership.choose_next_owner(frame, self._heartbeats.is_ready)
+
+    def observe_lag(self, lag_ns: int) -> None:
+        """Record how late one of the worker's timers ran. Call it about once per frame."""
+        self._ownership.observe_lag(lag_ns)
 
     def propose_outcome(
         self, now: Instant, frame: int, outcome: bytes, plan: bytes, next_owner: Owner

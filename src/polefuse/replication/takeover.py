@@ -13,6 +13,7 @@ from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     CONGESTED_STAGGER_NS,
     CONGESTION_HOLD_NS,
+    INPUT_DRAIN_NS,
     LATEST_PROPOSAL_NS,
     MAX_FRAME,
     MAX_OUTAGE_ROUNDS,
@@ -63,6 +64,7 @@ class TakeoverScheduler:
         self._proposer = proposer
         self._ownership = ownership
         self._contentions: dict[int, _Contention] = {}
+        self._drain_ends_ns: dict[int, int] = {}  # by frame whose takeover has been due
         self._congestion_end_ns = group.now.monotonic_ns
         self._outage_progress_ns = group.now.monotonic_ns
 
@@ -129,7 +131,7 @@ class TakeoverScheduler:
     def discard_past_frames(self) -> None:
         """Drop the contention state and the proposals of frames that are no longer live."""
         first_live_frame = self._group.get_first_live_frame()
-        for table in (self._contentions, self._proposer.proposals):
+        for table in (self._contentions, self._drain_ends_ns, self._proposer.proposals):
             for frame in [frame for frame in table if frame < first_live_frame]:
                 del table[frame]
 
@@ -147,6 +149,8 @@ class TakeoverScheduler:
         if self._proposer.has_round(frame, frame + 1):
             return NEVER_NS
         takeover_ns = self._compute_takeover_ns(frame, epoch.configuration.members)
+        if now_ns >= takeover_ns:
+            takeover_ns = self._drain_ends_ns.setdefault(frame, now_ns + INPUT_DRAIN_NS)
         if now_ns < takeover_ns:
             return takeover_ns
         contention = self._contentions.setdefault(frame, _Contention())
@@ -178,6 +182,11 @@ class TakeoverScheduler:
             due_ns = group.get_capture_ns(frame) + FIRST_TAKEOVER_NS
             return max(due_ns, self._compute_abandonment_ns(frame)) + stagger_ns
         offset_ns, timeout_ns = TAKEOVER_OFFSETS_NS[order.index(group.node)], PROGRESS_TIMEOUT_NS
+        if owner == group.identity:
+            offset_ns = TAKEOVER_OFFSETS_NS[-1]
+        elif owner and self._is_running(owner) and not all(map(group.is_reachable, members)):
+            # With the third member down, a takeover needs the late owner's vote and saves no time.
+            offset_ns = TAKEOVER_OFFSETS_NS[-1] + PROGRESS_TIMEOUT_NS
         if frame in self._proposer.proposals:
             # A preempted proposer needs no time for fusion, so it retries before the third member.
             offset_ns, timeout_ns = min(offset_ns, OWNER_RETRY_NS), timeout_ns // 2
@@ -205,11 +214,16 @@ class TakeoverScheduler:
                 is_missed = is_streamed and not self._ownership.awaits_proposal(frame)
                 return 0 if is_missed and pending_frame == frame else NEVER_NS
             if owner is not None:
-                peer = group.peers.get(owner.node)
-                is_running = peer is not None and peer.summary.incarnation == owner.incarnation
+                is_running = self._is_running(owner)
                 return group.heard_ns[owner.node] + OWNER_SILENCE_NS if is_running else 0
         # Older frames are left to one range round, so that the group catches up.
         return 0 if group.get_age_ns(frame) < LATEST_PROPOSAL_NS else NEVER_NS
+
+    def _is_running(self, owner: Owner) -> bool:
+        """Return whether owner is a reachable peer's current incarnation."""
+        peer = self._group.peers.get(owner.node)
+        is_current = peer is not None and peer.summary.incarnation == owner.incarnation
+        return is_current and self._group.is_reachable(owner.node)
 
     def _get_owner(self, frame: int) -> Owner | None:
         naming_span = self._learner.cache.get(frame - PLAN_LEAD_FRAMES)
