@@ -1,7 +1,16 @@
 import pytest
+from msgspec.structs import replace
 
-from polefuse.constants import MILLISECOND_NS, SECOND_NS
-from polefuse.wire.downlink import GRANT_TYPE, split_records
+from polefuse.constants import MILLISECOND_NS, PLAN_HORIZON_FRAMES, SECOND_NS
+from polefuse.wire.crypto import PoleKey
+from polefuse.wire.downlink import (
+    GRANT_TYPE,
+    DownlinkSealer,
+    decode_grant_records,
+    encode_downlink_body,
+    open_downlink,
+    parse_downlink_header,
+)
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
 from tests.sector.cluster import (
@@ -12,16 +21,27 @@ from tests.sector.cluster import (
     start_cluster,
 )
 
+GRANT_LIFETIME_FRAMES = PLAN_HORIZON_FRAMES + 2
+
 
 def list_uploads(cluster, pole):
     return [item for item in cluster.uplink if item.pole == pole and not parse_hello(item.datagram)]
+
+
+def split_grants(datagram, key, sealer):
+    """Yield each frame that datagram grants, with a datagram that grants only that frame."""
+    header = parse_downlink_header(datagram)
+    for record in decode_grant_records(open_downlink(key, datagram, header)):
+        for frame in record.frames:
+            body = encode_downlink_body([replace(record, first_frame=frame, frame_count=1)])
+            yield frame, sealer.seal_datagram(key, *header[:4], body)
 
 
 @pytest.mark.parametrize("budget_mbit_s", [1.6, 0.02])
 def test_ungranted_pole_sends_only_hellos_and_keeps_all_paths_open(budget_mbit_s):
     cluster = start_cluster(budget_mbit_s=budget_mbit_s)
     cluster.filter_downlink = lambda item: RADIO_DELAY_NS if item.pole else None
-    cluster.run_frames(5)
+    cluster.run_frames(GRANT_LIFETIME_FRAMES)
     cluster.uplink.clear()
     cluster.run_frames(3 * cluster.settings.sector.hello_period)
     assert not list_uploads(cluster, 0)
@@ -31,18 +51,18 @@ def test_ungranted_pole_sends_only_hellos_and_keeps_all_paths_open(budget_mbit_s
 
 @pytest.mark.parametrize(("arrival_ms", "is_spent"), [(10, True), (110, True), (125, False)])
 def test_grant_that_arrives_after_capture_is_usable_until_the_latest_close(arrival_ms, is_spent):
-    cluster = start_cluster()
+    cluster, sealer = start_cluster(), DownlinkSealer(0)
 
     def delay_grant(item):
         if item.pole or item.datagram[0] != GRANT_TYPE:
             return RADIO_DELAY_NS
-        for *_, frame, record in split_records(item.datagram):
+        for frame, datagram in split_grants(item.datagram, PoleKey(cluster.keys[0]), sealer):
             arrival_ns = cluster.settings.layout.get_capture_ns(frame) + arrival_ms * MILLISECOND_NS
-            cluster.call_later(arrival_ns - item.sent_ns, cluster.deliver_downlink, 0, record)
+            cluster.call_later(arrival_ns - item.sent_ns, cluster.deliver_downlink, 0, datagram)
         return None
 
     cluster.filter_downlink = delay_grant
-    cluster.run_frames(5)
+    cluster.run_frames(GRANT_LIFETIME_FRAMES)
     cluster.uplink.clear()
     cluster.run_frames(10)
     assert bool(list_uploads(cluster, 0)) == is_spent

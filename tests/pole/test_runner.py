@@ -18,13 +18,14 @@ from polefuse.wire.downlink import (
     GRANT_TYPE,
     HELLO_REPLY_TYPE,
     DownlinkSealer,
+    GrantRecord,
     HelloReply,
-    encode_hello_reply,
+    encode_downlink_body,
 )
 from polefuse.wire.grant import pack_grants
 from polefuse.wire.hello import parse_hello, verify_hello
 from polefuse.wire.plan import allocate_plan
-from polefuse.wire.upload import open_upload, parse_upload_header
+from polefuse.wire.upload import encode_destination, open_upload, parse_upload_header
 
 KEY, POLE, TOKEN_INDEX = PoleKey(bytes(range(16))), 7, 9
 TIMEOUT_S = 600  # includes compiling the kernels
@@ -57,12 +58,12 @@ class MockReplica:
             hello = parse_hello(datagram)
         plan, now_ns = allocate_plan(1), time.time_ns()
         plan.byte_limits[0], plan.token_rates[0, TOKEN_INDEX] = 400, 256
-        [grant] = pack_grants(plan, np.zeros(1, np.int64), (receiver.node,))
-        reply = encode_hello_reply(HelloReply(now_ns, now_ns, bundle_hash, 2, (receiver,)))
-        grants = [(GRANT_TYPE, hello.frame + lead, grant) for lead in range(1, 16)]
-        for record_type, frame, body in [(HELLO_REPLY_TYPE, hello.frame, reply), *grants]:
-            record = self._sealer.seal_record(KEY, record_type, POLE, 0, hello.boot_id, frame, body)
-            self.socket.sendto(record, address)
+        grant = GrantRecord(hello.frame + 1, 15, 0, (receiver.node,), pack_grants(plan)[0])
+        reply = HelloReply(hello.frame, now_ns, now_ns, bundle_hash, 2, (receiver,))
+        for datagram_type, content in [(HELLO_REPLY_TYPE, reply), (GRANT_TYPE, [grant])]:
+            body = encode_downlink_body(content)
+            sealed = self._sealer.seal_datagram(KEY, datagram_type, hello.boot_id, POLE, 0, body)
+            self.socket.sendto(sealed, address)
         return hello.boot_id
 
 
@@ -97,8 +98,9 @@ def test_pole_uploads_to_announced_replica_and_saves_its_address(tmp_path, repli
     boot_id = replicas[0].answer_hello(load_bundle("compact").hash, replicas[1].address)
     while parse_hello(datagram := replicas[1].socket.recv(2048, socket.MSG_PEEK)):
         replicas[1].answer_hello(load_bundle("compact").hash, replicas[1].address)
-    frame, _, ordinal, _ = parse_upload_header(datagram, time.time_ns() // FRAME_PERIOD_NS)
-    body = open_upload(KEY.get_upload_cipher(boot_id, frame), datagram, frame, ordinal)
+    frame, _, _, header = parse_upload_header(datagram, time.time_ns() // FRAME_PERIOD_NS)
+    cipher = KEY.derive_upload_cipher(boot_id)
+    body = open_upload(cipher, datagram, frame, header, encode_destination(1))
     assert body.startswith(bytes([1, TOKEN_INDEX]) + np.full(128, 0.5, np.float16).tobytes())
     deadline_s = time.monotonic() + 30
     while load_pole_file(tmp_path / "pole.toml").replicas != (replicas[1].address,):

@@ -226,7 +226,8 @@ def list_fused_poles(outcomes):
 
 def inspect_traffic(cluster):
     """Return the columns of all grants and of all uplink datagrams that were sent."""
-    inspector = WireInspector(cluster.settings.layout, cluster.keys)
+    settings = cluster.settings
+    inspector = WireInspector(settings.layout, settings.sector.hello_period, cluster.keys)
     _, grants = inspector.inspect_grants([item.datagram for item in cluster.downlink])
     sent_ns = np.array([item.sent_ns for item in cluster.uplink])
     rows, uploads = inspector.inspect_uploads([item.datagram for item in cluster.uplink], sent_ns)

@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan
 from polefuse.wire.plan import allocate_plan
-from polefuse.wire.reassembly import ENTRY_HEADER
+from polefuse.wire.reassembly import pack_log_entry
 from polefuse.wire.sizes import PROTECTION_NONE, PROTECTION_PARITY, PROTECTION_REPEAT_TWICE
 from polefuse.wire.upload import list_uploads
 from tests.wire.test_bodies import NO_NAMED_TOKENS, pack_bodies
@@ -17,11 +17,8 @@ PLAN.byte_limits[:], PLAN.wildcard_counts[:], PLAN.wildcard_rates[:] = 6000, 10,
 
 
 def collect_uploads(uploads, trailing_bytes=b""):
-    plan = FramePlan("", (0,), 0, byte_limits=PLAN.byte_limits.tolist())
-    collection = FrameCollection(0, 0, plan, 0)
-    for *header, body in uploads:
-        collection.log += ENTRY_HEADER.pack(*header, 0, len(body)) + body
-    collection.log += trailing_bytes
+    collection = FrameCollection(0, 0, FramePlan("", (0,), 0), 0)
+    collection.log += b"".join(map(pack_log_entry, uploads)) + trailing_bytes
     return collection.take_batch(PLAN)
 
 
@@ -45,13 +42,10 @@ def test_tokens_are_recovered_in_any_arrival_order(protection, lost_positions, e
     delivered = [item for position, item in enumerate(uploads) if position not in lost_positions]
     for ordering in itertools.permutations(delivered):
         batch = collect_uploads(ordering * 2)
-        assert sorted(batch.parsed.token_indices) == list(expected_indices)
-        assert (
-            batch.log[batch.parsed.payload_offsets + 255].tolist()
-            == batch.parsed.token_indices.tolist()
-        )
-        assert batch.extract_summaries() == {0: b"sum"}
-        assert batch.reassembly.is_complete[0] == (len(expected_indices) == 10)
+        assert sorted(batch.token_indices) == list(expected_indices)
+        assert batch.log[batch.payload_offsets + 255].tolist() == batch.token_indices.tolist()
+        assert batch.summaries[0, : batch.summary_lengths[0]].tobytes() == b"sum"
+        assert batch.is_complete[0] == (len(expected_indices) == 10)
 
 
 @settings(derandomize=True, deadline=None, max_examples=200)
@@ -67,11 +61,11 @@ def test_tokens_are_recovered_in_any_arrival_order(protection, lost_positions, e
 )
 def test_authentic_uploads_with_arbitrary_content_yield_no_tokens(uploads):
     batch = collect_uploads(uploads)
-    assert len(batch.parsed.rates) == 0
-    assert batch.reassembly.arrivals.shape[1] == len({upload[1] for upload in uploads})
+    assert len(batch.rates) == 0
+    assert batch.arrivals.shape[1] == len({upload[1] for upload in uploads})
 
 
-@pytest.mark.parametrize(("pole_row", "ordinal", "length"), [(1, 0, 1), (0, 64, 1), (0, 1, 2)])
-def test_log_ends_before_an_entry_out_of_range(pole_row, ordinal, length):
-    invalid_entry = ENTRY_HEADER.pack(pole_row, ordinal, True, 0, length) + b"\0"
-    assert collect_uploads([(0, 0, True, b"\0")], invalid_entry).reassembly.arrivals.shape[1] == 1
+@pytest.mark.parametrize(("pole_row", "end"), [(1, None), (0, -1), (0, 5)])
+def test_log_ends_before_an_entry_that_is_out_of_range_or_truncated(pole_row, end):
+    invalid_entry = pack_log_entry((pole_row, 1, True, b"\0"))[:end]
+    assert collect_uploads([(0, 0, True, b"\0")], invalid_entry).arrivals.shape[1] == 1

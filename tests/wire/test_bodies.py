@@ -53,9 +53,11 @@ def parse_pole_bodies(bodies, token_rates, wildcards):
 
 
 def list_wire_bytes(bodies, protection):
-    cipher = PoleKey(bytes(16)).get_upload_cipher(1, 0)
+    cipher = PoleKey(bytes(16)).derive_upload_cipher(1)
     uploads = list_uploads(0, bodies, protection) if bodies else []
-    return [len(seal_upload(cipher, 0, upload)) + IP_UDP_HEADER_BYTES for upload in uploads]
+    return [
+        len(seal_upload(cipher, 0, upload, 0, False)) + IP_UDP_HEADER_BYTES for upload in uploads
+    ]
 
 
 @seeded

@@ -1,13 +1,18 @@
 import numpy as np
 import pytest
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
-from polefuse.wire.crypto import PoleKey, decrypt_short_tag, encrypt_short_tag
-from polefuse.wire.downlink import GRANT_TYPE, DownlinkSealer, open_record, split_records
+from polefuse.wire.crypto import PoleKey
+from polefuse.wire.downlink import (
+    GRANT_TYPE,
+    DownlinkSealer,
+    GrantRecord,
+    encode_downlink_body,
+    open_downlink,
+    parse_downlink_header,
+)
 from polefuse.wire.grant import (
     get_grant,
     pack_grants,
@@ -16,7 +21,14 @@ from polefuse.wire.grant import (
 )
 from polefuse.wire.hello import Hello, parse_hello, seal_hello, verify_hello
 from polefuse.wire.plan import MAX_HINT_BYTES, allocate_plan
-from polefuse.wire.upload import FRAME_WINDOW, open_upload, parse_upload_header, seal_upload
+from polefuse.wire.upload import (
+    FRAME_WINDOW,
+    encode_destination,
+    open_upload,
+    parse_upload_header,
+    read_upload_header,
+    seal_upload,
+)
 
 seeded = settings(derandomize=True, deadline=None)
 KEY, BOOT_ID, FRAME, NODE = PoleKey(bytes(range(16))), 77, 18_000_000_005, 2
@@ -24,12 +36,13 @@ UPLOAD = (2047, 62, True, b"tokens")
 HELLO = Hello(2**24 - 1, FRAME, BOOT_ID, b"hash", True)
 
 
-def read_upload(datagram, key=KEY, boot_id=BOOT_ID, current_frame=FRAME):
-    if (header := parse_upload_header(datagram, current_frame)) is None:
+def read_upload(datagram, key=KEY, boot_id=BOOT_ID, current_frame=FRAME, node=NODE):
+    if (parsed := parse_upload_header(datagram, current_frame)) is None:
         return None
-    frame, pole_row, ordinal, is_last = header
-    body = open_upload(key.get_upload_cipher(boot_id, frame), datagram, frame, ordinal)
-    return None if body is None else (pole_row, ordinal, is_last, body)
+    frame, _, _, header = parsed
+    cipher = key.derive_upload_cipher(boot_id)
+    body = open_upload(cipher, datagram, frame, header, encode_destination(node))
+    return None if body is None else (*read_upload_header(np.array(bytearray(header))), body)
 
 
 def read_hello(datagram, key=KEY, node=NODE):
@@ -38,15 +51,16 @@ def read_hello(datagram, key=KEY, node=NODE):
 
 
 def read_downlink(datagram, key=KEY):
-    records = split_records(datagram)
-    return open_record(key, records[0][-1]) if records else None
+    header = parse_downlink_header(datagram)
+    body = header and open_downlink(key, datagram, header)
+    return body and (header.pole_row, body)
 
 
 def seal_grant(sealer, body=b"grant"):
-    return sealer.seal_record(KEY, GRANT_TYPE, 9, 1, BOOT_ID, FRAME, body)
+    return sealer.seal_datagram(KEY, GRANT_TYPE, BOOT_ID, 9, 1, body)
 
 
-UPLOAD_DATAGRAM = seal_upload(KEY.get_upload_cipher(BOOT_ID, FRAME), FRAME, UPLOAD)
+UPLOAD_DATAGRAM = seal_upload(KEY.derive_upload_cipher(BOOT_ID), FRAME, UPLOAD, NODE, True)
 
 
 @pytest.mark.parametrize(
@@ -69,16 +83,17 @@ def test_wrong_key_truncation_or_any_flipped_bit_is_rejected(datagram, read_data
 
 
 @seeded
-@given(st.sampled_from([0x10, 0x21, 0x31, 0x40, 0xFF]), st.binary(max_size=100))
+@given(st.sampled_from([0x10, 0x22, 0x32, 0x40, 0x80, 0xFF]), st.binary(max_size=100))
 def test_arbitrary_bytes_are_rejected(first_byte, rest):
     datagram = bytes([first_byte]) + rest
     assert read_upload(datagram) is read_hello(datagram) is read_downlink(datagram) is None
 
 
-def test_upload_is_bound_to_its_boot_and_its_whole_frame_number():
+def test_upload_is_bound_to_its_boot_its_node_and_its_whole_frame_number():
     assert read_upload(UPLOAD_DATAGRAM, current_frame=FRAME + 10) == UPLOAD
     assert read_upload(UPLOAD_DATAGRAM, current_frame=FRAME + FRAME_WINDOW) is None
     assert read_upload(UPLOAD_DATAGRAM, boot_id=BOOT_ID + 1) is None
+    assert read_upload(UPLOAD_DATAGRAM, node=NODE + 1) is None
 
 
 def test_hello_is_bound_to_its_node():
@@ -89,24 +104,12 @@ def test_keystreams_differ_across_boots_incarnations_frames_and_datagrams():
     zeros = bytes(16)
     sealers = [DownlinkSealer(incarnation) for incarnation in (1, 2)]
     keystreams = [seal_grant(sealer, zeros)[-32:-16] for sealer in sealers * 2] + [
-        seal_upload(KEY.get_upload_cipher(boot_id, frame), frame, (0, ordinal, False, zeros))[3:19]
-        for boot_id in (BOOT_ID, BOOT_ID + 1)
+        seal_upload(cipher, frame, (0, ordinal, False, zeros), NODE, False)[3:19]
+        for cipher in map(KEY.derive_upload_cipher, (BOOT_ID, BOOT_ID + 1))
         for frame in (0, 1, FRAME_WINDOW, 4096)
         for ordinal in (0, 1, 2)
     ]
     assert len(set(keystreams)) == len(keystreams)
-
-
-@seeded
-@given(st.binary(min_size=1, max_size=1200), st.binary(max_size=8))
-def test_short_tag_is_the_truncated_gcm_of_the_library(plaintext, header):
-    secret, nonce = bytes(range(16)), bytes(12)
-    sealed = encrypt_short_tag(AESGCM(secret), nonce, plaintext, header)
-    mode = modes.GCM(nonce, sealed[-8:], min_tag_length=8)
-    decryptor = Cipher(algorithms.AES(secret), mode).decryptor()
-    decryptor.authenticate_additional_data(header)
-    assert decryptor.update(sealed[:-8]) + decryptor.finalize() == plaintext
-    assert decrypt_short_tag(AESGCM(secret), nonce, sealed, header) == plaintext
 
 
 def test_largest_grant_round_trips_in_one_datagram():
@@ -114,7 +117,8 @@ def test_largest_grant_round_trips_in_one_datagram():
     for array in plan:
         array[:] = rng.integers(1, 250, array.shape)
     plan.hint_lengths[:], plan.is_repeatable[:] = MAX_HINT_BYTES, False
-    [body] = pack_grants(plan, np.zeros(1, np.int64), (4, 0, 65535))
-    np.testing.assert_equal(unpack_grants({0: body}, 1), plan)
-    np.testing.assert_equal(parse_grant(body), (get_grant(plan, 0), (4, 0, 65535)))
+    bodies = pack_grants(plan)
+    np.testing.assert_equal(unpack_grants(bodies, 1), plan)
+    np.testing.assert_equal(parse_grant(bodies[0]), get_grant(plan, 0))
+    body = encode_downlink_body([GrantRecord(FRAME, 4, FRAME, (65533, 65534, 65535), bodies[0])])
     assert len(seal_grant(DownlinkSealer(1), body)) + IP_UDP_HEADER_BYTES <= MAX_DATAGRAM_WIRE_BYTES

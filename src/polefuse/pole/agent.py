@@ -1,5 +1,6 @@
 """The pole's side of the protocol, as a state machine without I/O."""
 
+import functools
 import heapq
 from collections import Counter
 from typing import Final, NamedTuple
@@ -21,9 +22,12 @@ from polefuse.pole.upload_builder import UploadBuilder
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
+    GrantRecord,
+    HelloReply,
+    decode_grant_records,
     decode_hello_reply,
-    open_record,
-    split_records,
+    open_downlink,
+    parse_downlink_header,
 )
 from polefuse.wire.drops import DropReason
 from polefuse.wire.grant import Grant, parse_grant
@@ -32,13 +36,15 @@ from polefuse.wire.upload import list_uploads, seal_upload, select_receiver
 
 # A grant is accepted only if it is within this many frames of the newest accepted grant.
 _REPLAY_WINDOW_FRAMES: Final = 16
+# The next window grant normally arrives before this many of a window's frames remain.
+_WINDOW_REQUEST_FRAMES: Final = 2
 _RETAINED_VIEW_COUNT: Final = LATEST_CLOSE_NS // FRAME_PERIOD_NS + 1
 
 
 class _UnspentGrant(NamedTuple):
     pole_row: int
     grant: Grant
-    receivers: tuple[int, ...]
+    record: GrantRecord  # the one with the newest receivers
 
 
 class PoleAgent:
@@ -66,6 +72,8 @@ class PoleAgent:
         self.newest_granted_frame = 0
         self.drop_counts: Counter[DropReason] = Counter()
         self._pole, self._boot_id, self._key = pole_file.pole, boot_id, PoleKey(pole_file.key)
+        self._upload_cipher = self._key.derive_upload_cipher(boot_id)
+        self._parse_grant = functools.lru_cache(1)(parse_grant)
         self._phase_ns = pole_file.phase_ms * MILLISECOND_NS
         self._bundle, self._builder = bundle, UploadBuilder(bundle)
         self._site_revision = 0
@@ -108,20 +116,17 @@ class PoleAgent:
 
     def receive_datagram(self, now: ClockReading, datagram: bytes) -> None:
         """Handle a downlink datagram. An invalid one is dropped and counted."""
-        records = split_records(datagram)
-        if not records:
+        if (header := parse_downlink_header(datagram)) is None:
             self.drop_counts[DropReason.MALFORMED] += 1
-        for record_type, boot_id, frame, record in records:
-            if boot_id != self._boot_id:
-                self.drop_counts[DropReason.REPLAYED] += 1
-            elif record_type == GRANT_TYPE and not self._is_new_grant(frame):
-                continue  # every grant is sent twice
-            elif (opened := open_record(self._key, record)) is None:
-                self.drop_counts[DropReason.UNAUTHENTICATED] += 1
-            elif record_type == GRANT_TYPE:
-                self._accept_grant(now, frame, *opened)
-            else:
-                self._accept_hello_reply(now, frame, body=opened[1])
+        elif header.boot_id != self._boot_id:
+            self.drop_counts[DropReason.REPLAYED] += 1
+        elif (body := open_downlink(self._key, datagram, header)) is None:
+            self.drop_counts[DropReason.UNAUTHENTICATED] += 1
+        elif header.datagram_type == GRANT_TYPE:
+            for record in decode_grant_records(body):
+                self._accept_record(now, header.pole_row, record)
+        else:
+            self._accept_hello_reply(now, decode_hello_reply(body))
 
     def poll_datagrams(self, now: ClockReading) -> list[tuple[int, bytes]]:
         """Return the datagrams that are due, each after the ID of its destination node."""
@@ -148,32 +153,40 @@ class PoleAgent:
                 f"but bundle {self._bundle.name} needs {expected}"
             )
 
-    def _is_new_grant(self, frame: int) -> bool:
-        age = self.newest_granted_frame - frame
-        return age < 0 or (age < _REPLAY_WINDOW_FRAMES and not self._granted_mask >> age & 1)
+    def _claim_frame(self, frame: int) -> bool:
+        """Return whether frame is granted for the first time, and record it as granted.
 
-    def _accept_grant(self, now: ClockReading, frame: int, pole_row: int, body: bytes) -> None:
-        # Accepting each frame once, whatever the clock does, is what makes upload nonces unique.
+        Accepting each frame once, whatever the clock does, is what makes upload nonces unique.
+        """
         if frame > self.newest_granted_frame:
             shift = min(frame - self.newest_granted_frame, _REPLAY_WINDOW_FRAMES)
             self._granted_mask = (self._granted_mask << shift) % (1 << _REPLAY_WINDOW_FRAMES)
             self.newest_granted_frame = frame
-        self._is_acknowledged = False
-        self._granted_mask |= 1 << self.newest_granted_frame - frame
-        unspent = _UnspentGrant(pole_row, *parse_grant(body))
-        if frame in self._views:
-            self._queue_upload(self.clock.read_time_ns(now), frame, self._views.pop(frame), unspent)
-            return
-        self._unspent_grants[frame] = unspent
-        if len(self._unspent_grants) > _REPLAY_WINDOW_FRAMES:
-            del self._unspent_grants[min(self._unspent_grants)]
+        age = self.newest_granted_frame - frame
+        if age >= _REPLAY_WINDOW_FRAMES or self._granted_mask >> age & 1:
+            return False
+        self._granted_mask |= 1 << age
+        return True
 
-    def _accept_hello_reply(self, now: ClockReading, frame: int, body: bytes) -> None:
-        reply = decode_hello_reply(body)
+    def _accept_record(self, now: ClockReading, pole_row: int, record: GrantRecord) -> None:
+        grants = self._unspent_grants
+        for frame in record.frames:
+            if self._claim_frame(frame):
+                grants[frame] = _UnspentGrant(pole_row, self._parse_grant(record.body), record)
+                self._is_acknowledged = False
+            elif frame in grants and record.receivers_frame > grants[frame].record.receivers_frame:
+                grants[frame] = grants[frame]._replace(record=record)
+        for frame in [frame for frame in self._views if frame in grants]:
+            view, unspent = self._views.pop(frame), grants.pop(frame)
+            self._queue_upload(self.clock.read_time_ns(now), frame, view, unspent)
+        while len(grants) > _REPLAY_WINDOW_FRAMES:
+            del grants[min(grants)]
+
+    def _accept_hello_reply(self, now: ClockReading, reply: HelloReply) -> None:
         if reply.revision > self._site_revision:
             self._site_revision, self.replicas = reply.revision, reply.replicas
-        sent_ns = self._hellos.take_sent_ns(frame)
-        if sent_ns is None:
+        frame = reply.hello_frame
+        if frame is None or (sent_ns := self._hellos.take_sent_ns(frame)) is None:
             return  # a copy or an announcement, whose time may be of any age
         self._is_acknowledged = self.clock.is_verified
         previous_time_ns = self.clock.read_time_ns(now)
@@ -208,17 +221,18 @@ class PoleAgent:
     def _queue_upload(
         self, time_ns: int, frame: int, encoded: EncodedFrame, unspent: _UnspentGrant
     ) -> None:
-        pole_row, grant, receivers = unspent
+        pole_row, grant, record = unspent
         capture_ns = self.get_capture_ns(frame)
         if time_ns >= capture_ns + LATEST_CLOSE_NS:
             return
         bodies = self._builder.build_bodies(frame, encoded, grant)
         if not bodies:
             return
-        cipher = self._key.get_upload_cipher(self._boot_id, frame)
+        lead_frames = min(record.frame_count, _WINDOW_REQUEST_FRAMES)
+        needs_grant = self.newest_granted_frame < frame + lead_frames
         send_ns = max(time_ns, capture_ns + grant.send_offset_ns)
         for count, upload in enumerate(list_uploads(pole_row, bodies, grant.protection), 1):
-            node = select_receiver(receivers, frame, pole_row, ordinal=upload[1])
-            datagram = seal_upload(cipher, frame, upload)
+            node = select_receiver(record.receivers, frame, pole_row, ordinal=upload[1])
+            datagram = seal_upload(self._upload_cipher, frame, upload, node, needs_grant)
             heapq.heappush(self._queue, (send_ns, capture_ns + DEADLINE_NS, node, datagram))
             send_ns += grant.spacing_ns if count < len(bodies) else grant.protection_delay_ns

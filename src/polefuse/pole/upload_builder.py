@@ -10,7 +10,7 @@ from polefuse.constants import TOKENS_PER_POLE
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
 from polefuse.wire.body import assign_datagrams, write_bodies
-from polefuse.wire.grant import Grant, get_grant
+from polefuse.wire.grant import Grant, pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import MAX_DATAGRAM_TOKEN_BYTES
 
@@ -49,4 +49,6 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
         salience=np.ones(TOKENS_PER_POLE, np.float32),
         location_xy_m=np.zeros((TOKENS_PER_POLE, 2), np.float32),
     )
-    UploadBuilder(bundle).build_bodies(0, encoded, get_grant(allocate_plan(1), 0))
+    plan = allocate_plan(1)
+    plan.byte_limits[0] = 1
+    UploadBuilder(bundle).build_bodies(0, encoded, parse_grant(pack_grants(plan)[0]))

@@ -113,8 +113,9 @@ def _sort_tokens(
     return indices[:total], rates[:total], token_counts
 
 
-@inline_kernel
-def _copy_bytes(source: NDArray[np.uint8], target: NDArray[np.uint8]) -> int:
+@kernel
+def copy_bytes(source: NDArray[np.uint8], target: NDArray[np.uint8]) -> int:
+    """Copy source to the start of target, and return its length."""
     for position in range(len(source)):
         target[position] = source[position]
     return len(source)
@@ -142,9 +143,9 @@ def write_bodies(
         code_end = code_offset
         for rate in rates[token : token + count]:
             code_end += rate
-        offset += _copy_bytes(codes[code_offset:code_end], bodies[offset:])
+        offset += copy_bytes(codes[code_offset:code_end], bodies[offset:])
         if ordinal == 0:
-            offset += _copy_bytes(summary, bodies[offset:])
+            offset += copy_bytes(summary, bodies[offset:])
         offsets[ordinal + 1], token, code_offset = offset, token + count, code_end
     return bodies, offsets
 

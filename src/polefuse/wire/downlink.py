@@ -1,31 +1,55 @@
-"""Datagrams to a pole. Each holds independently sealed records: grants, or a reply to a hello."""
+"""Datagrams to a pole: a header, and sealed grant records or a sealed reply to a hello."""
 
 import struct
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
 from polefuse.config.pole_file import ReplicaAddress
+from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES, PoleKey, decrypt_full_tag
 
 # The first byte identifies the type and its version.
-GRANT_TYPE: Final = 0x21
-HELLO_REPLY_TYPE: Final = 0x31
+GRANT_TYPE: Final = 0x22
+HELLO_REPLY_TYPE: Final = 0x32
 
-# Type, record length, boot ID, frame. A pole skips copies of a grant on these fields alone.
-_PREFIX: Final = struct.Struct(">BHqq")
-# Then pole ID, pole row, incarnation and counter. The last NONCE_BYTES are the nonce.
-_HEADER: Final = struct.Struct(_PREFIX.format + "IHqQ")
-_MIN_RECORD_BYTES: Final = _HEADER.size + FULL_TAG_BYTES
+_HEADER: Final = struct.Struct(">BqIHqQ")  # a DownlinkHeader; its last NONCE_BYTES are the nonce
+_MIN_DATAGRAM_BYTES: Final = _HEADER.size + FULL_TAG_BYTES
+MAX_DOWNLINK_BODY_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES - _MIN_DATAGRAM_BYTES
 
-# The unauthenticated type, boot ID and frame of a record, and the whole record. The frame is the
-# granted one, or that of the hello.
-Record = tuple[int, int, int, bytes]
+
+class DownlinkHeader(NamedTuple):
+    """The plaintext part of a datagram."""
+
+    datagram_type: int
+    boot_id: int
+    pole: int
+    pole_row: int  # identifies the pole in the uploads under this datagram's grants
+    incarnation: int
+    counter: int
+
+
+class GrantRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One grant for each of frame_count frames from first_frame.
+
+    The receivers are not part of the grant: a copy with a higher receivers_frame replaces them.
+    """
+
+    first_frame: int
+    frame_count: int
+    receivers_frame: int  # of the plan that named receivers
+    receivers: tuple[int, ...]
+    body: bytes  # see polefuse.wire.grant
+
+    @property
+    def frames(self) -> range:
+        return range(self.first_frame, self.first_frame + self.frame_count)
 
 
 class HelloReply(msgspec.Struct, frozen=True, array_like=True):
     """What a pole needs to know about the service."""
 
+    hello_frame: int | None  # None in an unsolicited announcement of new replicas
     arrival_ns: int  # of the hello, on the group clock
     departure_ns: int  # of this reply
     bundle_hash: str
@@ -33,60 +57,39 @@ class HelloReply(msgspec.Struct, frozen=True, array_like=True):
     replicas: tuple[ReplicaAddress, ...]
 
 
-encode_hello_reply: Final = msgspec.msgpack.Encoder().encode
+encode_downlink_body: Final = msgspec.msgpack.Encoder().encode
+decode_grant_records: Final = msgspec.msgpack.Decoder(list[GrantRecord]).decode
 decode_hello_reply: Final = msgspec.msgpack.Decoder(HelloReply).decode
 
 
 class DownlinkSealer:
-    """Encrypts the records of one replica run, whose incarnation is random."""
+    """Encrypts the datagrams of one replica run, whose incarnation is random."""
 
     def __init__(self, incarnation: int) -> None:
         self._incarnation = incarnation
         self._counter = 0
 
-    def seal_record(
-        self,
-        key: PoleKey,
-        record_type: int,
-        pole: int,
-        pole_row: int,
-        boot_id: int,
-        frame: int,
-        body: bytes,
+    def seal_datagram(
+        self, key: PoleKey, datagram_type: int, boot_id: int, pole: int, pole_row: int, body: bytes
     ) -> bytes:
-        """Return the record of body. pole_row identifies the pole in the upload of a grant."""
+        """Return the datagram of body, which comes from encode_downlink_body."""
         self._counter += 1
-        length = _MIN_RECORD_BYTES + len(body)
         header = _HEADER.pack(
-            record_type, length, boot_id, frame, pole, pole_row, self._incarnation, self._counter
+            datagram_type, boot_id, pole, pole_row, self._incarnation, self._counter
         )
         cipher = key.get_downlink_cipher(boot_id, self._incarnation)
         return header + cipher.encrypt(header[-NONCE_BYTES:], body, header)
 
 
-def split_records(datagram: bytes) -> list[Record]:
-    """Return the records of datagram, or none if it is malformed."""
-    records: list[Record] = []
-    while datagram:
-        if len(datagram) < _MIN_RECORD_BYTES or datagram[0] not in (GRANT_TYPE, HELLO_REPLY_TYPE):
-            return []
-        record_type, length, boot_id, frame = _PREFIX.unpack_from(datagram)
-        if not _MIN_RECORD_BYTES <= length <= len(datagram):
-            return []
-        records.append((record_type, boot_id, frame, datagram[:length]))
-        datagram = datagram[length:]
-    return records
+def parse_downlink_header(datagram: bytes) -> DownlinkHeader | None:
+    """Return the unauthenticated header, or None if datagram is malformed."""
+    if len(datagram) < _MIN_DATAGRAM_BYTES or datagram[0] not in (GRANT_TYPE, HELLO_REPLY_TYPE):
+        return None
+    return DownlinkHeader._make(_HEADER.unpack_from(datagram))
 
 
-def get_record_pole(record: bytes) -> int:
-    """Return the unauthenticated pole ID of a record from split_records."""
-    *_, pole, _, _, _ = _HEADER.unpack_from(record)
-    return int(pole)
-
-
-def open_record(key: PoleKey, record: bytes) -> tuple[int, bytes] | None:
-    """Return the pole row and the body of a record from split_records; None if not authentic."""
-    _, _, boot_id, _, _, pole_row, incarnation, _ = _HEADER.unpack_from(record)
-    cipher, header = key.get_downlink_cipher(boot_id, incarnation), record[: _HEADER.size]
-    body = decrypt_full_tag(cipher, header[-NONCE_BYTES:], record[_HEADER.size :], header)
-    return None if body is None else (pole_row, body)
+def open_downlink(key: PoleKey, datagram: bytes, header: DownlinkHeader) -> bytes | None:
+    """Return the body of datagram, which parsed to header; None if it is not authentic."""
+    cipher = key.get_downlink_cipher(header.boot_id, header.incarnation)
+    packed_header, sealed = datagram[: _HEADER.size], datagram[_HEADER.size :]
+    return decrypt_full_tag(cipher, packed_header[-NONCE_BYTES:], sealed, packed_header)

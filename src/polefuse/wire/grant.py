@@ -1,40 +1,35 @@
-"""The body of a grant record: a GRANT_ROW, the hint, and the nodes that receive the upload.
-
-The row is sent without its trailing zeros, after one byte with its length, so that a grant without
-named tokens is short.
-"""
+"""The body of a grant: its scalar fields, an entry per named token, and the hint."""
 
 import struct
 from collections.abc import Mapping
-from typing import Final, NamedTuple
+from itertools import pairwise
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
+from polefuse.jit import kernel
+from polefuse.wire.body import copy_bytes
 from polefuse.wire.plan import MAX_HINT_BYTES, Plan, allocate_plan
 
-# The scalar fields of a grant, with their struct format and their array in a Plan.
-_SCALAR_FIELDS: Final = {
-    "byte_limit": ("I", "byte_limits"),
-    "wildcard_count": ("B", "wildcard_counts"),
-    "wildcard_rate": ("H", "wildcard_rates"),
-    "send_offset_ns": ("I", "send_offsets_ns"),
-    "spacing_ns": ("I", "spacings_ns"),
-    "protection": ("B", "protections"),
-    "protection_delay_ns": ("I", "protection_delays_ns"),
-    "hint_length": ("H", "hint_lengths"),
+_HEADER_FIELDS: Final = {
+    "byte_limit": "I",
+    "wildcard_count": "B",
+    "wildcard_rate": "H",
+    "send_offset_ns": "I",
+    "spacing_ns": "I",
+    "protection": "B",
+    "protection_delay_ns": "I",
+    "named_count": "B",
+    "hint_length": "H",
 }
-_SCALARS: Final = struct.Struct("<" + "".join(code for code, _ in _SCALAR_FIELDS.values()))
-GRANT_ROW: Final = np.dtype(
-    [
-        *((name, f"<{code}") for name, (code, _) in _SCALAR_FIELDS.items()),
-        # The standing grant of this frame. The pole's total limit is byte_limit + hello_bytes.
-        ("hello_bytes", "<H"),
-        ("token_rates", "<H", (TOKENS_PER_POLE,)),
-    ]
-)
-_RATES_OFFSET: Final = GRANT_ROW.itemsize - GRANT_ROW["token_rates"].itemsize
+_HEADER_STRUCT: Final = struct.Struct("<" + "".join(_HEADER_FIELDS.values()))
+_HEADER: Final = np.dtype([(name, f"<{code}") for name, code in _HEADER_FIELDS.items()])
+_HEADER_BYTES: Final = _HEADER.itemsize
+_NAMED_TOKEN: Final = np.dtype([("index", "u1"), ("rate", "<u2")])
+_NAMED_TOKEN_BYTES: Final = _NAMED_TOKEN.itemsize
+_MAX_GRANT_BYTES: Final = _HEADER_BYTES + TOKENS_PER_POLE * _NAMED_TOKEN_BYTES + MAX_HINT_BYTES
 
 
 class Grant(NamedTuple):
@@ -53,65 +48,110 @@ class Grant(NamedTuple):
 
 def get_grant(plan: Plan, pole_row: int) -> Grant:
     """Return the grant that the pole of pole_row receives for plan."""
-    *scalars, hint_length = (
-        int(getattr(plan, array_name)[pole_row]) for _, array_name in _SCALAR_FIELDS.values()
+    return Grant(
+        int(plan.byte_limits[pole_row]),
+        int(plan.wildcard_counts[pole_row]),
+        int(plan.wildcard_rates[pole_row]),
+        int(plan.send_offsets_ns[pole_row]),
+        int(plan.spacings_ns[pole_row]),
+        int(plan.protections[pole_row]),
+        int(plan.protection_delays_ns[pole_row]),
+        plan.token_rates[pole_row],
+        plan.hints[pole_row, : plan.hint_lengths[pole_row]],
     )
-    return Grant._make((*scalars, plan.token_rates[pole_row], plan.hints[pole_row, :hint_length]))
 
 
-def pack_grants(
-    plan: Plan, hello_bytes: NDArray[np.int64], receivers: tuple[int, ...]
-) -> list[bytes]:
-    """Return the body of each pole's grant, which is empty for a pole without one."""
-    hint_lengths = plan.hint_lengths.tolist()
-    if max(hint_lengths) > MAX_HINT_BYTES:
-        raise ValueError(f"hint_lengths must be at most {MAX_HINT_BYTES}, got {max(hint_lengths)}")
-    table = np.empty(len(hint_lengths), GRANT_ROW)
-    for name, (_, array_name) in _SCALAR_FIELDS.items():
-        table[name] = getattr(plan, array_name)
-    table["token_rates"], table["hello_bytes"] = plan.token_rates, hello_bytes
-    rows = table.view(f"S{GRANT_ROW.itemsize}").tolist()  # this dtype strips trailing zeros
-    hint_stride = max(*hint_lengths, 1)
-    hints = plan.hints[:, :hint_stride].tobytes()
-    suffix = struct.pack(f"<{len(receivers)}H", *receivers)
-    hint_starts = range(0, len(hints), hint_stride)
-    entries = zip(rows, hint_starts, hint_lengths, plan.byte_limits.tolist(), strict=True)
-    return [
-        b"%c%b%b%b" % (len(row), row, hints[start : start + length], suffix) if byte_limit else b""
-        for row, start, length, byte_limit in entries
-    ]
+@kernel
+def _view_header(body: NDArray[np.uint8]) -> Any:
+    return body[:_HEADER_BYTES].view(_HEADER)[0]
 
 
-def expand_body(body: bytes) -> bytes:
-    """Return body with a whole GRANT_ROW at its start."""
-    row_end = 1 + body[0]
-    return body[1:row_end].ljust(GRANT_ROW.itemsize, b"\0") + body[row_end:]
+@kernel
+def _view_named_tokens(body: NDArray[np.uint8], named_count: int) -> NDArray[Any]:
+    return body[_HEADER_BYTES : _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES].view(_NAMED_TOKEN)
+
+
+@kernel
+def _write_grants(plan: Plan) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+    """Return the concatenated bodies, and their offsets [pole + 1]."""
+    content = np.empty(len(plan.byte_limits) * _MAX_GRANT_BYTES, np.uint8)
+    offsets, end = np.zeros(len(plan.byte_limits) + 1, np.int64), 0
+    for row, byte_limit in enumerate(plan.byte_limits):
+        if byte_limit > 0:
+            header = _view_header(content[end:])
+            header["byte_limit"] = byte_limit
+            header["wildcard_count"] = plan.wildcard_counts[row]
+            header["wildcard_rate"] = plan.wildcard_rates[row]
+            header["send_offset_ns"] = plan.send_offsets_ns[row]
+            header["spacing_ns"] = plan.spacings_ns[row]
+            header["protection"] = plan.protections[row]
+            header["protection_delay_ns"] = plan.protection_delays_ns[row]
+            tokens, named_count = _view_named_tokens(content[end:], TOKENS_PER_POLE), 0
+            for index in range(TOKENS_PER_POLE):
+                if plan.token_rates[row, index]:
+                    token = tokens[named_count]
+                    token["index"], token["rate"] = index, plan.token_rates[row, index]
+                    named_count += 1
+            end += _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES
+            hint_length = copy_bytes(plan.hints[row][: plan.hint_lengths[row]], content[end:])
+            header["named_count"], header["hint_length"] = named_count, hint_length
+            end += hint_length
+        offsets[row + 1] = end
+    return content[:end], offsets
+
+
+@kernel
+def _read_token_rates(
+    body: NDArray[np.uint8], named_count: int, token_rates: NDArray[np.uint16]
+) -> None:
+    for token in _view_named_tokens(body, named_count):
+        token_rates[token["index"] % TOKENS_PER_POLE] = token["rate"]
+
+
+@kernel
+def _read_grants(content: NDArray[np.uint8], pole_rows: NDArray[np.int64], plan: Plan) -> None:
+    start = 0
+    for row in pole_rows:
+        header = _view_header(content[start:])
+        plan.byte_limits[row] = header["byte_limit"]
+        plan.wildcard_counts[row] = header["wildcard_count"]
+        plan.wildcard_rates[row] = header["wildcard_rate"]
+        plan.send_offsets_ns[row] = header["send_offset_ns"]
+        plan.spacings_ns[row] = header["spacing_ns"]
+        plan.protections[row] = header["protection"]
+        plan.protection_delays_ns[row] = header["protection_delay_ns"]
+        named_count = int(np.int64(header["named_count"]))
+        _read_token_rates(content[start:], named_count, plan.token_rates[row])
+        start += _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES
+        hint = content[start : start + min(header["hint_length"], MAX_HINT_BYTES)]
+        plan.hint_lengths[row] = copy_bytes(hint, plan.hints[row])
+        start += len(hint)
+
+
+def pack_grants(plan: Plan) -> dict[int, bytes]:
+    """Return the body of each grant in plan, by pole row."""
+    buffer, offsets = _write_grants(plan)
+    content, bounds = buffer.tobytes(), enumerate(pairwise(offsets.tolist()))
+    return {row: content[start:end] for row, (start, end) in bounds if start < end}
 
 
 def unpack_grants(bodies: Mapping[int, bytes], pole_count: int) -> Plan:
-    """Return the plan of pole_count poles that has the grants in bodies, by pole row."""
-    bodies = {pole_row: expand_body(body) for pole_row, body in bodies.items()}
-    plan, pole_rows, row_bytes = allocate_plan(pole_count), list(bodies), GRANT_ROW.itemsize
-    table = np.frombuffer(b"".join(body[:row_bytes] for body in bodies.values()), GRANT_ROW)
-    for name, (_, array_name) in _SCALAR_FIELDS.items():
-        getattr(plan, array_name)[pole_rows] = table[name]
-    plan.token_rates[pole_rows] = table["token_rates"]
-    for (pole_row, body), length in zip(bodies.items(), table["hint_length"].tolist(), strict=True):
-        plan.hints[pole_row, :length] = np.frombuffer(body, np.uint8, length, row_bytes)
+    """Invert pack_grants, for a plan of pole_count poles."""
+    if max(bodies, default=-1) >= pole_count:
+        raise ValueError(f"pole row {max(bodies)} is outside a plan of {pole_count} poles")
+    plan, content = allocate_plan(pole_count), bytearray().join(bodies.values())
+    _read_grants(np.frombuffer(content, np.uint8), np.fromiter(bodies, np.int64, len(bodies)), plan)
     return plan
 
 
-def parse_grant(body: bytes) -> tuple[Grant, tuple[int, ...]]:
-    """Return the grant and the receivers in body, which comes from pack_grants."""
-    body = expand_body(body)
-    *scalars, hint_length = _SCALARS.unpack_from(body)
-    hint_end = GRANT_ROW.itemsize + hint_length
-    receiver_count = (len(body) - hint_end) // 2
-    if receiver_count < 1:
-        raise ValueError(f"grant has {len(body)} bytes, expected at least {hint_end + 2}")
+def parse_grant(body: bytes) -> Grant:
+    """Return the grant in body, which comes from pack_grants."""
+    *scalars, named_count, hint_length = _HEADER_STRUCT.unpack_from(body)
+    hint_start = _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES
+    if len(body) != hint_start + hint_length:
+        raise ValueError(f"grant has {len(body)} bytes, expected {hint_start + hint_length}")
     # Arrays over bytes are read-only, which Numba compiles as a separate type.
-    buffer = bytearray(body)
-    token_rates = np.ndarray(TOKENS_PER_POLE, np.uint16, buffer, _RATES_OFFSET)
-    hint = np.ndarray(hint_length, np.uint8, buffer, GRANT_ROW.itemsize)
-    receivers = struct.unpack_from(f"<{receiver_count}H", body, hint_end)
-    return Grant._make((*scalars, token_rates, hint)), receivers
+    content = np.frombuffer(bytearray(body), np.uint8)
+    token_rates = np.zeros(TOKENS_PER_POLE, np.uint16)
+    _read_token_rates(content, named_count, token_rates)
+    return Grant._make((*scalars, token_rates, content[hint_start:]))

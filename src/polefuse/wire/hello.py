@@ -12,7 +12,7 @@ from polefuse.wire.crypto import FULL_TAG_BYTES, PoleKey, decrypt_full_tag
 
 BUNDLE_FINGERPRINT_BYTES: Final = 4
 
-# The two high bits are 0, which no upload version is. The low bit is is_clock_verified.
+# The high bit is 0, unlike an upload's. The low bit is is_clock_verified.
 _TYPE: Final = 0x10
 _POLE_BYTES, _FRAME_BYTES = 3, 5
 _HEADER: Final = struct.Struct(f">B{_POLE_BYTES}s{_FRAME_BYTES}sq{BUNDLE_FINGERPRINT_BYTES}s")
@@ -35,7 +35,7 @@ class Hello(NamedTuple):
 
 
 def compute_hello_bytes(
-    pole_ids: NDArray[np.int64], frame: int, hello_period: int
+    pole_ids: NDArray[np.int64], frame: int | NDArray[np.int64], hello_period: int
 ) -> NDArray[np.int64]:
     """Return the wire bytes of each pole's standing grant in frame."""
     return np.where((frame + pole_ids) % hello_period == 0, HELLO_WIRE_BYTES, 0)

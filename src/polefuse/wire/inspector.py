@@ -1,20 +1,38 @@
 """Reads a sector's datagrams as an observer that holds the pole keys, for run records."""
 
+import functools
 import hashlib
-from collections.abc import Mapping, Sequence
-from typing import Any, Final
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any, Final, NamedTuple
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import FRAME_PERIOD_NS, IP_UDP_HEADER_BYTES, TOKENS_PER_POLE
 from polefuse.wire.body import parse_bodies
 from polefuse.wire.crypto import PoleKey
-from polefuse.wire.downlink import GRANT_TYPE, get_record_pole, open_record, split_records
-from polefuse.wire.grant import GRANT_ROW, expand_body
-from polefuse.wire.hello import parse_hello
-from polefuse.wire.upload import FRAME_WINDOW, PARITY_ORDINAL, open_upload, parse_upload_header
+from polefuse.wire.downlink import (
+    GRANT_TYPE,
+    GrantRecord,
+    decode_grant_records,
+    open_downlink,
+    parse_downlink_header,
+)
+from polefuse.wire.grant import unpack_grants
+from polefuse.wire.hello import compute_hello_bytes, parse_hello
+from polefuse.wire.plan import Plan
+from polefuse.wire.upload import (
+    FRAME_WINDOW,
+    PARITY_ORDINAL,
+    UploadHeader,
+    encode_destination,
+    get_upload_ordinal,
+    open_upload,
+    parse_upload_header,
+    select_receiver,
+)
 
 Columns = dict[str, NDArray[Any]]
 
@@ -23,20 +41,9 @@ _GRANT_ID_BYTES: Final = 7
 _FRAME_SHIFTS: Final = sorted(range(-3 * FRAME_WINDOW, 4 * FRAME_WINDOW, FRAME_WINDOW), key=abs)
 
 
-class _SeenGrant:
-    """A grant, and the bodies that its pole has sent under it."""
-
-    __slots__ = ("boot_id", "grant_id", "record", "row", "upload_bodies")
-
-    def __init__(self, boot_id: int, record: bytes, body: bytes) -> None:
-        self.boot_id, self.record, self.row = (
-            boot_id,
-            record,
-            expand_body(body)[: GRANT_ROW.itemsize],
-        )
-        digest = hashlib.sha256(b"%d %b" % (boot_id, body)).digest()
-        self.grant_id = int.from_bytes(digest[:_GRANT_ID_BYTES])
-        self.upload_bodies: list[bytes] = []
+class _SeenRecord(NamedTuple):
+    record: GrantRecord
+    upload_cipher: AESCCM  # of the granted boot
 
 
 class WireInspector:
@@ -46,31 +53,43 @@ class WireInspector:
     The tokens of row i are token_offsets[i]:token_offsets[i + 1] of token_indices and token_rates.
     """
 
-    def __init__(self, layout: SectorLayout, pole_keys: Mapping[int, bytes]) -> None:
-        self._layout = layout
+    def __init__(
+        self, layout: SectorLayout, hello_period: int, pole_keys: Mapping[int, bytes]
+    ) -> None:
+        self._layout, self._hello_period = layout, hello_period
         self._pole_ids: list[int] = layout.pole_ids.tolist()
         self._keys = {pole: PoleKey(secret) for pole, secret in pole_keys.items()}
-        self._grants: dict[int, dict[int, _SeenGrant]] = {}  # by frame, then pole ID
+        self._get_cipher = functools.lru_cache(2 * len(pole_keys))(PoleKey.derive_upload_cipher)
+        # By frame and pole ID: the records that grant it, and the data bodies sent under them.
+        self._records: dict[int, dict[int, list[_SeenRecord]]] = {}
+        self._bodies: dict[int, dict[int, list[bytes]]] = {}
 
     def inspect_grants(self, datagrams: Sequence[bytes]) -> tuple[NDArray[np.int64], Columns]:
-        """Return the columns of the `grants` record for the authentic grants in datagrams."""
+        """Return the columns of the `grants` record: a row per frame of each authentic grant."""
         fields: list[int] = []
-        grant_rows = []
+        grant_rows: dict[bytes, int] = {}  # by body
         for index, datagram in enumerate(datagrams):
-            for record_type, boot_id, frame, record in split_records(datagram):
-                pole = get_record_pole(record)
-                if record_type == GRANT_TYPE and (
-                    grant := self._read_grant(pole, boot_id, frame, record)
-                ):
-                    fields += (index, pole, frame, grant.grant_id)
-                    grant_rows.append(grant.row)
-        indices, columns = self._tabulate_fields(fields, ("pole", "frame", "grant_id"))
-        rows = np.frombuffer(b"".join(grant_rows), GRANT_ROW)
-        token_rates = rows["token_rates"].ravel()
+            header = parse_downlink_header(datagram)
+            if not header or header.datagram_type != GRANT_TYPE or header.pole not in self._keys:
+                continue
+            pole, key = header.pole, self._keys[header.pole]
+            body = open_downlink(key, datagram, header)
+            for record in decode_grant_records(body) if body else ():
+                seen = _SeenRecord(record, self._get_cipher(key, header.boot_id))
+                digest = hashlib.sha256(b"%d %b" % (header.boot_id, record.body)).digest()
+                grant_id = int.from_bytes(digest[:_GRANT_ID_BYTES])
+                grant_row = grant_rows.setdefault(record.body, len(grant_rows))
+                for frame in record.frames:
+                    self._records.setdefault(frame, {}).setdefault(pole, []).append(seen)
+                    fields += (index, pole, frame, grant_id, grant_row)
+        indices, columns = self._tabulate_fields(fields, ("pole", "frame", "grant_id", "grant_row"))
+        plan, rows = _unpack_bodies(grant_rows), columns.pop("grant_row")
+        hello_bytes = compute_hello_bytes(columns["pole"], columns["frame"], self._hello_period)
+        token_rates = plan.token_rates[rows].ravel()
         named = np.flatnonzero(token_rates != 0)
         return indices, columns | {
-            "byte_limit": rows["byte_limit"].astype(np.int64) + rows["hello_bytes"],
-            "wildcard_count": rows["wildcard_count"].astype(np.int64),
+            "byte_limit": plan.byte_limits[rows] + hello_bytes,
+            "wildcard_count": plan.wildcard_counts[rows],
             "token_offsets": np.searchsorted(named, TOKENS_PER_POLE * np.arange(len(rows) + 1)),
             "token_indices": named % TOKENS_PER_POLE,
             "token_rates": token_rates[named].astype(np.int64),
@@ -87,52 +106,48 @@ class WireInspector:
         current_frames = ((np.asarray(sent_ns) - self._layout.phase_ns) // FRAME_PERIOD_NS).tolist()
         fields: list[int] = []
         bodies: list[bytes] = []
-        grant_rows: list[bytes] = []
+        grant_bodies: list[bytes] = []  # of each of bodies
         for index, datagram in enumerate(datagrams):
             wire_bytes = len(datagram) + IP_UDP_HEADER_BYTES
             if header := parse_upload_header(datagram, current_frames[index]):
-                frame, pole_row, ordinal, _ = header
+                frame, pole_row, _, _ = header
                 if pole_row >= len(self._pole_ids):
                     continue
-                pole = self._pole_ids[pole_row]
-                if opened := self._open_upload(datagram, pole, frame, ordinal):
-                    frame, grant, body = opened
-                    if ordinal != PARITY_ORDINAL:
-                        grant.upload_bodies.append(body)
-                    covered = grant.upload_bodies if ordinal == PARITY_ORDINAL else [body]
+                if opened := self._open_upload(datagram, header):
+                    frame, grant_body, covered = opened
                     bodies += covered
-                    grant_rows.append(grant.row * len(covered))
-                fields += (index, pole, frame, wire_bytes, False, len(bodies))
+                    grant_bodies += [grant_body] * len(covered)
+                fields += (index, self._pole_ids[pole_row], frame, wire_bytes, False, len(bodies))
             elif hello := parse_hello(datagram):
                 fields += (index, hello.pole, hello.frame, wire_bytes, True, len(bodies))
         if current_frames:
-            oldest_frame = current_frames[0] - FRAME_WINDOW + min(_FRAME_SHIFTS)
-            self._grants = {key: item for key, item in self._grants.items() if key >= oldest_frame}
+            self._discard_frames(current_frames[0] - FRAME_WINDOW + min(_FRAME_SHIFTS))
         names = ("pole", "frame", "wire_bytes", "is_hello", "body_end")
         indices, columns = self._tabulate_fields(fields, names)
         columns["is_hello"] = columns["is_hello"].astype(np.bool_)
-        tokens = _tabulate_tokens(bodies, b"".join(grant_rows), columns.pop("body_end"))
-        return indices, columns | tokens
+        return indices, columns | _tabulate_tokens(bodies, grant_bodies, columns.pop("body_end"))
 
-    def _read_grant(self, pole: int, boot_id: int, frame: int, record: bytes) -> _SeenGrant | None:
-        grants = self._grants.setdefault(frame, {})
-        if pole not in grants or grants[pole].record != record:
-            opened = open_record(self._keys[pole], record) if pole in self._keys else None
-            if opened is None:
-                return None
-            grants[pole] = _SeenGrant(boot_id, record, body=opened[1])
-        return grants[pole]
+    def _discard_frames(self, oldest_frame: int) -> None:
+        for table in (self._records, self._bodies):
+            for frame in [frame for frame in table if frame < oldest_frame]:
+                del table[frame]
 
     def _open_upload(
-        self, datagram: bytes, pole: int, nearest_frame: int, ordinal: int
-    ) -> tuple[int, _SeenGrant, bytes] | None:
-        """Return the frame and the grant under which datagram is authentic, and its body."""
+        self, datagram: bytes, parsed: UploadHeader
+    ) -> tuple[int, bytes, list[bytes]] | None:
+        """Return the frame and the grant under which datagram is authentic, and its data bodies."""
+        nearest_frame, row, _, header = parsed
+        pole, ordinal = self._pole_ids[row], get_upload_ordinal(header)
         for shift in _FRAME_SHIFTS:
             frame = nearest_frame + shift
-            if frame in self._grants and (grant := self._grants[frame].get(pole)):
-                cipher = self._keys[pole].get_upload_cipher(grant.boot_id, frame)
-                if (body := open_upload(cipher, datagram, frame, ordinal)) is not None:
-                    return frame, grant, body
+            for record, cipher in self._records.get(frame, {}).get(pole, ()):
+                node = select_receiver(record.receivers, frame, row, ordinal)
+                if body := open_upload(cipher, datagram, frame, header, encode_destination(node)):
+                    sent_bodies = self._bodies.setdefault(frame, {}).setdefault(pole, [])
+                    if ordinal == PARITY_ORDINAL:
+                        return frame, record.body, sent_bodies
+                    sent_bodies.append(body)
+                    return frame, record.body, [body]
         return None
 
     def _tabulate_fields(
@@ -144,20 +159,26 @@ class WireInspector:
         return indices, dict(zip(names, values, strict=True), sector=sectors)
 
 
+def _unpack_bodies(grant_bodies: Collection[bytes]) -> Plan:
+    return unpack_grants(dict(enumerate(grant_bodies)), len(grant_bodies))
+
+
 def _tabulate_tokens(
-    bodies: list[bytes], grant_rows: bytes, body_ends: NDArray[np.int64]
+    bodies: list[bytes], grant_bodies: list[bytes], body_ends: NDArray[np.int64]
 ) -> Columns:
-    """Parse each body under its own grant row, without the limit on wildcards."""
-    rows = np.frombuffer(grant_rows, GRANT_ROW)
+    """Parse each of bodies under its entry of grant_bodies, without the limit on wildcards."""
+    grant_rows: dict[bytes, int] = {}
+    rows = [grant_rows.setdefault(body, len(grant_rows)) for body in grant_bodies]
+    plan = _unpack_bodies(grant_rows)
     lengths = np.fromiter(map(len, bodies), np.int64, len(bodies))
     parsed = parse_bodies(
         np.frombuffer(bytearray().join(bodies), np.uint8),
         lengths.cumsum() - lengths,
         lengths,
         np.arange(len(bodies)),
-        rows["token_rates"].copy(),
+        plan.token_rates[rows],
         np.full(len(bodies), TOKENS_PER_POLE),
-        rows["wildcard_rate"].astype(np.int64),
+        plan.wildcard_rates[rows],
     )
     return {
         "token_offsets": parsed.token_offsets[np.append(0, body_ends)],

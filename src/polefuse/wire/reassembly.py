@@ -11,19 +11,28 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import inline_kernel, kernel
-from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_DATA_DATAGRAMS, PARITY_HEADER_BYTES
-from polefuse.wire.upload import FIRST_REPEAT_ORDINAL, MAX_ORDINAL, PARITY_ORDINAL
+from polefuse.wire.sizes import (
+    DATAGRAM_OVERHEAD_BYTES,
+    MAX_DATA_DATAGRAMS,
+    PARITY_HEADER_BYTES,
+    UPLOAD_HEADER_BYTES,
+)
+from polefuse.wire.upload import (
+    FIRST_REPEAT_ORDINAL,
+    PARITY_ORDINAL,
+    Upload,
+    pack_upload_header,
+    read_upload_header,
+)
 
 _ENTRY_FIELDS: Final = {
-    "pole_row": "H",
-    "ordinal": "B",
-    "is_last": "?",
     "offset_ns": "q",  # from capture to arrival
     "length": "H",  # of the body
 }
-ENTRY_HEADER: Final = struct.Struct("<" + "".join(_ENTRY_FIELDS.values()))
+# The datagram's header, then _ENTRY_FIELDS.
+ENTRY_HEADER: Final = struct.Struct(f"<{UPLOAD_HEADER_BYTES}s" + "".join(_ENTRY_FIELDS.values()))
 _ENTRY: Final = np.dtype([(name, f"<{code}") for name, code in _ENTRY_FIELDS.items()])
-_ENTRY_BYTES: Final = _ENTRY.itemsize
+_ENTRY_BYTES: Final = ENTRY_HEADER.size
 # The masks have one bit per ordinal.
 _POLE_STATE: Final = np.dtype(
     [
@@ -47,6 +56,12 @@ class Reassembly(NamedTuple):
     ungranted_count: int  # datagrams beyond their pole's byte limit
 
 
+def pack_log_entry(upload: Upload, offset_ns: int = 0) -> bytes:
+    """Return the entry that a replica logs for upload, which arrived offset_ns after capture."""
+    body = upload[-1]
+    return ENTRY_HEADER.pack(pack_upload_header(0, upload), offset_ns, len(body)) + body
+
+
 @inline_kernel
 def _append_column(table: NDArray[np.int64], count: int, values: tuple[int, ...]) -> int:
     for field in range(len(values)):
@@ -54,14 +69,19 @@ def _append_column(table: NDArray[np.int64], count: int, values: tuple[int, ...]
     return count + 1
 
 
-@inline_kernel
-def _widen_integer(value: int) -> int:
-    return int(np.int64(value))
+@kernel
+def _copy_columns(table: NDArray[np.int64], count: int) -> NDArray[np.int64]:
+    """Return the first count columns of table as a contiguous array."""
+    columns = np.empty((len(table), count), np.int64)
+    for field in range(len(table)):
+        for column in range(count):
+            columns[field, column] = table[field, column]
+    return columns
 
 
 @inline_kernel
 def _read_entry(log: NDArray[np.uint8], position: int) -> Any:
-    return log[position : position + _ENTRY_BYTES].view(_ENTRY)[0]
+    return log[position + UPLOAD_HEADER_BYTES : position + _ENTRY_BYTES].view(_ENTRY)[0]
 
 
 @kernel
@@ -69,9 +89,9 @@ def _count_entries(log: NDArray[np.uint8], pole_count: int) -> int:
     """Return the number of entries before the first one that is truncated or out of range."""
     count, position = 0, 0
     while position + _ENTRY_BYTES <= len(log):
-        entry = _read_entry(log, position)
-        position += _ENTRY_BYTES + entry["length"]
-        if position > len(log) or entry["pole_row"] >= pole_count or entry["ordinal"] > MAX_ORDINAL:
+        pole_row, _, _ = read_upload_header(log[position:])
+        position += _ENTRY_BYTES + _read_entry(log, position)["length"]
+        if position > len(log) or pole_row >= pole_count:
             break
         count += 1
     return count
@@ -111,11 +131,8 @@ def reassemble_uploads(
     end = arrival_count = body_count = arrived_bytes = ungranted_count = 0
     for _ in range(entry_count):
         entry = _read_entry(log, end)
-        row, ordinal, length = (
-            _widen_integer(entry["pole_row"]),
-            _widen_integer(entry["ordinal"]),
-            _widen_integer(entry["length"]),
-        )
+        row, ordinal, is_last = read_upload_header(log[end:])
+        length = int(np.int64(entry["length"]))
         start, end, state = end + _ENTRY_BYTES, end + _ENTRY_BYTES + length, states[row]
         wire_bytes, is_new = length + DATAGRAM_OVERHEAD_BYTES, start > first_position
         if state["received_mask"] >> ordinal & 1:
@@ -135,7 +152,7 @@ def reassemble_uploads(
                 state["sent_mask"] = (1 << log[start]) - 1
             continue
         ordinal = ordinal if ordinal < FIRST_REPEAT_ORDINAL else 0
-        if entry["is_last"]:
+        if is_last:
             state["sent_mask"] = (2 << ordinal) - 1
         if is_new and not state["body_mask"] >> ordinal & 1:
             body_count = _append_column(bodies, body_count, (row, ordinal, start, length))
@@ -149,7 +166,7 @@ def reassemble_uploads(
             body_count = _recover_body(log, bodies, body_count, row, state)
         is_complete[row] = 0 != state["sent_mask"] == state["body_mask"]
     return Reassembly(
-        arrivals[:, :arrival_count],
+        _copy_columns(arrivals, arrival_count),
         bodies[:, :body_count],
         is_complete,
         arrived_bytes,

@@ -1,18 +1,22 @@
 """Upload datagrams: a 24-bit header, an encrypted body and a short tag.
 
-From the most significant bit, the header holds the version (2 bits), the pole's row (11), the low
-bits of the frame (4), whether this is the last data datagram (1) and the ordinal (6). The boot ID
-and the rest of the frame number are authenticated through the key and the nonce.
+From the most significant bit, the header holds a set bit, which no other datagram type has, the
+pole's row (11 bits), the low bits of the frame (4), whether the pole lacks its next grant (1),
+whether this is the last data datagram (1) and the ordinal (6). The key authenticates the boot ID,
+the nonce the header and the whole frame number, and the associated data the destination node.
 """
 
 import struct
 from collections.abc import Sequence
 from typing import Final
 
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+import numpy as np
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
+from numpy.typing import NDArray
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
-from polefuse.wire.crypto import decrypt_short_tag, encrypt_short_tag
+from polefuse.jit import inline_kernel
 from polefuse.wire.sizes import (
     MAX_DATA_DATAGRAMS,
     PARITY_HEADER_BYTES,
@@ -23,8 +27,8 @@ from polefuse.wire.sizes import (
 
 # Pole row, ordinal, is_last, plaintext body.
 Upload = tuple[int, int, bool, bytes]
-# Frame, pole row, ordinal, is_last. Plain tuples cost a fifth of named ones to create.
-UploadHeader = tuple[int, int, int, bool]
+# Frame, pole row, needs_grant, the header's bytes. Plain tuples cost a fifth of named ones.
+UploadHeader = tuple[int, int, bool, bytes]
 
 FIRST_REPEAT_ORDINAL: Final = MAX_DATA_DATAGRAMS
 PARITY_ORDINAL: Final = FIRST_REPEAT_ORDINAL + 2
@@ -33,52 +37,79 @@ FRAME_WINDOW: Final = 16
 # A header's frame is resolved within the FRAME_WINDOW frames that end this far in the future.
 _FUTURE_FRAMES: Final = 2
 
-_VERSION: Final = 1
-_VERSION_SHIFT, _ROW_SHIFT, _FRAME_SHIFT = 22, 11, 7
-_ROW_MASK: Final = (1 << _VERSION_SHIFT - _ROW_SHIFT) - 1
+_ROW_SHIFT, _FRAME_SHIFT = 12, 8
+_UPLOAD_FLAG: Final = 1 << 23
+_ROW_MASK: Final = (_UPLOAD_FLAG >> _ROW_SHIFT) - 1
 _LAST_FLAG: Final = MAX_ORDINAL + 1
+_NEEDS_GRANT_FLAG: Final = 2 * _LAST_FLAG
 _MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + UPLOAD_TAG_BYTES
 _MAX_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
-_NONCE: Final = struct.Struct(">qI")  # frame, ordinal
+_NONCE: Final = struct.Struct(f">q{UPLOAD_HEADER_BYTES}sx")  # frame, header
 _PARITY_HEADER: Final = struct.Struct("<BH")  # data datagram count, XOR of their body lengths
 assert _PARITY_HEADER.size == PARITY_HEADER_BYTES
 
 
-def seal_upload(cipher: AESGCM, frame: int, upload: Upload) -> bytes:
-    """Return the datagram of upload. A cipher may seal each (frame, ordinal) only once."""
-    pole_row, ordinal, is_last, body = upload
-    header = (
-        _VERSION << _VERSION_SHIFT
+def encode_destination(node: int) -> bytes:
+    """Return the associated data of the uploads that are sent to node."""
+    return node.to_bytes(2)
+
+
+def pack_upload_header(frame: int, upload: Upload, needs_grant: bool = False) -> bytes:
+    """Return the header of upload."""
+    pole_row, ordinal, is_last, _ = upload
+    return (
+        _UPLOAD_FLAG
         | pole_row << _ROW_SHIFT
         | frame % FRAME_WINDOW << _FRAME_SHIFT
+        | needs_grant * _NEEDS_GRANT_FLAG
         | is_last * _LAST_FLAG
         | ordinal
     ).to_bytes(UPLOAD_HEADER_BYTES)
-    return header + encrypt_short_tag(cipher, _NONCE.pack(frame, ordinal), body, header)
+
+
+def seal_upload(cipher: AESCCM, frame: int, upload: Upload, node: int, needs_grant: bool) -> bytes:
+    """Return the datagram of upload for node. A cipher may seal each (frame, ordinal) only once."""
+    header, body = pack_upload_header(frame, upload, needs_grant), upload[-1]
+    return header + cipher.encrypt(_NONCE.pack(frame, header), body, encode_destination(node))
 
 
 def parse_upload_header(datagram: bytes, current_frame: int) -> UploadHeader | None:
     """Return the unauthenticated header, or None if datagram is not an upload."""
-    header = int.from_bytes(datagram[:UPLOAD_HEADER_BYTES])
-    if header >> _VERSION_SHIFT != _VERSION or not _MIN_BYTES <= len(datagram) <= _MAX_BYTES:
+    bits = int.from_bytes(header := datagram[:UPLOAD_HEADER_BYTES])
+    if bits < _UPLOAD_FLAG or not _MIN_BYTES <= len(datagram) <= _MAX_BYTES:
         return None
     newest_frame = current_frame + _FUTURE_FRAMES
     return (
-        newest_frame - (newest_frame - (header >> _FRAME_SHIFT)) % FRAME_WINDOW,
-        header >> _ROW_SHIFT & _ROW_MASK,
-        header % _LAST_FLAG,
-        header & _LAST_FLAG != 0,
+        newest_frame - (newest_frame - (bits >> _FRAME_SHIFT)) % FRAME_WINDOW,
+        bits >> _ROW_SHIFT & _ROW_MASK,
+        bits & _NEEDS_GRANT_FLAG != 0,
+        header,
     )
 
 
-def open_upload(cipher: AESGCM, datagram: bytes, frame: int, ordinal: int) -> bytes | None:
-    """Return the body of datagram, or None if it is not authentic."""
-    return decrypt_short_tag(
-        cipher,
-        _NONCE.pack(frame, ordinal),
-        datagram[UPLOAD_HEADER_BYTES:],
-        datagram[:UPLOAD_HEADER_BYTES],
-    )
+def get_upload_ordinal(header: bytes) -> int:
+    """Return the ordinal in header."""
+    return header[-1] & MAX_ORDINAL
+
+
+@inline_kernel
+def read_upload_header(header: NDArray[np.uint8]) -> tuple[int, int, bool]:
+    """Return the pole row, the ordinal and is_last of the header at the start of header."""
+    bits = 0
+    for position in range(UPLOAD_HEADER_BYTES):
+        bits = bits << 8 | header[position]
+    return bits >> _ROW_SHIFT & _ROW_MASK, bits & MAX_ORDINAL, bits & _LAST_FLAG != 0
+
+
+def open_upload(
+    cipher: AESCCM, datagram: bytes, frame: int, header: bytes, destination: bytes
+) -> bytes | None:
+    """Return the body of datagram, or None unless it is authentic and was sent to destination."""
+    nonce = _NONCE.pack(frame, header)
+    try:
+        return cipher.decrypt(nonce, datagram[UPLOAD_HEADER_BYTES:], destination)
+    except InvalidTag:
+        return None
 
 
 def select_receiver(receivers: Sequence[int], frame: int, pole_row: int, ordinal: int) -> int:

@@ -1,105 +1,108 @@
-"""Seals grants and hello replies, and collects the datagrams that a replica sends to poles."""
+"""Seals decided grants and hello replies, and collects the datagrams to send to poles."""
 
-from itertools import chain, repeat
-from typing import Final
+from collections.abc import Sequence
 
-from polefuse.constants import IP_UDP_HEADER_BYTES, LATEST_CLOSE_NS, MAX_DATAGRAM_WIRE_BYTES
-from polefuse.replication.values import Owner
+from polefuse.constants import LATEST_CLOSE_NS
+from polefuse.replication.values import NO_FRAME, Owner
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.frame_plan import FramePlan, Roster
+from polefuse.server.sector.frame_plan import PoleGrant
+from polefuse.server.sector.grant_ledger import GrantLedger, Window
 from polefuse.server.sector.sessions import Address, SessionTable
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     HELLO_REPLY_TYPE,
+    MAX_DOWNLINK_BODY_BYTES,
     DownlinkSealer,
+    GrantRecord,
     HelloReply,
-    encode_hello_reply,
-    open_record,
+    encode_downlink_body,
 )
 from polefuse.wire.hello import Hello
 
 Datagrams = list[tuple[bytes, Address]]
+_Records = dict[tuple[int, int], list[GrantRecord]]  # by pole row and boot ID
 
-_MAX_DATAGRAM_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
-# No hello can carry this frame, so a pole takes no clock sample from the reply.
-_UNSOLICITED_FRAME: Final = -(2**63)
+
+def _add_records(
+    records: _Records, frames: range, grants: dict[int, PoleGrant], routed_like: FrameCollection
+) -> None:
+    """Add grants for frames to records, with the receivers of routed_like."""
+    first_frame, frame_count = frames.start, len(frames)
+    receivers_frame, receivers = routed_like.frame, routed_like.plan.receivers
+    for row, grant in grants.items():
+        record = GrantRecord(first_frame, frame_count, receivers_frame, receivers, grant.body)
+        records.setdefault((row, grant.boot_id), []).append(record)
 
 
 class Downlink:
     """The sending side of one replica run."""
 
     def __init__(
-        self, identity: Owner, sessions: SessionTable, settings: SectorSettings, bundle_hash: str
+        self,
+        identity: Owner,
+        sessions: SessionTable,
+        ledger: GrantLedger,
+        settings: SectorSettings,
+        bundle_hash: str,
     ) -> None:
-        self._node, self._sessions = identity.node, sessions
+        self._node, self._sessions, self._ledger = identity.node, sessions, ledger
         self._settings, self._bundle_hash = settings, bundle_hash
         self._sealer = DownlinkSealer(identity.incarnation)
         self._datagrams: Datagrams = []
         self._repeated_replies: Datagrams = []
+        self._newest: FrameCollection | None = None
+        self._rerouted_frame = NO_FRAME  # the newest whose plan changed the receivers
 
     def take_datagrams(self) -> Datagrams:
         """Return the datagrams queued since the previous call."""
         datagrams, self._datagrams = self._datagrams, []
         return datagrams
 
-    def seal_grants(self, frame: int, roster: Roster, bodies: list[bytes]) -> list[bytes]:
-        """Return the record of each of bodies, which come from pack_grants."""
-        sessions, seal_record = self._sessions.by_pole, self._sealer.seal_record
-        entries = enumerate(zip(roster.pole_ids, roster.boot_ids, bodies, strict=True))
-        return [
-            seal_record(sessions[pole].key, GRANT_TYPE, pole, row, boot_id, frame, body)
-            if body and boot_id
-            else b""
-            for row, (pole, boot_id, body) in entries
-        ]
-
-    def open_grants(self, plan: FramePlan) -> dict[int, bytes]:
-        """Return the bodies of the grants in plan whose keys are still valid, by pole row."""
-        sessions = self._sessions.by_pole
-        opened = (
-            open_record(sessions[pole].key, record)
-            for pole, record in zip(plan.roster.pole_ids, plan.grant_records, strict=True)
-            if record and pole in sessions
-        )
-        return dict(filter(None, opened))
-
     def queue_grants(
-        self, time_ns: int, collection: FrameCollection, previous: FrameCollection | None
+        self, time_ns: int, collection: FrameCollection, windows: Sequence[Window]
     ) -> None:
-        """Queue the newly decided grants of collection, and a second copy of the previous frame's.
+        """Queue the grants in the plan of collection, and a copy of the previous frame grants.
 
-        The plan's receivers send in rotation, so the copies of a grant leave different nodes.
+        windows are those that cover its frame, then that of its plan. After a change of receivers,
+        all are sent with two plans. Receivers send in rotation, so copies leave different nodes.
         """
-        plan, receivers = collection.plan, collection.plan.receivers
-        is_sender = receivers[collection.frame % len(receivers)] == self._node
+        frame, receivers = collection.frame, collection.plan.receivers
+        previous, self._newest = self._newest, collection
+        if previous and receivers != previous.plan.receivers:
+            self._rerouted_frame = frame
+        is_sender = receivers[frame % len(receivers)] == self._node
         if not is_sender or time_ns >= collection.capture_ns + LATEST_CLOSE_NS:
             return
-        copies = chain(previous.plan.grant_records if previous else (), repeat(b""))
-        sessions = map(self._sessions.by_pole.get, plan.roster.pole_ids)
-        for session, record, copy in zip(sessions, plan.grant_records, copies, strict=False):
-            if session is None or session.address is None:
-                continue
-            if len(record) + len(copy) > _MAX_DATAGRAM_BYTES:
-                self._datagrams += ((copy, session.address), (record, session.address))
-            elif record or copy:
-                self._datagrams.append((copy + record, session.address))
+        records: _Records = {}
+        if previous and previous.frame == frame - 1 and previous.pole_ids == collection.pole_ids:
+            copies = previous.plan.frame_grants.by_row
+            _add_records(records, range(frame - 1, frame), copies, previous)
+        grants = collection.plan.frame_grants.by_row
+        _add_records(records, range(frame, frame + 1), grants, collection)
+        for window in windows if frame <= self._rerouted_frame + 1 else windows[-1:]:
+            frames = range(max(window.frames.start, frame), window.frames.stop)
+            _add_records(records, frames, window.grants.by_row, collection)
+        self._queue_records(records, collection.pole_ids)
+
+    def repeat_window(self, pole_row: int, upload_frame: int) -> None:
+        """Queue the window grant after upload_frame, which the pole reports as missing."""
+        window, newest = self._ledger.get_newest_window(pole_row), self._newest
+        if not (window and newest and upload_frame < window.frames.start):
+            return
+        if (grant := window.grants.by_row.get(pole_row)) and newest.frame < window.frames.stop:
+            records: _Records = {}
+            _add_records(records, window.frames, {pole_row: grant}, newest)
+            self._queue_records(records, newest.pole_ids)
 
     def queue_hello_reply(
         self, arrival_ns: int, time_ns: int, hello: Hello, address: Address
     ) -> None:
         """Queue the reply to hello. A pole that cannot upload until it has one gets it twice."""
-        settings, key = self._settings, self._sessions.by_pole[hello.pole].key
-        reply = HelloReply(
-            arrival_ns, time_ns, self._bundle_hash, settings.revision, settings.addresses
-        )
-        body = encode_hello_reply(reply)
-        record = self._sealer.seal_record(
-            key, HELLO_REPLY_TYPE, hello.pole, 0, hello.boot_id, hello.frame, body
-        )
-        self._datagrams.append((record, address))
+        reply = self._seal_reply(hello.pole, hello.boot_id, hello.frame, arrival_ns, time_ns)
+        self._datagrams.append((reply, address))
         if not hello.is_clock_verified:
-            self._repeated_replies.append((record, address))
+            self._repeated_replies.append((reply, address))
 
     def repeat_replies(self) -> None:
         """Queue the second copies of the replies since the previous call."""
@@ -107,11 +110,36 @@ class Downlink:
         self._repeated_replies.clear()
 
     def announce_addresses(self, settings: SectorSettings) -> None:
-        """Use settings in hello replies, and send every pole one now if the addresses differ."""
+        """Use settings in hello replies, and send every pole two now if the addresses differ."""
         previous, self._settings = self._settings, settings
         if settings is previous or settings.addresses == previous.addresses:
             return
-        for pole, session in self._sessions.by_pole.items():
-            if session.address is not None:
-                hello = Hello(pole, _UNSOLICITED_FRAME, session.boot_id, b"", False)
-                self.queue_hello_reply(0, 0, hello, session.address)
+        announcements = [
+            (self._seal_reply(pole, session.boot_id, None, 0, 0), session.address)
+            for pole, session in self._sessions.by_pole.items()
+            if session.address is not None
+        ]
+        self._datagrams += announcements
+        self._repeated_replies += announcements
+
+    def _queue_records(self, records: _Records, pole_ids: Sequence[int]) -> None:
+        """Queue one datagram per entry of records, or one per record if they do not fit."""
+        sessions, seal_datagram = self._sessions.by_pole, self._sealer.seal_datagram
+        for (row, boot_id), pole_records in records.items():
+            session = sessions.get(pole := pole_ids[row])
+            if session is None or session.address is None:
+                continue
+            bodies = [encode_downlink_body(pole_records)]
+            if len(bodies[0]) > MAX_DOWNLINK_BODY_BYTES:
+                bodies = [encode_downlink_body([record]) for record in pole_records]
+            for body in bodies:
+                datagram = seal_datagram(session.key, GRANT_TYPE, boot_id, pole, row, body)
+                self._datagrams.append((datagram, session.address))
+
+    def _seal_reply(
+        self, pole: int, boot_id: int, hello_frame: int | None, arrival_ns: int, time_ns: int
+    ) -> bytes:
+        revision, addresses = self._settings.revision, self._settings.addresses
+        reply = HelloReply(hello_frame, arrival_ns, time_ns, self._bundle_hash, revision, addresses)
+        key, body = self._sessions.by_pole[pole].key, encode_downlink_body(reply)
+        return self._sealer.seal_datagram(key, HELLO_REPLY_TYPE, boot_id, pole, 0, body)

@@ -6,40 +6,49 @@ import msgspec
 
 from polefuse.server.sector.shedding import LoadLevel
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 
 
-class Roster(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The boot of each pole row. Plans carry it to replicas that have not heard the hellos."""
+class PoleGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A grant and its boot. Plans carry boots to replicas that have not heard the hellos."""
 
-    pole_ids: list[int]
-    boot_ids: list[int]  # 0 if the pole cannot be granted
-    boot_frames: list[int]  # of the hello that set the boot ID; the higher one wins
+    boot_id: int
+    boot_frame: int  # of the hello that announced boot_id; the higher one wins
+    body: bytes  # see polefuse.wire.grant
+
+
+class GrantSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Grants by pole row, and the sum of their byte limits."""
+
+    by_row: dict[int, PoleGrant]
+    total_bytes: int
+
+
+NO_GRANTS: Final = GrantSet({}, 0)
 
 
 class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORMAT_VERSION):
-    """A Plan whose grants the proposer has sealed. They are sent only once it is decided."""
+    """Its grants are sent only once it is decided. grant_ledger.py explains the two sets."""
 
     bundle_hash: str
     receivers: tuple[int, ...]
     first_batch_offset_ns: int  # from capture; the frame does not close before that batch
     load_level: LoadLevel = LoadLevel()
     is_shed: bool = False  # an overloaded proposer granted nothing, and the frame is an abstain
-    roster: Roster = Roster([], [], [])
+    revision: int | None = None  # of the settings assumed for the window's last frame
     hello_bytes: int = 0  # reserved for the hellos of all poles
-    # By pole row. A pole without a grant has an empty record.
-    byte_limits: list[int] = msgspec.field(default_factory=list)
-    grant_records: list[bytes] = msgspec.field(default_factory=list)
+    frame_grants: GrantSet = NO_GRANTS
+    window_grants: GrantSet = NO_GRANTS
 
 
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode
 _DECODER: Final = msgspec.msgpack.Decoder(FramePlan)
 
 
-def decode_frame_plan(content: bytes, bundle_hash: str) -> FramePlan | None:
-    """Return the plan in content; None if it is empty, or of another version or bundle."""
+def decode_frame_plan(content: bytes, bundle_hash: str, revision: int) -> FramePlan | None:
+    """Return the plan in content; None if it is empty or of another version, bundle or revision."""
     try:
         plan = _DECODER.decode(content)
     except msgspec.DecodeError:
         return None
-    return plan if plan.bundle_hash == bundle_hash else None
+    return plan if plan.bundle_hash == bundle_hash and plan.revision in (revision, None) else None

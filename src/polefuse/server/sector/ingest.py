@@ -12,7 +12,7 @@ from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import Hello, parse_hello, verify_hello
 from polefuse.wire.reassembly import ENTRY_HEADER
-from polefuse.wire.upload import UploadHeader, open_upload, parse_upload_header, select_receiver
+from polefuse.wire.upload import encode_destination, open_upload, parse_upload_header
 
 # An upload is late, rather than ungranted, until this many newer plans have been decided.
 _RETAINED_FRAME_COUNT: Final = 12
@@ -45,11 +45,13 @@ class Ingest:
         self.relayed_batches_ns: dict[int, int] = {}
         self._queue: list[ReceivedDatagram] = []
         self._node, self._get_frame = node, layout.get_frame
+        self._destination = encode_destination(node)
         self._sessions, self._downlink, self._counters = sessions, downlink, counters
 
     def add_collection(self, collection: FrameCollection) -> None:
         """Start accepting uploads for the frame of collection."""
-        self._sessions.merge_roster(collection.plan.roster)
+        self._sessions.merge_boots(collection.pole_ids, collection.plan.frame_grants)
+        self._sessions.merge_boots(collection.pole_ids, collection.plan.window_grants)
         self.collections[collection.frame] = collection
         while (oldest := next(iter(self.collections))) <= collection.frame - _RETAINED_FRAME_COUNT:
             del self.collections[oldest]
@@ -65,16 +67,37 @@ class Ingest:
 
     def process_datagrams(self, time_ns: int, clock_offset_ns: int) -> None:
         """Authenticate and apply the queued datagrams, at time_ns on the group clock."""
-        current_frame = self._get_frame(time_ns)
+        current_frame, drop_counts = self._get_frame(time_ns), self._counters.drop_counts
+        collections, sessions = self.collections, self._sessions.by_pole
+        request_frames: dict[int, int] = {}  # by the row of each pole that lacks its next grant
         for datagram, address, monotonic_ns in self._queue:
             arrival_ns = monotonic_ns + clock_offset_ns
-            if header := parse_upload_header(datagram, current_frame):
-                reason = self._receive_upload(arrival_ns, datagram, address, header)
+            if (parsed := parse_upload_header(datagram, current_frame)) is None:
+                if reason := self._receive_hello(arrival_ns, time_ns, datagram, address):
+                    drop_counts[reason] += 1
+                continue
+            frame, row, needs_grant, header = parsed
+            if (collection := collections.get(frame)) is None or row >= len(collection.pole_ids):
+                drop_counts[DropReason.UNGRANTED] += 1
+            elif (session := sessions.get(collection.pole_ids[row])) is None:
+                drop_counts[DropReason.UNKNOWN_POLE] += 1
+            elif (cipher := session.upload_cipher) is None:
+                drop_counts[DropReason.UNGRANTED] += 1
+            elif (body := open_upload(cipher, datagram, frame, header, self._destination)) is None:
+                drop_counts[DropReason.UNAUTHENTICATED] += 1
+            elif header in collection.direct_entries:
+                drop_counts[DropReason.REPLAYED] += 1
             else:
-                reason = self._receive_hello(arrival_ns, time_ns, datagram, address)
-            if reason:
-                self._counters.drop_counts[reason] += 1
+                offset_ns = arrival_ns - collection.capture_ns
+                entry = ENTRY_HEADER.pack(header, offset_ns, len(body)) + body
+                collection.direct_entries[header] = entry
+                collection.log += entry
+                session.address = address
+                if needs_grant:
+                    request_frames[row] = frame
         self._queue.clear()
+        for row, frame in request_frames.items():
+            self._downlink.repeat_window(row, frame)
 
     def receive_relay(self, time_ns: int, node: int, message: RelayMessage) -> None:
         """Apply message, whose uploads and hellos the replica on node has authenticated."""
@@ -90,32 +113,6 @@ class Ingest:
         for hello in message.hellos:
             if is_current_hello(hello, self._get_frame(time_ns)):
                 self._sessions.apply_hello(hello)
-
-    def _receive_upload(
-        self, arrival_ns: int, datagram: bytes, address: Address, header: UploadHeader
-    ) -> DropReason | None:
-        frame, pole_row, ordinal, is_last = header
-        collection = self.collections.get(frame)
-        if collection is None or pole_row >= len(collection.plan.byte_limits):
-            return DropReason.UNGRANTED
-        plan = collection.plan
-        session = self._sessions.by_pole.get(plan.roster.pole_ids[pole_row])
-        if session is None:
-            return DropReason.UNKNOWN_POLE
-        cipher = session.key.get_upload_cipher(plan.roster.boot_ids[pole_row], frame)
-        body = open_upload(cipher, datagram, frame, ordinal)
-        if body is None:
-            return DropReason.UNAUTHENTICATED
-        key = pole_row, ordinal
-        receiver = select_receiver(plan.receivers, frame, pole_row, ordinal)
-        if receiver != self._node or key in collection.direct_entries:
-            return DropReason.REPLAYED
-        offset_ns = arrival_ns - collection.capture_ns
-        entry = ENTRY_HEADER.pack(pole_row, ordinal, is_last, offset_ns, len(body)) + body
-        collection.direct_entries[key] = entry
-        collection.log += entry
-        session.address = address
-        return None
 
     def _receive_hello(
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address

@@ -22,12 +22,12 @@ from polefuse.results.tables import (
     SectorOutcome,
     TokenTable,
 )
-from polefuse.server.sector.collection import FrameCollection, UploadBatch
+from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.plan import Plan
-from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_SUMMARY_BYTES
+from polefuse.wire.upload_batch import UploadBatch
 
 # A planner that has not observed a frame for this long is replaced: its estimates are stale.
 _MAX_PLANNER_IDLE_FRAMES: Final = FRAMES_PER_SECOND
@@ -114,20 +114,15 @@ class SectorPipeline:
         self._resume_from_decided(frame)
         self._observe_late_uploads()
         uploads = self._take_uploads(collection, plan)
-        log, reassembly, parsed = uploads
-        summaries = np.zeros((self.layout.pole_count, MAX_SUMMARY_BYTES), np.uint8)
-        summary_lengths = np.zeros(self.layout.pole_count, np.int64)
-        for row, summary in uploads.extract_summaries().items():
-            summaries[row, : len(summary)], summary_lengths[row] = list(summary), len(summary)
         batch = FrameBatch(
             frame,
-            parsed.pole_rows,
-            parsed.token_indices,
-            decode_measurements(self._bundle, log, parsed.payload_offsets, parsed.rates),
-            summaries,
-            summary_lengths,
-            reassembly.is_complete,
-            Arrivals(*reassembly.arrivals),
+            uploads.pole_rows,
+            uploads.token_indices,
+            decode_measurements(self._bundle, uploads.log, uploads.payload_offsets, uploads.rates),
+            uploads.summaries,
+            uploads.summary_lengths,
+            uploads.is_complete,
+            Arrivals(*uploads.arrivals),
         )
         coverage = self._planner.compute_coverage(plan, batch)
         fused = self.fusion.fuse_frame(
@@ -136,13 +131,10 @@ class SectorPipeline:
         self._planner.observe_frame(plan, batch, fused.token_slots)
         self._fused_frame = frame
         self._closed.append((collection, plan))
-        self._counters.granted_bytes += sum(collection.plan.byte_limits)
-        self._counters.arrived_bytes += reassembly.arrived_wire_bytes
-        *_, body_lengths = reassembly.bodies
-        self._counters.fused_bytes += sum(
-            body_lengths.tolist(), len(body_lengths) * DATAGRAM_OVERHEAD_BYTES
-        )
-        self._counters.fused_token_count += len(parsed.rates)
+        self._counters.granted_bytes += collection.granted_bytes
+        self._counters.arrived_bytes += uploads.arrived_wire_bytes
+        self._counters.fused_bytes += uploads.fused_wire_bytes
+        self._counters.fused_token_count += len(uploads.rates)
         return pack_outcome(self._build_outcome(frame, uploads, fused, reason))
 
     def build_abstain(self, reason: AbstainReason) -> bytes:
@@ -175,9 +167,8 @@ class SectorPipeline:
     def _take_uploads(self, collection: FrameCollection, plan: Plan) -> UploadBatch:
         uploads = collection.take_batch(plan)
         drop_counts = self._counters.drop_counts
-        drop_counts[DropReason.MALFORMED] += int(np.count_nonzero(uploads.parsed.is_malformed))
-        drop_counts[DropReason.UNGRANTED] += int(np.count_nonzero(uploads.parsed.is_ungranted))
-        drop_counts[DropReason.UNGRANTED] += uploads.reassembly.ungranted_count
+        drop_counts[DropReason.MALFORMED] += uploads.malformed_count
+        drop_counts[DropReason.UNGRANTED] += uploads.ungranted_count
         return uploads
 
     def _observe_late_uploads(self) -> None:
@@ -185,25 +176,21 @@ class SectorPipeline:
         for collection, plan in self._closed:
             if collection.has_arrivals:
                 late = self._take_uploads(collection, plan)
-                tokens = late.parsed.pole_rows, late.parsed.token_indices
-                self._planner.observe_late(
-                    collection.frame, Arrivals(*late.reassembly.arrivals), *tokens
-                )
-                self._counters.late_bytes += late.reassembly.arrived_wire_bytes
+                tokens = late.pole_rows, late.token_indices
+                self._planner.observe_late(collection.frame, Arrivals(*late.arrivals), *tokens)
+                self._counters.late_bytes += late.arrived_wire_bytes
 
     def _build_outcome(
         self, frame: int, uploads: UploadBatch, fused: FusedFrame, reason: AbstainReason
     ) -> SectorOutcome:
-        layout, parsed = self.layout, uploads.parsed
-        has_body = np.zeros(layout.pole_count, np.bool_)
-        has_body[uploads.reassembly.bodies[0][~(parsed.is_malformed | parsed.is_ungranted)]] = True
+        layout = self.layout
         has_evidence = np.zeros(layout.intersection_count, np.bool_)
         reasons, ages_ms = self._no_reasons, self._zero_ages_ms
         if not _mark_evidence(
             has_evidence,
             self.upload_frames,
             frame,
-            has_body,
+            uploads.has_body,
             self.fusion.pole_health.weights,
             layout.pole_intersection_rows,
         ):
@@ -224,9 +211,9 @@ class SectorPipeline:
                 *_gather_tokens(
                     fused.result_token_rows,
                     layout.pole_ids,
-                    parsed.pole_rows,
-                    parsed.token_indices,
-                    parsed.rates,
+                    uploads.pole_rows,
+                    uploads.token_indices,
+                    uploads.rates,
                 ),
             ),
         )

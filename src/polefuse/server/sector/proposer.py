@@ -139,7 +139,7 @@ class FrameProposer:
         frame = collection.frame + PLAN_LEAD_FRAMES
         plans.shedder.update_level(frame)
         if is_on_time:
-            plan = plans.build_plan(frame, self.get_settings(frame), pipeline, next_owner.node)
+            plan = plans.build_plan(frame, self.get_settings, pipeline, next_owner.node)
         else:
             plan = plans.build_empty_plan(self.get_settings(frame), next_owner.node)
         return outcome, encode_frame_plan(plan), next_owner
@@ -158,9 +158,7 @@ class FrameProposer:
             if has_new_layout or settings.policy != previous.policy:
                 self.pipeline = self._create_pipeline(settings)
         if collection := self._ingest.collections.get(frame):
-            pole_ids = collection.plan.roster.pole_ids
-            if pole_ids == settings.pole_ids[: len(pole_ids)]:
-                return collection
+            return collection
         node = self._replica.identity.node
         empty_plan = FramePlan(self._bundle.hash, (node,), EARLIEST_BATCH_OFFSET_NS)
         return FrameCollection(frame, settings.layout.get_capture_ns(frame), empty_plan, node)

@@ -1,7 +1,7 @@
 """Chooses the replicas to which a plan sends uploads."""
 
 from collections import Counter
-from itertools import compress
+from itertools import chain
 from typing import Final
 
 from polefuse.constants import FRAMES_PER_SECOND
@@ -29,11 +29,7 @@ class ReceiverMonitor:
 
     def observe_frame(self, collection: FrameCollection) -> None:
         """Count the uploads of a closing frame that went to a receiver that delivered none."""
-        frame, receivers, limits = (
-            collection.frame,
-            collection.plan.receivers,
-            collection.plan.byte_limits,
-        )
+        frame, receivers = collection.frame, collection.plan.receivers
         delivering = collection.relaying_nodes | (
             {self._node} if collection.direct_entries else set()
         )
@@ -41,7 +37,7 @@ class ReceiverMonitor:
             self._loss_counts[node] = self._starved_count = 0
         if delivering.issuperset(receivers):
             return
-        for pole_row in compress(range(len(limits)), limits):
+        for pole_row in chain.from_iterable(grants.by_row for grants in collection.grant_sets):
             node = select_receiver(receivers, frame, pole_row, ordinal=0)
             if not delivering:
                 self._starved_count += 1

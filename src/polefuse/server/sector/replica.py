@@ -7,7 +7,7 @@ from typing import Final
 import msgspec
 
 from polefuse.codec.bundle import ModelBundle
-from polefuse.constants import FRAMES_PER_SECOND, PLAN_LEAD_FRAMES
+from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.replica import Replica
@@ -16,7 +16,8 @@ from polefuse.replication.values import Owner
 from polefuse.server.sector.batching import find_next_batch_ns, get_newest_batch_ns
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.downlink import Datagrams, Downlink
-from polefuse.server.sector.frame_plan import decode_frame_plan
+from polefuse.server.sector.frame_plan import NO_GRANTS, FramePlan, decode_frame_plan
+from polefuse.server.sector.grant_ledger import GrantLedger
 from polefuse.server.sector.ingest import Ingest, ReceivedDatagram
 from polefuse.server.sector.plan_builder import PlanBuilder
 from polefuse.server.sector.proposer import FrameProposer
@@ -55,10 +56,11 @@ class SectorReplica:
         self._replica = Replica(identity, layout.phase_ns, settings.site_first_frame, target, now)
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable(bundle)
-        self._downlink = Downlink(identity, sessions, settings, bundle.hash)
+        self._ledger = ledger = GrantLedger()
+        self._downlink = Downlink(identity, sessions, ledger, settings, bundle.hash)
         self._ingest = ingest = Ingest(identity.node, layout, sessions, self._downlink, counters)
         self._relay = Relay(identity.node, ingest.collections)
-        self._plans = plans = PlanBuilder(identity.node, bundle.hash, sessions, self._downlink)
+        self._plans = plans = PlanBuilder(identity.node, bundle.hash, sessions, ledger)
         self._proposer = FrameProposer(self._replica, settings, bundle, plans, ingest, counters)
         self._effects = self._replica.take_effects()
         self._batch_ns = 0  # the newest, on the group clock
@@ -168,7 +170,7 @@ class SectorReplica:
             replica=self._replica.get_status(now),
             is_owner=is_owner,
             budget_bytes=self._settings.sector.budget_bytes,
-            granted_bytes=sum(newest.plan.byte_limits, newest.plan.hello_bytes) if newest else 0,
+            granted_bytes=newest.granted_bytes + newest.plan.hello_bytes if newest else 0,
             receivers=newest.plan.receivers if newest else (),
             decided_frame_count=outcomes.frame_count,
             counters=copy.deepcopy(self._counters),
@@ -232,19 +234,31 @@ class SectorReplica:
         self._settings = settings = self._proposer.get_settings(frame)
         # Poles need a new member's address before it receives their uploads.
         self._downlink.announce_addresses(self._proposer.get_settings(MAX_FRAME))
-        plan = decode_frame_plan(decision.plan, self._bundle.hash)
+        revision = self._proposer.get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
+        plan = decode_frame_plan(decision.plan, self._bundle.hash, revision)
         if plan and decision.next_owner:
-            capture_ns = settings.layout.get_capture_ns(frame)
-            collection = FrameCollection(frame, capture_ns, plan, decision.next_owner.node)
-            collection.is_owned = decision.next_owner == self.identity
-            self._ingest.add_collection(collection)
-            self._downlink.queue_grants(
-                time_ns, collection, self._ingest.collections.get(frame - 1)
-            )
+            self._apply_plan(time_ns, frame, plan, decision.next_owner)
             if not is_own:
                 self._plans.shedder.adopt_level(plan.load_level)
                 self._plans.receivers.adopt_receivers(frame, settings.members, plan.receivers)
+        elif decision.author is None:  # an outage; other plans may be valid at other replicas
+            self._ledger.add_window(frame, NO_GRANTS)
         self._relay.schedule_exchange(decision.frame)
+
+    def _apply_plan(self, time_ns: int, frame: int, plan: FramePlan, owner: Owner) -> None:
+        windows = self._ledger.list_windows(frame)
+        collection = FrameCollection(
+            frame,
+            self._settings.layout.get_capture_ns(frame),
+            plan,
+            owner.node,
+            is_owned=owner == self.identity,
+            pole_ids=self._settings.pole_ids,
+            grant_sets=[plan.frame_grants, *[window.grants for window in windows]],
+        )
+        self._ingest.add_collection(collection)
+        windows.append(self._ledger.add_window(frame, plan.window_grants))
+        self._downlink.queue_grants(time_ns, collection, windows)
 
     def _schedule_batch(self, time_ns: int) -> None:
         previous_ns = min(self._batch_ns, time_ns)  # the group clock can step backwards

@@ -1,12 +1,16 @@
 """What a replica knows about each pole: its key, its boot and its address."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Final
 
+import numpy as np
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
+from numpy.typing import NDArray
+
 from polefuse.codec.bundle import ModelBundle
 from polefuse.server.logs import log_warning
-from polefuse.server.sector.frame_plan import Roster
+from polefuse.server.sector.frame_plan import GrantSet
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello
@@ -26,6 +30,7 @@ class PoleSession:
     key: PoleKey
     boot_id: int = NO_BOOT_ID
     boot_frame: int = 0
+    upload_cipher: AESCCM | None = None  # of boot_id
     address: Address = None
     heard_frame: int = 0  # of the newest hello, received directly or through a peer
     has_wrong_bundle: bool = False
@@ -48,11 +53,11 @@ class SessionTable:
         self._bundle = bundle
         self._fingerprint = bundle.hash_bytes[:BUNDLE_FINGERPRINT_BYTES]
         self._hello_poles: set[int] = set()
-        self._merged_roster: Roster | None = None
+        self._booted: tuple[Sequence[int], NDArray[np.bool_]] | None = None
 
     def set_keys(self, pole_keys: Mapping[int, bytes]) -> None:
         """Replace the valid keys. A pole whose key is unchanged keeps its session."""
-        previous = self.by_pole
+        previous, self._booted = self.by_pole, None
         self.by_pole = {
             pole: previous[pole]
             if pole in previous and previous[pole].key.secret == secret
@@ -98,30 +103,32 @@ class SessionTable:
         session.has_wrong_bundle = has_wrong_bundle
         boot_id = NO_BOOT_ID if has_wrong_bundle else hello.boot_id
         if boot_id != session.boot_id:
-            session.boot_id, session.boot_frame = boot_id, hello.frame
+            self._set_boot(session, boot_id, hello.frame)
 
     def take_hello_poles(self) -> set[int]:
         """Return the poles whose hellos were applied since the previous call."""
         poles, self._hello_poles = self._hello_poles, set()
         return poles
 
-    def build_roster(self, pole_ids: list[int]) -> Roster:
-        """Return the newest known boot of each of pole_ids."""
-        sessions = list(map(self.by_pole.get, pole_ids))
-        return Roster(
-            pole_ids,
-            [session.boot_id if session else NO_BOOT_ID for session in sessions],
-            [session.boot_frame if session else 0 for session in sessions],
-        )
+    def find_booted_poles(self, pole_ids: Sequence[int]) -> NDArray[np.bool_]:
+        """Return whether each of pole_ids has a boot to grant. The caller must not modify it."""
+        if self._booted is None or self._booted[0] is not pole_ids:
+            sessions = map(self.by_pole.get, pole_ids)
+            is_booted = [bool(session and session.boot_id != NO_BOOT_ID) for session in sessions]
+            self._booted = pole_ids, np.array(is_booted, np.bool_)
+        return self._booted[1]
 
-    def merge_roster(self, roster: Roster) -> None:
-        """Adopt the boots in a decided plan that are newer than the known ones."""
-        if roster == self._merged_roster:
-            return
-        self._merged_roster = roster
-        entries = zip(roster.pole_ids, roster.boot_ids, roster.boot_frames, strict=True)
-        for pole, boot_id, boot_frame in entries:
-            session = self.by_pole.get(pole)
-            if session and boot_frame > session.boot_frame:
-                session.boot_id, session.boot_frame = boot_id, boot_frame
-                session.has_wrong_bundle &= boot_id == NO_BOOT_ID
+    def merge_boots(self, pole_ids: Sequence[int], grants: GrantSet) -> None:
+        """Adopt the boots of decided grants, unless newer ones are known."""
+        for row, grant in grants.by_row.items():
+            session = self.by_pole.get(pole_ids[row])
+            if session is None or grant.boot_id == session.boot_id:
+                continue
+            if grant.boot_frame >= session.boot_frame:
+                session.has_wrong_bundle = False
+                self._set_boot(session, grant.boot_id, grant.boot_frame)
+
+    def _set_boot(self, session: PoleSession, boot_id: int, boot_frame: int) -> None:
+        session.boot_id, session.boot_frame, self._booted = boot_id, boot_frame, None
+        has_boot = boot_id != NO_BOOT_ID
+        session.upload_cipher = session.key.derive_upload_cipher(boot_id) if has_boot else None

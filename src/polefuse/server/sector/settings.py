@@ -12,6 +12,7 @@ from polefuse.config.site import Sector, Site
 from polefuse.replication.values import Configuration
 from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
+from polefuse.wire.hello import compute_hello_bytes
 
 
 @dataclass(frozen=True)
@@ -38,6 +39,25 @@ class SectorSettings:
     @functools.cached_property
     def pole_ids(self) -> list[int]:
         return [pole.id for pole in self.sector.poles]
+
+    @functools.cached_property
+    def hello_bytes(self) -> list[int]:
+        """The wire bytes of all poles' hellos in a frame, by frame modulo the hello period."""
+        pole_ids, period = self.layout.pole_ids, self.sector.hello_period
+        return [int(compute_hello_bytes(pole_ids, frame, period).sum()) for frame in range(period)]
+
+    @functools.cached_property
+    def pole_share_bytes(self) -> int:
+        """The byte limit that all poles can have in the same frame, whichever frame it is."""
+        return max(self.sector.budget_bytes - max(self.hello_bytes), 0) // len(self.pole_ids)
+
+    def get_hello_bytes(self, frame: int) -> int:
+        """Return the wire bytes that hellos may take in frame."""
+        return self.hello_bytes[frame % self.sector.hello_period]
+
+    def compute_available_bytes(self, frame: int) -> int:
+        """Return the wire bytes that the grants of frame may total."""
+        return max(self.sector.budget_bytes - self.get_hello_bytes(frame), 0)
 
     def build_configuration(self, model_hash: str) -> Configuration:
         """Return the configuration from whose payload decode_settings restores these settings."""

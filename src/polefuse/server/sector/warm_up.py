@@ -13,7 +13,8 @@ from polefuse.server.sector.frame_plan import FramePlan
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.status import SectorCounters
-from polefuse.wire.reassembly import ENTRY_HEADER
+from polefuse.wire.grant import pack_grants, unpack_grants
+from polefuse.wire.reassembly import pack_log_entry
 
 # The planner runs its allocation kernels only if the budget binds.
 _BINDING_BUDGET_BYTES = 300
@@ -38,12 +39,13 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
         pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set())
         plan = pipeline.plan_frame(frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1})
-        frame_plan = FramePlan(bundle.hash, (0,), 0, byte_limits=plan.byte_limits.tolist())
+        plan = unpack_grants(pack_grants(plan), layout.pole_count)
+        frame_plan = FramePlan(bundle.hash, (0,), 0)
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
-        collection.log += ENTRY_HEADER.pack(0, 0, True, 0, len(_EMPTY_BODY)) + _EMPTY_BODY
+        collection.log += pack_log_entry((0, 0, True, _EMPTY_BODY))
         pipeline.compute_close_offset_ns(collection, plan, 0)
         outcome = _add_object(pipeline.fuse_frame(collection, plan, AbstainReason.NONE))
-        collection.log += ENTRY_HEADER.pack(1, 0, True, 0, len(_EMPTY_BODY)) + _EMPTY_BODY
+        collection.log += pack_log_entry((1, 0, True, _EMPTY_BODY))
         outcomes.add_outcome(frame, outcome, is_own=False)
         render_results(outcome, frame)
 

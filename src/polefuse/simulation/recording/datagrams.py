@@ -27,7 +27,9 @@ class DatagramRecorder:
     def __init__(self, context: SectorContext, records: RecordBuffer) -> None:
         self._sector = context.sector.id
         self._records = records
-        self._inspector = WireInspector(context.layout, context.pole_keys)
+        self._inspector = WireInspector(
+            context.layout, context.sector.hello_period, context.pole_keys
+        )
 
     def record_log(self, log: DatagramLog) -> None:
         """Record the datagrams that follow those of the previous call."""

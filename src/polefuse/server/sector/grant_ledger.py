@@ -1,0 +1,78 @@
+"""Divides each frame's poles and budget among the plans that can grant it (P4).
+
+The plan of frame g holds frame grants, for g, and window grants, for each of the
+GRANT_WINDOW_FRAMES frames after g. Only its cohort, the rows congruent to g, can get window grants,
+each of at most the epoch's pole share. So the windows that cover a frame have no pole in common and
+fit its budget together, whoever proposed them. Frame grants get the poles and bytes that those
+windows leave; a window whose decision the proposer has not learned counts as fully granted.
+"""
+
+from collections.abc import Sequence
+from typing import Final, NamedTuple
+
+from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.server.sector.frame_plan import GrantSet
+from polefuse.server.sector.settings import SectorSettings
+
+_COHORTS: Final = range(GRANT_WINDOW_FRAMES)
+
+
+class Window(NamedTuple):
+    """The decided window grants of one cohort."""
+
+    frames: range
+    grants: GrantSet
+
+
+def list_cohort_rows(frame: int, pole_count: int) -> range:
+    """Return the pole rows that the plan of frame can give window grants."""
+    return range(frame % GRANT_WINDOW_FRAMES, pole_count, GRANT_WINDOW_FRAMES)
+
+
+def select_window_rows(
+    frame: int, settings: SectorSettings, repeatable_limits: Sequence[int]
+) -> list[int]:
+    """Return the rows whose repeatable_limits the plan of frame may grant for its window."""
+    share_bytes, rows = settings.pole_share_bytes, list_cohort_rows(frame, len(repeatable_limits))
+    return [row for row in rows if 0 < repeatable_limits[row] <= share_bytes]
+
+
+class GrantLedger:
+    """The newest decided window of each cohort."""
+
+    def __init__(self) -> None:
+        self._windows: list[Window | None] = [None for _ in _COHORTS]
+
+    def add_window(self, frame: int, grants: GrantSet) -> Window:
+        """Record grants as the window grants in the decided plan of frame."""
+        window = Window(range(frame + 1, frame + 1 + GRANT_WINDOW_FRAMES), grants)
+        self._windows[frame % GRANT_WINDOW_FRAMES] = window
+        return window
+
+    def get_newest_window(self, pole_row: int) -> Window | None:
+        """Return the newest window of the cohort of pole_row."""
+        return self._windows[pole_row % GRANT_WINDOW_FRAMES]
+
+    def list_windows(self, frame: int) -> list[Window]:
+        """Return the known windows that cover frame, which is after the newest decided plan."""
+        return [window for window in self._windows if window and frame in window.frames]
+
+    def select_frame_rows(
+        self, frame: int, settings: SectorSettings, rows: set[int], byte_limits: Sequence[int]
+    ) -> list[int]:
+        """Return those of rows whose byte_limits the plan of frame may grant for frame itself."""
+        spare_bytes = settings.compute_available_bytes(frame)
+        for cohort, window in enumerate(self._windows):
+            if window and frame in window.frames:
+                rows = rows.difference(window.grants.by_row)
+                spare_bytes -= window.grants.total_bytes
+            else:
+                cohort_rows = list_cohort_rows(cohort, len(settings.pole_ids))
+                rows = rows.difference(cohort_rows)
+                spare_bytes -= len(cohort_rows) * settings.pole_share_bytes
+        selected_rows = []
+        for row in sorted(rows):
+            if byte_limits[row] <= spare_bytes:
+                spare_bytes -= byte_limits[row]
+                selected_rows.append(row)
+        return selected_rows
