@@ -21,11 +21,11 @@ from polefuse.codec.decoding import decode_measurements, read_measurements
 from polefuse.codec.encoding import encode_tokens
 from polefuse.codec.head import (
     BEARING_FIELD,
+    FIELD_COUNT,
     FIRST_CLASS_FIELD,
     HEADING_FIELD,
     RANGE_FIELD,
     TokenFields,
-    allocate_fields,
     build_measurements,
     read_fields,
 )
@@ -195,7 +195,9 @@ class FieldRvq:
         return codes
 
     def decode(self, codes: np.ndarray, rate: int) -> Measurements:
-        fields, group_codes, codes = allocate_fields(len(codes)), codes[:, 0] >> 6, codes.copy()
+        zeros = np.zeros((2, len(codes), FIELD_COUNT), np.float32)
+        fields = TokenFields(np.zeros(len(codes), np.int64), *zeros)
+        group_codes, codes = codes[:, 0] >> 6, codes.copy()
         codes[:, 0] &= 63
         for group_code, (group, codebooks) in enumerate(self.codebooks.items()):
             rows = np.flatnonzero(group_codes == group_code)

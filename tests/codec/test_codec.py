@@ -6,8 +6,8 @@ from scipy.special import expit, softmax
 
 from polefuse.codec.bundle import SHIPPED_NAMES, load_bundle
 from polefuse.codec.decoding import decode_measurements, read_measurements
+from polefuse.codec.dequantizer import build_dequantizer, decode_components
 from polefuse.codec.encoding import encode_tokens
-from polefuse.codec.quantizer import dequantize_components, unpack_codes
 from polefuse.codec.readout import SPEED_SCORE, convert_float16_bits
 from polefuse.constants import CAMERA, MICROPHONE, RADAR
 from polefuse.errors import InputError
@@ -181,8 +181,8 @@ def test_dense_codes_reconstruct_all_values_with_6_db_per_bit():
     ratios_db = []
     for rate_index, rate in enumerate(quantizer.rates):
         payload, indices = encode_tokens(bundle, tokens, [rate] * 2000), np.full(2000, rate_index)
-        modes, codes = unpack_codes(quantizer, indices, payload, np.arange(2000) * rate)
-        components, _ = dequantize_components(quantizer, modes, indices, codes)
+        dequantizer, offsets = build_dequantizer(quantizer), np.arange(2000) * rate
+        _, components, _ = decode_components(dequantizer, indices, payload, offsets)
         errors = (components - transform.bias) @ transform.weights - tokens
         ratios_db.append(10 * np.log10(tokens.var(dtype=float) / np.mean(errors**2)))
     assert ratios_db[0] > 25

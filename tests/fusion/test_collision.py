@@ -2,12 +2,18 @@
 
 import math
 
+import numba
 import numpy as np
 import pytest
 
-from polefuse.fusion.collision import Box, compute_gaps, estimate_time_to_collision
+from polefuse.fusion.collision import Box, compute_gap, estimate_time_to_collision
 from polefuse.simulation.world.hazards import compute_time_to_collision
 from polefuse.simulation.world.objects import OBJECT_DTYPE
+
+
+@numba.njit
+def measure_boxes(first, second):
+    return compute_gap(first, second), estimate_time_to_collision(first, second)
 
 
 def draw_box(generator):
@@ -23,8 +29,9 @@ def test_gaps_and_collision_times_match_the_reference():
     for _ in range(3000):
         (first, first_record), (second, second_record) = draw_box(generator), draw_box(generator)
         expected_s = compute_time_to_collision(first_record, second_record)
-        assert (max(compute_gaps(first, second)) <= 0) == (expected_s < math.inf)
+        gap_m, time_s = measure_boxes(first, second)
+        assert (gap_m <= 0) == (expected_s < math.inf)
         if expected_s < math.inf:
             collision_count += 1
-            assert estimate_time_to_collision(first, second) == pytest.approx(expected_s, abs=1e-6)
+            assert time_s == pytest.approx(expected_s, abs=1e-6)
     assert 500 < collision_count < 2500

@@ -1,9 +1,19 @@
 """The fitting tool: its gradients, and its agreement with the networks that the service runs."""
 
+import numba
 import numpy as np
 import pytest
 
-from polefuse.fusion.networks import MEMORY_WIDTH, apply_slot_network, decode_networks
+from polefuse.fusion.networks import (
+    FEATURE_COUNT,
+    MEMORY_WIDTH,
+    OUTPUT_COUNT,
+    apply_slot_network,
+    decode_networks,
+    tile_networks,
+)
+from polefuse.simd.arrays import get_block_rows
+from polefuse.simd.blocks import allocate_rows, load_rows, store_block, view_columns
 from polefuse.simulation.scenario_file import parse_scenario
 from tests.fusion.scenes import BUNDLE
 from tools.fit_fusion.episodes import record_episode
@@ -41,15 +51,26 @@ def test_gradient_matches_finite_differences(examples, name):
     assert upper - lower == pytest.approx(2 * (gradient * step).sum(), rel=0.02)
 
 
+@numba.njit
+def run_slot_network(networks, features, outputs, is_first):
+    memory = allocate_rows(MEMORY_WIDTH)
+    for row in range(len(features)):
+        rows, output = get_block_rows(row, row + 1), allocate_rows(OUTPUT_COUNT)
+        for column in range(MEMORY_WIDTH):
+            memory[column] *= 1 - is_first[row]
+        inputs = view_columns(load_rows(features, rows, FEATURE_COUNT))
+        apply_slot_network(networks, inputs, memory, view_columns(output))
+        store_block(outputs, rows, output)
+
+
 def test_service_and_training_compute_the_same_outputs(examples):
     features = examples.features[:400].astype(np.float32)
     is_first = examples.labels["is_first"][:400]
-    trained_memory, memory = np.zeros((2, 1, MEMORY_WIDTH), np.float32)
-    expected = SlotPass(NETWORKS, trained_memory, features[:, None], is_first[:, None]).outputs
-    for row in range(len(features)):
-        memory *= 1 - is_first[row]
-        actual = apply_slot_network(NETWORKS, features[row : row + 1], memory, np.array([0]))
-        np.testing.assert_allclose(actual[0], expected[row], atol=1e-3)
+    memory = np.zeros((1, MEMORY_WIDTH), np.float32)
+    expected = SlotPass(NETWORKS, memory, features[:, None], is_first[:, None]).outputs
+    actual = np.zeros_like(expected)
+    run_slot_network(tile_networks(NETWORKS), features, actual, is_first)
+    np.testing.assert_allclose(actual, expected, atol=1e-3)
 
 
 @pytest.mark.parametrize(

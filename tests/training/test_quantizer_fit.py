@@ -1,12 +1,11 @@
 import numpy as np
 import pytest
 
+from polefuse.codec.dequantizer import build_dequantizer, decode_components
 from polefuse.codec.quantizer import (
     MAX_COMPONENT_BITS,
-    dequantize_components,
     pack_codes,
     quantize_components,
-    unpack_codes,
 )
 from polefuse.training.quantizer_fit import (
     allocate_bits,
@@ -61,7 +60,9 @@ def test_packed_codes_have_the_reported_error_variance(rates):
     codes = quantize_components(quantizer, modes, components)
     pack_codes(quantizer, modes, rate_indices, codes, payload, offsets)
 
-    decoded_modes, codes = unpack_codes(quantizer, rate_indices, payload, offsets)
-    values, variances = dequantize_components(quantizer, modes, rate_indices, codes)
+    dequantizer = build_dequantizer(quantizer)
+    decoded_modes, values, variances = decode_components(
+        dequantizer, rate_indices, payload, offsets
+    )
     np.testing.assert_array_equal(decoded_modes, modes)
     assert np.mean((values - components) ** 2 / variances) == pytest.approx(1, abs=0.05)

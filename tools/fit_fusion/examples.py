@@ -1,12 +1,13 @@
 """Replays an episode through fusion and labels its slots and pairs with the ground truth."""
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.evaluation.matching import UNMATCHED, match_predictions
-from polefuse.fusion.hazards import FORECAST_FRAMES
+from polefuse.fusion.pair_features import FORECAST_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.fusion.slots import ERROR_COUNT, HEADING, VX, VY, X, Y, view_as_matrix
 from tools.fit_fusion.episodes import Episode
@@ -41,12 +42,13 @@ class Examples(NamedTuple):
     pair_labels: np.ndarray  # [pair, PAIR_OUTPUT_COUNT]
 
 
-def _convert_truth(episode: Episode, frame: int) -> Columns:
-    """Return the frame's distinct true objects in sector coordinates."""
+def _convert_truth(episode: Episode, frame: int, origin_xy_m: np.ndarray) -> Columns:
+    """Return the frame's distinct true objects in the coordinates of slots."""
     truth = episode.truth_objects[frame]
     rows = np.unique(truth["id"], return_index=True)[1]
     truth = {name: column[rows] for name, column in truth.items()}
-    centre_x_m, centre_y_m = episode.layout.intersection_xy_m[truth["intersection"]].T
+    centres_xy_m = episode.layout.intersection_xy_m - origin_xy_m
+    centre_x_m, centre_y_m = centres_xy_m[truth["intersection"]].T
     return truth | {"x_m": truth["x_m"] + centre_x_m, "y_m": truth["y_m"] + centre_y_m}
 
 
@@ -112,11 +114,17 @@ class LabelledSlots(NamedTuple):
 def label_awake_slots(fusion: SectorFusion, episode: Episode, frame: int) -> LabelledSlots:
     """Match fusion's slots, just after it has fused frame, to the truth."""
     indices = np.flatnonzero(fusion.slots.is_active & ~fusion.table.slots["is_dormant"])
-    slots, truth = fusion.table.slots.take(indices), _convert_truth(episode, frame)
+    slots = fusion.table.slots.take(indices)
+    truth = _convert_truth(episode, frame, fusion.origin_xy_m)
     matches = _match_slots(slots["estimate"], truth)
     truth_ids = np.full(fusion.slot_count, UNMATCHED)
     truth_ids[indices] = np.where(matches == UNMATCHED, UNMATCHED, truth["id"][matches])
     return LabelledSlots(indices, slots, _label_slots(slots, truth, matches), truth_ids)
+
+
+def _get_member_indices(fusion: SectorFusion) -> np.ndarray:
+    """Return [pair, 2]: the slots of each scored pair."""
+    return np.column_stack([fusion.pairs["vehicle_index"], fusion.pairs["other_index"]])
 
 
 def _label_forecasts(member_ids: np.ndarray, episode: Episode, frame: int) -> np.ndarray:
@@ -134,8 +142,10 @@ def _label_pairs(fusion: SectorFusion, episode: Episode, frame: int) -> np.ndarr
     """Return whether each pair would match a true hazard."""
     rows, truth = fusion.pairs["intersection_row"], episode.truth_hazards[frame]
     pairs = {"intersection": rows, "frame": 0 * rows}
-    pairs["score"] = fusion.pair_features["baseline_log_odds"]
-    for prefix, slot_indices in zip("ab", fusion.pairs["slot_indices"].T, strict=True):
+    pairs["score"] = np.where(
+        fusion.pairs["is_kept"], fusion.pair_features["baseline_log_odds"][: len(rows)], -np.inf
+    )
+    for prefix, slot_indices in zip("ab", _get_member_indices(fusion).T, strict=True):
         xy_m = fusion.slots.states[slot_indices, :2] - episode.layout.intersection_xy_m[rows]
         pairs[f"{prefix}_x_m"], pairs[f"{prefix}_y_m"] = xy_m.T
     truth = truth | {"frame": 0 * truth["intersection"]}
@@ -160,21 +170,23 @@ def _sample_tracks(
 def extract_examples(episode: Episode, bundle: ModelBundle, seed: int) -> Examples:
     """Fuse episode with bundle's current networks, changing the sector's owner at random."""
     generator = np.random.default_rng(seed)
-    fusion, owner_count, parts = SectorFusion(episode.layout, bundle), 0, []
+    create_fusion = partial(SectorFusion, episode.layout, bundle, is_recorded=True)
+    fusion, owner_count, parts = create_fusion(), 0, []
     for frame, batch in enumerate(episode.batches):
         objects = fusion.fuse_frame(*batch).objects
         indices, slots, labels, truth_ids = label_awake_slots(fusion, episode, frame)
-        forecasts = _label_forecasts(truth_ids[fusion.pairs["slot_indices"]], episode, frame)
+        forecasts = _label_forecasts(truth_ids[_get_member_indices(fusion)], episode, frame)
+        pair_rows = np.flatnonzero(fusion.pairs["is_kept"])
         examples = Examples(
-            view_as_matrix(fusion.table.features)[indices].astype(np.float16),
-            fusion.table.baselines.take(indices),
+            view_as_matrix(fusion.recording.features)[indices].astype(np.float16),
+            fusion.recording.baselines.take(indices),
             labels,
-            fusion.pair_features.copy(),
-            np.column_stack([_label_pairs(fusion, episode, frame), forecasts]),
+            fusion.pair_features.take(pair_rows),
+            np.column_stack([_label_pairs(fusion, episode, frame), forecasts])[pair_rows],
         )
         parts.append((slots["object_id"].astype(np.int64) + (owner_count << 32), *examples))
         if generator.random() < OWNER_CHANGE_PROBABILITY:
-            fusion, owner_count = SectorFusion(episode.layout, bundle), owner_count + 1
+            fusion, owner_count = create_fusion(), owner_count + 1
             fusion.seed_slots(frame, objects)
     track_keys, *columns = map(np.concatenate, zip(*parts, strict=True))
     rows = _sample_tracks(track_keys, Examples(*columns).labels, generator)

@@ -6,8 +6,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import threadpoolctl
 
-from polefuse.fusion.networks import LAYER_SHAPES, MEMORY_WIDTH, Networks, disable_blas_threads
+from polefuse.fusion.networks import LAYER_SHAPES, MEMORY_WIDTH, Networks
 from tools.fit_fusion.examples import Examples
 from tools.fit_fusion.gradients import Gradients, differentiate_pair_loss, differentiate_slot_loss
 
@@ -40,8 +41,7 @@ def _minimize_loss(
     """Update networks in place by AdamW, with a cosine schedule and gradient clipping."""
     means, squares = dict.fromkeys(LAYER_SHAPES, 0), dict.fromkeys(LAYER_SHAPES, 0)
     history = []
-    disable_blas_threads()
-    with ThreadPoolExecutor(SHARD_COUNT) as executor:
+    with threadpoolctl.threadpool_limits(1, "blas"), ThreadPoolExecutor(SHARD_COUNT) as executor:
         for step in range(1, step_count + 1):
             shards = executor.map(differentiate_shard, itertools.repeat(step), range(SHARD_COUNT))
             losses, parts = zip(*shards, strict=True)

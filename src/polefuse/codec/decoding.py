@@ -6,67 +6,52 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.dequantizer import decode_components
 from polefuse.codec.head import (
     BEARING_FIELD,
     FIELD_COUNT,
     RANGE_FIELD,
     TokenFields,
-    TokenHead,
-    allocate_fields,
+    allocate_measurements,
     build_measurements,
+    fill_measurements,
     read_fields,
 )
 from polefuse.codec.measurements import Measurements
-from polefuse.codec.quantizer import dequantize_components, unpack_codes
 from polefuse.codec.readout import convert_float16_bits
-from polefuse.codec.tables import CodecTables, TablesReference, TokenBatch, split_raw_tokens
-from polefuse.jit import inline_kernel, kernel
+from polefuse.codec.tables import CodecTables, TablesReference, split_raw_tokens
+from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.vectors import LANE_COUNT
 
 _MIN_SQUARED_RANGE_M2 = 1e-4
+# Tokens are decoded in chunks of this many values, so intermediate arrays stay in the cache.
+_CHUNK_VALUE_COUNT: Final = 4096
 
 
-@inline_kernel
-def _decode_quantized(
-    tables: CodecTables, payload: NDArray[np.uint8], batch: TokenBatch
-) -> TokenFields:
-    modes, codes = unpack_codes(tables.quantizer, batch.rate_indices, payload, batch.offsets)
-    values, variances = dequantize_components(tables.quantizer, modes, batch.rate_indices, codes)
-    if not len(tables.transform.bias):
-        groups = np.empty(len(modes), np.int64)
-        for row in range(len(modes)):
-            groups[row] = tables.group_by_mode[modes[row]]
-        return TokenFields(groups, values, variances)
-
-    fields = read_fields(tables.head, tables.component_readout, values)
+@internal_kernel
+def _add_dense_variances(
+    tables: CodecTables, rate_indices: NDArray[np.int64], fields: TokenFields
+) -> None:
     added = fields.quantization_variances
-    for row in range(len(modes)):
+    for row in range(len(rate_indices)):
         for field in range(FIELD_COUNT):
-            added[row, field] = tables.field_variances[batch.rate_indices[row], field]
+            added[row, field] = tables.field_variances[rate_indices[row], field]
         if tables.head.is_measured[fields.groups[row], RANGE_FIELD]:
             # The position error of a dense code is isotropic.
             squared_range = max(fields.values[row, RANGE_FIELD] ** 2, _MIN_SQUARED_RANGE_M2)
             added[row, BEARING_FIELD] = added[row, RANGE_FIELD] / squared_range
-    return fields
-
-
-@inline_kernel
-def _decode_raw(head: TokenHead, payload: NDArray[np.uint8], batch: TokenBatch) -> TokenFields:
-    token_bits = np.empty((len(batch.rows), head.readout.linear.weights.shape[1]), np.uint16)
-    for row in range(len(token_bits)):
-        source = payload[batch.offsets[row] :]
-        for column in range(token_bits.shape[1]):
-            token_bits[row, column] = source[2 * column] | source[2 * column + 1] << 8
-    tokens = convert_float16_bits(token_bits, np.arange(len(token_bits)))
-    return read_fields(head, head.readout, tokens)
 
 
 @kernel
-def _scatter_fields(source: TokenFields, rows: NDArray[np.int64], target: TokenFields) -> None:
-    for index, row in enumerate(rows):
-        target.groups[row] = source.groups[index]
-        for field in range(FIELD_COUNT):
-            target.values[row, field] = source.values[index, field]
-            target.quantization_variances[row, field] = source.quantization_variances[index, field]
+def _read_raw_tokens(
+    payload: NDArray[np.uint8], offsets: NDArray[np.int64], width: int
+) -> NDArray[np.float32]:
+    token_bits = np.empty((len(offsets), width), np.uint16)
+    for row in range(len(offsets)):
+        for column in range(width):
+            offset = np.uint64(offsets[row] + 2 * column)
+            token_bits[row, column] = payload[offset] | payload[offset + np.uint64(1)] << 8
+    return convert_float16_bits(token_bits, np.arange(len(offsets)))
 
 
 @kernel
@@ -82,10 +67,26 @@ def decode_payload(
     quantized, raw = split_raw_tokens(
         tables.quantizer.rates, raw_rate, np.arange(len(rates)), offsets, rates, len(payload)
     )
-    fields = allocate_fields(len(rates))
-    _scatter_fields(_decode_quantized(tables, payload, quantized), quantized.rows, fields)
-    _scatter_fields(_decode_raw(tables.head, payload, raw), raw.rows, fields)
-    return build_measurements(tables.head, fields)
+    head, measurements = tables.head, allocate_measurements(len(rates))
+    chunk_size = max(_CHUNK_VALUE_COUNT // reference.dequantizer.component_count, LANE_COUNT)
+    for start in range(0, len(quantized.rows), chunk_size):
+        chunk = slice(start, start + chunk_size)
+        rate_indices, rows = quantized.rate_indices[chunk], quantized.rows[chunk]
+        groups, values, variances = decode_components(
+            reference.dequantizer, rate_indices, payload, quantized.offsets[chunk]
+        )
+        if len(tables.transform.bias):
+            fields = read_fields(head, tables.component_readout, values)
+            _add_dense_variances(tables, rate_indices, fields)
+        else:
+            for row, mode in enumerate(groups):
+                groups[row] = tables.group_by_mode[mode]
+            fields = TokenFields(groups, values, variances)
+        fill_measurements(head, fields, rows, measurements)
+    if len(raw.rows):
+        tokens = _read_raw_tokens(payload, raw.offsets, raw_rate // 2)
+        fill_measurements(head, read_fields(head, head.readout, tokens), raw.rows, measurements)
+    return measurements
 
 
 @kernel

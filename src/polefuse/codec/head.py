@@ -24,7 +24,17 @@ from polefuse.codec.readout import (
     compute_scores,
 )
 from polefuse.constants import CLASS_COUNT
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, internal_kernel, kernel
+from polefuse.simd.arrays import (
+    gather_vector,
+    get_block_rows,
+    load_vector,
+    scatter_vector,
+    store_vector,
+)
+from polefuse.simd.blocks import Block, allocate_rows, load_rows, store_block
+from polefuse.simd.functions import compute_angle, compute_direction, compute_exp
+from polefuse.simd.vectors import LANE_COUNT, Mask, Vector, convert_to_int32, select_lanes
 
 # A group is a set of modalities, as a bit mask. Calibration and noise are fitted per group.
 GROUP_COUNT: Final = 1 << MODALITY_COUNT
@@ -39,6 +49,8 @@ FIELD_COUNT: Final = FIRST_CLASS_FIELD + CLASS_COUNT
 RADIAL_AXIS, TANGENTIAL_AXIS = range(2)
 LONGITUDINAL_NOISE, LATERAL_NOISE, HEADING_NOISE, SPEED_NOISE, BEARING_NOISE = range(5)
 CLASS_NOISE_COUNT: Final = 5
+_CLASS_NOISE_WIDTH: Final = CLASS_COUNT * CLASS_NOISE_COUNT
+_RANGE_NOISE_WIDTH: Final = 2 * 3
 
 RANGE_KNOT_SPACING_M: Final = 4.0
 RANGE_KNOT_COUNT: Final = 32
@@ -67,17 +79,7 @@ class TokenFields(NamedTuple):
     quantization_variances: NDArray[np.float32]  # [token, field]
 
 
-@kernel
-def allocate_fields(token_count: int) -> TokenFields:
-    """Return the fields of token_count unused tokens."""
-    return TokenFields(
-        np.zeros(token_count, np.int64),
-        np.zeros((token_count, FIELD_COUNT), np.float32),
-        np.zeros((token_count, FIELD_COUNT), np.float32),
-    )
-
-
-@inline_kernel
+@internal_kernel
 def _classify_group(scores: NDArray[np.float32], row: int, tolerance: NDArray[np.float32]) -> int:
     group = 0
     is_valid = True
@@ -89,149 +91,206 @@ def _classify_group(scores: NDArray[np.float32], row: int, tolerance: NDArray[np
     return group if is_valid else UNUSED_GROUP
 
 
-@inline_kernel
-def _interpolate_by_range(table: NDArray[np.float32], group: int, range_m: float) -> float:
-    coordinate = min(range_m / RANGE_KNOT_SPACING_M, RANGE_KNOT_COUNT - 1.0)
-    knot = min(int(coordinate), RANGE_KNOT_COUNT - 2)
-    lower: float = table[group, knot]
-    upper: float = table[group, knot + 1]
-    return lower + (coordinate - knot) * (upper - lower)
+@internal_kernel
+def _calibrate_scores(calibration: NDArray[np.float32], scores: NDArray[np.float32]) -> None:
+    """Apply one group's calibration to one token's scores, which fill exactly one vector."""
+    total = load_vector(calibration, SCORE_COUNT * SCORE_COUNT)
+    for score in range(FIRST_MODALITY_SCORE):
+        total += load_vector(calibration, score * SCORE_COUNT) * scores[score]
+    store_vector(scores, 0, total)
+
+
+@internal_kernel
+def _is_measured(is_measured: NDArray[np.bool_], groups: Vector, field: int) -> Mask:
+    group_mask = 0
+    for group in range(GROUP_COUNT):
+        group_mask |= is_measured[group, field] << group
+    return group_mask >> groups & 1 != 0
+
+
+@internal_kernel
+def _convert_scores(
+    is_measured: NDArray[np.bool_], groups: Vector, scores: Block, values: Block
+) -> None:
+    x_m, y_m = scores[X_SCORE], scores[Y_SCORE]
+    has_range = _is_measured(is_measured, groups, RANGE_FIELD)
+    values[RANGE_FIELD] = math.sqrt(x_m * x_m + y_m * y_m)
+    values[BEARING_FIELD] = compute_angle(
+        select_lanes(has_range, x_m, scores[BEARING_COS_SCORE]),
+        select_lanes(has_range, y_m, scores[BEARING_SIN_SCORE]),
+    )
+    values[HEADING_FIELD] = compute_angle(scores[HEADING_COS_SCORE], scores[HEADING_SIN_SCORE])
+    values[SPEED_FIELD], values[OBJECTNESS_FIELD] = scores[SPEED_SCORE], scores[OBJECTNESS_SCORE]
+    largest_logit = scores[FIRST_CLASS_SCORE]
+    for class_index in range(CLASS_COUNT):
+        largest_logit = max(largest_logit, scores[FIRST_CLASS_SCORE + class_index])
+    for class_index in range(CLASS_COUNT):
+        margin = scores[FIRST_CLASS_SCORE + class_index] - largest_logit
+        values[FIRST_CLASS_FIELD + class_index] = max(margin, MIN_CLASS_LOG_LIKELIHOOD)
+    for field in range(FIELD_COUNT):
+        values[field] = select_lanes(_is_measured(is_measured, groups, field), values[field], 0.0)
 
 
 @kernel
 def read_fields(head: TokenHead, readout: Readout, inputs: NDArray[np.float32]) -> TokenFields:
     """Apply readout to inputs [token, width] and calibrate the scores."""
-    scores = compute_scores(readout, inputs)
-    fields = allocate_fields(len(inputs))
-    groups, values, _ = fields
-    is_measured, calibration = head.is_measured, head.calibration
-    calibrated = np.empty(SCORE_COUNT, np.float32)
-    for row in range(len(inputs)):
-        group = _classify_group(scores, row, readout.modality_tolerance)
-        if not is_measured[group, OBJECTNESS_FIELD]:
-            continue
-        groups[row] = group
-        for column in range(SCORE_COUNT):
-            total = calibration[group, SCORE_COUNT, column]
-            for score in range(FIRST_MODALITY_SCORE):
-                total += calibration[group, score, column] * scores[row, score]
-            calibrated[column] = total
+    scores, count = compute_scores(readout, inputs), len(inputs)
+    groups, values = np.empty(count, np.int64), np.empty((count, FIELD_COUNT), np.float32)
+    variances = np.empty((count, FIELD_COUNT), np.float32)
+    _fill_fields(head, readout.modality_tolerance, scores, TokenFields(groups, values, variances))
+    return TokenFields(groups, values, variances)
 
-        if is_measured[group, RANGE_FIELD]:
-            x_m, y_m = calibrated[X_SCORE], calibrated[Y_SCORE]
-            values[row, RANGE_FIELD] = math.sqrt(x_m * x_m + y_m * y_m)
-            values[row, BEARING_FIELD] = math.atan2(y_m, x_m)
-        elif is_measured[group, BEARING_FIELD]:
-            sine, cosine = calibrated[BEARING_SIN_SCORE], calibrated[BEARING_COS_SCORE]
-            values[row, BEARING_FIELD] = math.atan2(sine, cosine)
-        if is_measured[group, HEADING_FIELD]:
-            sine, cosine = calibrated[HEADING_SIN_SCORE], calibrated[HEADING_COS_SCORE]
-            values[row, HEADING_FIELD] = math.atan2(sine, cosine)
-        values[row, SPEED_FIELD] = calibrated[SPEED_SCORE]
-        values[row, OBJECTNESS_FIELD] = calibrated[OBJECTNESS_SCORE]
 
-        largest_logit = calibrated[FIRST_CLASS_SCORE]
-        for class_index in range(CLASS_COUNT):
-            largest_logit = max(largest_logit, calibrated[FIRST_CLASS_SCORE + class_index])
-        for class_index in range(CLASS_COUNT):
-            margin = calibrated[FIRST_CLASS_SCORE + class_index] - largest_logit
-            values[row, FIRST_CLASS_FIELD + class_index] = max(margin, MIN_CLASS_LOG_LIKELIHOOD)
-    return fields
+@internal_kernel
+def _fill_fields(
+    head: TokenHead,
+    tolerance: NDArray[np.float32],
+    scores: NDArray[np.float32],
+    fields: TokenFields,
+) -> None:
+    for row in range(len(scores)):
+        group = _classify_group(scores, row, tolerance)
+        fields.groups[row] = group if head.is_measured[group, OBJECTNESS_FIELD] else UNUSED_GROUP
+        _calibrate_scores(head.calibration[group], scores[row])
+    for start in range(0, len(scores), LANE_COUNT):
+        rows, values = get_block_rows(start, len(scores)), allocate_rows(FIELD_COUNT)
+        store_block(fields.quantization_variances, rows, values)
+        groups = gather_vector(fields.groups, rows)
+        _convert_scores(head.is_measured, groups, load_rows(scores, rows, SCORE_COUNT), values)
+        store_block(fields.values, rows, values)
 
 
 @kernel
-def _allocate_measurements(token_count: int) -> Measurements:
+def allocate_measurements(token_count: int) -> Measurements:
+    """Return token_count undefined rows."""
     return Measurements(
-        np.zeros(token_count, np.float32),
-        np.zeros((token_count, MODALITY_COUNT), np.bool_),
-        np.zeros((token_count, CLASS_COUNT), np.float32),
-        np.zeros((token_count, 2), np.float32),
-        np.zeros((token_count, 3), np.float32),
-        np.zeros(token_count, np.float32),
-        np.zeros(token_count, np.float32),
-        np.zeros(token_count, np.float32),
-        np.zeros(token_count, np.float32),
-        np.zeros(token_count, np.float32),
-        np.zeros(token_count, np.float32),
-        np.zeros((token_count, 3), np.float32),
+        np.empty(token_count, np.float32),
+        np.empty((token_count, MODALITY_COUNT), np.bool_),
+        np.empty((token_count, CLASS_COUNT), np.float32),
+        np.empty((token_count, 2), np.float32),
+        np.empty((token_count, 3), np.float32),
+        np.empty(token_count, np.float32),
+        np.empty(token_count, np.float32),
+        np.empty(token_count, np.float32),
+        np.empty(token_count, np.float32),
+        np.empty(token_count, np.float32),
+        np.empty(token_count, np.float32),
+        np.empty((token_count, 3), np.float32),
     )
 
 
-@inline_kernel
-def _rotate_covariance(
-    along: float, across: float, cosine: float, sine: float
-) -> tuple[float, float, float]:
-    """Return xx, xy and yy for the variances along and across a direction."""
-    excess = along - across
-    return across + excess * cosine * cosine, excess * cosine * sine, across + excess * sine * sine
+@internal_kernel
+def _compute_objectness(table: NDArray[np.float32], groups: Vector, values: Block) -> Vector:
+    """Add the range term after decoding, so that no bits are spent on it."""
+    coordinate = min(max(0.0, values[RANGE_FIELD] / RANGE_KNOT_SPACING_M), RANGE_KNOT_COUNT - 1.0)
+    knot = min(convert_to_int32(coordinate), RANGE_KNOT_COUNT - 2)
+    lower = gather_vector(table, groups * RANGE_KNOT_COUNT + knot)
+    upper = gather_vector(table, groups * RANGE_KNOT_COUNT + knot + 1)
+    objectness = values[OBJECTNESS_FIELD] + lower + (coordinate - knot) * (upper - lower)
+    return min(max(objectness, -MAX_OBJECTNESS_LOG_RATIO), MAX_OBJECTNESS_LOG_RATIO)
+
+
+@internal_kernel
+def _average_class_noise(prior: Block, class_noise: Block, values: Block, noise: Block) -> None:
+    """Average the class-dependent variances over each token's class posterior."""
+    weight_sum = 0.0
+    for class_index in range(CLASS_COUNT):
+        weight = prior[class_index] * compute_exp(values[FIRST_CLASS_FIELD + class_index])
+        weight_sum += weight
+        for column in range(CLASS_NOISE_COUNT):
+            noise[column] += weight * class_noise[class_index * CLASS_NOISE_COUNT + column]
+    for column in range(CLASS_NOISE_COUNT):
+        noise[column] /= weight_sum
+
+
+@internal_kernel
+def _add_covariance(covariance: Block, along: Vector, across: Vector, angle_rad: Vector) -> None:
+    """Add the variances along and across a direction to xx, xy and yy."""
+    cosine, sine = compute_direction(angle_rad)
+    covariance[0] += along * cosine * cosine + across * sine * sine
+    covariance[1] += (along - across) * cosine * sine
+    covariance[2] += along * sine * sine + across * cosine * cosine
+
+
+@internal_kernel
+def _compute_covariance(
+    range_noise: Block, noise: Block, values: Block, added: Block, covariance: Block
+) -> None:
+    range_m, variances = values[RANGE_FIELD], allocate_rows(2)
+    variances[RADIAL_AXIS] = added[RANGE_FIELD]
+    variances[TANGENTIAL_AXIS] = added[BEARING_FIELD] * range_m * range_m
+    for axis in range(2):
+        slope = range_noise[3 * axis + 1] + range_noise[3 * axis + 2] * range_m
+        variances[axis] += range_noise[3 * axis] + slope * range_m
+    radial, tangential = variances[RADIAL_AXIS], variances[TANGENTIAL_AXIS]
+    _add_covariance(covariance, radial, tangential, values[BEARING_FIELD])
+    along, across = noise[LONGITUDINAL_NOISE], noise[LATERAL_NOISE]
+    _add_covariance(covariance, along, across, values[HEADING_FIELD])
+
+
+@internal_kernel
+def _store_values(out: Measurements, rows: Vector, groups: Vector, values: Block) -> None:
+    for modality in range(MODALITY_COUNT):
+        scatter_vector(
+            out.modalities, rows * MODALITY_COUNT + modality, groups >> modality & 1 != 0
+        )
+    position, classes = allocate_rows(2), allocate_rows(CLASS_COUNT)
+    for class_index in range(CLASS_COUNT):
+        classes[class_index] = values[FIRST_CLASS_FIELD + class_index]
+    store_block(out.class_log_likelihood, rows, classes)
+    cosine, sine = compute_direction(values[BEARING_FIELD])
+    position[0], position[1] = values[RANGE_FIELD] * cosine, values[RANGE_FIELD] * sine
+    store_block(out.position_xy_m, rows, position)
+    scatter_vector(out.heading_rad, rows, values[HEADING_FIELD])
+    scatter_vector(out.bearing_rad, rows, values[BEARING_FIELD])
+    scatter_vector(out.radial_speed_m_s, rows, values[SPEED_FIELD])
+
+
+@internal_kernel
+def fill_measurements(
+    head: TokenHead, fields: TokenFields, out_rows: NDArray[np.int64], out: Measurements
+) -> None:
+    """Write Cartesian measurements, whose variances are sensor noise plus quantization noise."""
+    for start in range(0, len(out_rows), LANE_COUNT):
+        sources = get_block_rows(start, len(out_rows))
+        rows, groups = gather_vector(out_rows, sources), gather_vector(fields.groups, sources)
+        values = load_rows(fields.values, sources, FIELD_COUNT)
+        added = load_rows(fields.quantization_variances, sources, FIELD_COUNT)
+        floors = allocate_rows(FIELD_COUNT)  # of each field's variance
+        for field in range(OBJECTNESS_FIELD):
+            is_measured = _is_measured(head.is_measured, groups, field)
+            added[field] = select_lanes(is_measured, added[field], 0.0)
+            floors[field] = select_lanes(is_measured, 0.0, math.inf)
+        has_range = floors[RANGE_FIELD] == 0
+        values[RANGE_FIELD] *= has_range
+        _store_values(out, rows, groups, values)
+        objectness = _compute_objectness(head.objectness_by_range, groups, values)
+        scatter_vector(out.objectness_log_ratio, rows, objectness)
+
+        noise, triple = allocate_rows(CLASS_NOISE_COUNT), allocate_rows(3)
+        prior = load_rows(head.class_prior, groups, CLASS_COUNT)
+        class_noise = load_rows(head.class_noise, groups, _CLASS_NOISE_WIDTH)
+        _average_class_noise(prior, class_noise, values, noise)
+        range_noise = load_rows(head.range_noise, groups, _RANGE_NOISE_WIDTH)
+        _compute_covariance(range_noise, noise, values, added, triple)
+        triple[0], triple[2] = triple[0] + floors[RANGE_FIELD], triple[2] + floors[RANGE_FIELD]
+        triple[1] *= has_range
+        store_block(out.position_covariance_m2, rows, triple)
+        triple[0] = (added[RANGE_FIELD] + added[BEARING_FIELD] * values[RANGE_FIELD] ** 2) / 2
+        triple[1], triple[2] = added[HEADING_FIELD], added[SPEED_FIELD]
+        store_block(out.quantization_variances, rows, triple)
+        floors[BEARING_FIELD] = select_lanes(has_range, math.inf, floors[BEARING_FIELD])
+        for variances, column, field in (
+            (out.heading_variance_rad2, HEADING_NOISE, HEADING_FIELD),
+            (out.radial_speed_variance_m2_s2, SPEED_NOISE, SPEED_FIELD),
+            (out.bearing_variance_rad2, BEARING_NOISE, BEARING_FIELD),
+        ):
+            scatter_vector(variances, rows, floors[field] + noise[column] + added[field])
 
 
 @inline_kernel
-def _evaluate_range_noise(
-    table: NDArray[np.float32], group: int, axis: int, range_m: float
-) -> float:
-    slope = table[group, axis, 1] + table[group, axis, 2] * range_m
-    variance: float = table[group, axis, 0] + slope * range_m
-    return variance
-
-
-@kernel
 def build_measurements(head: TokenHead, fields: TokenFields) -> Measurements:
-    """Return Cartesian measurements whose variances are sensor noise plus quantization noise."""
-    groups, values, added = fields
-    is_measured, range_noise = head.is_measured, head.range_noise
-    result = _allocate_measurements(len(groups))
-    covariance = result.position_covariance_m2
-    noise = np.empty(CLASS_NOISE_COUNT, np.float32)
-    for row in range(len(groups)):
-        group = groups[row]
-        for modality in range(MODALITY_COUNT):
-            result.modalities[row, modality] = (group >> modality) & 1
-        # The range term is added after decoding, so no bits are spent on it.
-        range_m = values[row, RANGE_FIELD]
-        objectness = _interpolate_by_range(head.objectness_by_range, group, range_m)
-        objectness = min(objectness + values[row, OBJECTNESS_FIELD], MAX_OBJECTNESS_LOG_RATIO)
-        result.objectness_log_ratio[row] = max(objectness, -MAX_OBJECTNESS_LOG_RATIO)
-
-        # Class-dependent variances are averaged over the token's class posterior.
-        weight_sum = np.float32(0)
-        for column in range(CLASS_NOISE_COUNT):
-            noise[column] = 0
-        for class_index in range(CLASS_COUNT):
-            log_likelihood = values[row, FIRST_CLASS_FIELD + class_index]
-            result.class_log_likelihood[row, class_index] = log_likelihood
-            weight = head.class_prior[group, class_index] * math.exp(log_likelihood)
-            weight_sum += weight
-            for column in range(CLASS_NOISE_COUNT):
-                noise[column] += weight * head.class_noise[group, class_index, column]
-        for column in range(CLASS_NOISE_COUNT):
-            noise[column] /= weight_sum
-
-        heading, bearing = values[row, HEADING_FIELD], values[row, BEARING_FIELD]
-        result.heading_rad[row], result.bearing_rad[row] = heading, bearing
-        result.radial_speed_m_s[row] = values[row, SPEED_FIELD]
-        result.heading_variance_rad2[row] = result.bearing_variance_rad2[row] = math.inf
-        result.radial_speed_variance_m2_s2[row] = covariance[row, 0] = covariance[row, 2] = math.inf
-        if is_measured[group, HEADING_FIELD]:
-            result.heading_variance_rad2[row] = noise[HEADING_NOISE] + added[row, HEADING_FIELD]
-            result.quantization_variances[row, 1] = added[row, HEADING_FIELD]
-        if is_measured[group, SPEED_FIELD]:
-            result.radial_speed_variance_m2_s2[row] = noise[SPEED_NOISE] + added[row, SPEED_FIELD]
-            result.quantization_variances[row, 2] = added[row, SPEED_FIELD]
-        if is_measured[group, RANGE_FIELD]:
-            cosine, sine = math.cos(bearing), math.sin(bearing)
-            result.position_xy_m[row, 0] = range_m * cosine
-            result.position_xy_m[row, 1] = range_m * sine
-            radial = _evaluate_range_noise(range_noise, group, RADIAL_AXIS, range_m)
-            tangential = _evaluate_range_noise(range_noise, group, TANGENTIAL_AXIS, range_m)
-            added_tangential = added[row, BEARING_FIELD] * range_m * range_m
-            result.quantization_variances[row, 0] = (added[row, RANGE_FIELD] + added_tangential) / 2
-            radial, tangential = radial + added[row, RANGE_FIELD], tangential + added_tangential
-            sensor = _rotate_covariance(radial, tangential, cosine, sine)
-            along, across = noise[LONGITUDINAL_NOISE], noise[LATERAL_NOISE]
-            centre = _rotate_covariance(along, across, math.cos(heading), math.sin(heading))
-            for entry in range(3):
-                covariance[row, entry] = sensor[entry] + centre[entry]
-        elif is_measured[group, BEARING_FIELD]:
-            result.bearing_variance_rad2[row] = noise[BEARING_NOISE] + added[row, BEARING_FIELD]
-    return result
+    """Return the measurements of fields."""
+    measurements = allocate_measurements(len(fields.groups))
+    fill_measurements(head, fields, np.arange(len(fields.groups)), measurements)
+    return measurements

@@ -16,10 +16,8 @@ from polefuse.jit import inline_kernel, kernel
 CELL_BITS: Final = 5
 CELL_COUNT: Final = 1 << CELL_BITS
 MAX_COMPONENT_BITS: Final = 16
-_FRACTION_BITS: Final = MAX_COMPONENT_BITS - CELL_BITS
-_FRACTION_COUNT: Final = 1 << _FRACTION_BITS
-# A field of MAX_COMPONENT_BITS at any bit offset lies within three bytes.
-_WINDOW_BYTES: Final = 3
+FRACTION_BITS: Final = MAX_COMPONENT_BITS - CELL_BITS
+FRACTION_COUNT: Final = 1 << FRACTION_BITS
 
 
 class Quantizer(NamedTuple):
@@ -60,41 +58,10 @@ def quantize_components(
             value = components[row, component]
             cell = find_cell(edges, component, value)
             lower, upper = edges[component, cell], edges[component, cell + 1]
-            fraction = (value - lower) / (upper - lower) * np.float32(_FRACTION_COUNT)
-            fraction = min(max(fraction, np.float32(0)), np.float32(_FRACTION_COUNT - 1))
-            codes[row, component] = cell << _FRACTION_BITS | int(fraction)
+            fraction = (value - lower) / (upper - lower) * np.float32(FRACTION_COUNT)
+            fraction = min(max(fraction, np.float32(0)), np.float32(FRACTION_COUNT - 1))
+            codes[row, component] = cell << FRACTION_BITS | int(fraction)
     return codes
-
-
-@kernel
-def dequantize_components(
-    quantizer: Quantizer,
-    modes: NDArray[np.int64],
-    rate_indices: NDArray[np.int64],
-    codes: NDArray[np.uint16],
-) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-    """Return each component's value and error variance, from the bits that its rate keeps."""
-    edges = quantizer.cell_edges
-    values = np.empty(codes.shape, np.float32)
-    variances = np.empty(codes.shape, np.float32)
-    for row in range(len(modes)):
-        mode, layer = np.uint64(modes[row]), np.uint64(rate_indices[row] + 1)
-        for component in range(codes.shape[1]):
-            dropped_bits = MAX_COMPONENT_BITS - quantizer.bit_counts[mode, layer, component]
-            code = np.int64(codes[row, component])
-            if dropped_bits >= _FRACTION_BITS:
-                node = np.uint64((1 << MAX_COMPONENT_BITS | code) >> dropped_bits)
-                values[row, component] = quantizer.node_values[mode, component, node]
-                variances[row, component] = quantizer.node_variances[mode, component, node]
-            else:
-                cell = code >> _FRACTION_BITS
-                lower = edges[mode, component, cell]
-                unit = (edges[mode, component, cell + 1] - lower) / np.float32(_FRACTION_COUNT)
-                step = unit * np.float32(1 << dropped_bits)
-                step_index = np.float32((code & (_FRACTION_COUNT - 1)) >> dropped_bits)
-                values[row, component] = lower + (step_index + np.float32(0.5)) * step
-                variances[row, component] = step * step / np.float32(12)
-    return values, variances
 
 
 @kernel
@@ -129,35 +96,3 @@ def pack_codes(
             pending = 0
         for index in range(rate):
             payload[offsets[row] + index] = words[index >> 1] >> (8 * (index & 1))
-
-
-@kernel
-def unpack_codes(
-    quantizer: Quantizer,
-    rate_indices: NDArray[np.int64],
-    payload: NDArray[np.uint8],
-    offsets: NDArray[np.int64],
-) -> tuple[NDArray[np.int64], NDArray[np.uint16]]:
-    """Return the modes and codes that pack_codes wrote, with 0 for the bits that it dropped."""
-    bit_counts = quantizer.bit_counts
-    modes = np.empty(len(offsets), np.int64)
-    codes = np.zeros((len(offsets), bit_counts.shape[2]), np.uint16)
-    # windows[i] holds the _WINDOW_BYTES bytes that start at byte i of the token.
-    windows = np.zeros(quantizer.rates[-1] + 1, np.int64)
-    for row in range(len(offsets)):
-        window, offset = 0, offsets[row]
-        for index in range(quantizer.rates[rate_indices[row]] - 1, -1, -1):
-            window = (window << 8 | payload[offset + index]) & ((1 << 8 * _WINDOW_BYTES) - 1)
-            windows[index] = window
-        mode = quantizer.mode_by_prefix[window & (len(quantizer.mode_by_prefix) - 1)]
-        modes[row] = mode
-        position = quantizer.mode_code_lengths[mode]
-        for layer in range(rate_indices[row] + 1):
-            previous_counts, counts = bit_counts[mode, layer], bit_counts[mode, layer + 1]
-            for component in range(len(counts)):
-                kept_bits = np.int64(counts[component])
-                width = kept_bits - previous_counts[component]
-                field = (windows[np.uint64(position >> 3)] >> (position & 7)) & ((1 << width) - 1)
-                codes[row, component] |= field << (MAX_COMPONENT_BITS - kept_bits)
-                position += width
-    return modes, codes

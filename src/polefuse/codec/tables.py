@@ -7,6 +7,7 @@ from numba import types
 from numba.experimental import structref
 from numpy.typing import NDArray
 
+from polefuse.codec.dequantizer import Dequantizer, build_dequantizer
 from polefuse.codec.head import TokenHead
 from polefuse.codec.quantizer import Quantizer
 from polefuse.codec.readout import AffineLayer, Readout
@@ -44,15 +45,20 @@ class TablesReference(structref.StructRefProxy):  # type: ignore[misc]
     """
 
     tables: CodecTables  # readable inside kernels only
+    dequantizer: Dequantizer
 
 
-structref.define_proxy(TablesReference, _TablesReferenceType, ["tables"])
+structref.define_proxy(TablesReference, _TablesReferenceType, ["tables", "dequantizer"])
 
 
 @kernel
+def _construct_reference(tables: CodecTables, dequantizer: Dequantizer) -> TablesReference:
+    return TablesReference(tables, dequantizer)
+
+
 def create_reference(tables: CodecTables) -> TablesReference:
     """Return a reference that shares the arrays of tables."""
-    return TablesReference(tables)
+    return _construct_reference(tables, build_dequantizer(tables.quantizer))
 
 
 class TokenBatch(NamedTuple):

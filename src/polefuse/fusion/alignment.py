@@ -7,6 +7,9 @@ Least squares on the associated tokens then removes the small errors of rotation
 import math
 from typing import Final
 
+import numpy as np
+from numpy.typing import NDArray
+
 from polefuse.fusion.geometry import (
     clip_magnitude,
     invert_covariance,
@@ -15,10 +18,30 @@ from polefuse.fusion.geometry import (
 )
 from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.links import find_link
-from polefuse.fusion.poles import ROTATION_BIN_COUNT
-from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y
-from polefuse.jit import kernel
+from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.poles import PADDED_BIN_COUNT, ROTATION_BIN_COUNT
+from polefuse.fusion.slots import (
+    ENTRY,
+    MAX_LINKS,
+    NO_LINK,
+    Record,
+    RecordArray,
+    SlotTable,
+    X,
+    Y,
+    count_frames,
+)
+from polefuse.fusion.tokens import MAX_VARIANCE
+from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import get_block_rows, load_vector, store_vector
+from polefuse.simd.blocks import load_fields
+from polefuse.simd.vectors import (
+    LANE_COUNT,
+    convert_to_int32,
+    get_lane_indices,
+    select_lanes,
+    sum_lanes,
+)
 
 MISALIGNED_RAD: Final = math.radians(1.5)
 _BIN_WIDTH_RAD: Final = math.radians(1)
@@ -41,114 +64,140 @@ _CALIBRATION_RETENTION: Final = 0.99
 _MAX_RESIDUAL_M: Final = 1.0
 
 
-@kernel
-def _count_other_poles(slot: Record, pole_row: int) -> int:
-    """Return how many poles other than pole_row have seen slot recently."""
-    count = 0
+@internal_kernel
+def _count_other_poles(table: SlotTable, slot_index: int, pole_row: int) -> int:
+    """Return how many poles other than pole_row have seen the slot recently."""
+    slot, frame, count = table.slots[slot_index], table.counters[0].frame, 0
     for index in range(slot.link_count):
-        is_recent = slot.links[index].alive_age <= _MAX_REFERENCE_AGE_FRAMES
-        count += is_recent & (slot.link_pole_rows[index] != pole_row)
+        age = count_frames(get_link(table.links, slot_index, index).alive_frame, frame)
+        count += (age <= _MAX_REFERENCE_AGE_FRAMES) & (slot.link_pole_rows[index] != pole_row)
     return count
 
 
-@kernel
+@internal_kernel
 def _add_votes(pole: Record, token: Record, slot: Record) -> float:
     """Vote for the rotations that move token onto slot. Return the vote for no rotation."""
     offset_x, offset_y = slot.state[X] - token.x_m, slot.state[Y] - token.y_m
     along_m, across_m = rotate_vector(offset_x, offset_y, token.unit_x, -token.unit_y)
     along_m += across_m**2 / (2 * token.range_m)
-    slot_m2 = 0.05 + (slot.covariance[X, X] + slot.covariance[Y, Y]) / 2
+    slot_m2 = 0.05 + (slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]) / 2
     along_m2 = project_covariance(token.xx_m2, token.xy_m2, token.yy_m2, token.unit_x, token.unit_y)
     across_m2 = token.xx_m2 + token.yy_m2 - along_m2 + slot_m2
     closeness = 1 - along_m**2 / (9 * (along_m2 + slot_m2))
-    before = pole.rotation_votes[_CENTRE_BIN]
-    for index in range(ROTATION_BIN_COUNT if closeness > 0 else 0):
-        error_m = across_m - (index - _CENTRE_BIN) * _BIN_WIDTH_RAD * token.range_m
-        pole.rotation_votes[index] += max(0.0, closeness - error_m**2 / (9 * across_m2)) ** 2
-    return float(pole.rotation_votes[_CENTRE_BIN] - before)
+    votes = pole.rotation_votes
+    before = votes[_CENTRE_BIN]
+    for start in range(0, PADDED_BIN_COUNT, LANE_COUNT):
+        bins = start + get_lane_indices()
+        error_m = across_m - (bins - _CENTRE_BIN) * _BIN_WIDTH_RAD * token.range_m
+        vote = max(0.0, closeness - error_m**2 / (9 * across_m2)) ** 2
+        store_vector(votes, start, load_vector(votes, start) + vote * (bins < ROTATION_BIN_COUNT))
+    return float(votes[_CENTRE_BIN] - before)
 
 
-@kernel
+@internal_kernel
+def _scale_votes(pole: Record, factor: float) -> None:
+    for start in range(0, PADDED_BIN_COUNT, LANE_COUNT):
+        votes = load_vector(pole.rotation_votes, start) * factor
+        # Decayed votes would become subnormal numbers, whose arithmetic can be slow.
+        store_vector(pole.rotation_votes, start, votes * (votes > 1e-9))
+
+
+@internal_kernel
 def _collect_votes(table: SlotTable, grid: SlotGrid, pole: Record, tokens: RecordArray) -> None:
     """Let tokens vote, in an order that varies by frame, until enough of them agree."""
     agreeing_count = 0
     for step in range(len(tokens)):
         token = tokens[(step + 7 * table.counters[0].frame) % len(tokens)]
-        is_in_range = _VOTING_RANGE_M[0] < token.range_m < _VOTING_RANGE_M[1]
-        if not (is_in_range and token.has_heading and token.objectness > 0):
+        is_in_range = (_VOTING_RANGE_M[0] < token.range_m) & (token.range_m < _VOTING_RANGE_M[1])
+        if not is_in_range & (token.heading_variance < MAX_VARIANCE) & (token.objectness > 0):
             continue
-        for index in range(ROTATION_BIN_COUNT):
-            pole.rotation_votes[index] *= _VOTE_RETENTION
+        _scale_votes(pole, _VOTE_RETENTION)
         radius_m, agreement = token.range_m * _CENTRE_BIN * _BIN_WIDTH_RAD, 0.0
         for neighbour in range(find_neighbours(grid, token.x_m, token.y_m, radius_m, 0.5)):
             index = grid.neighbours[neighbour]
             slot = table.slots[index]
             is_similar = token.class_ratios[slot.estimate.class_index] > 0.3
-            if is_similar and _count_other_poles(slot, token.pole_row):
+            if is_similar and _count_other_poles(table, index, token.pole_row):
                 agreement += _add_votes(pole, token, slot)
         agreeing_count += agreement > 0.3
         if agreeing_count == _ROUTINE_VOTE_COUNT:
             return
 
 
-@kernel
+@internal_kernel
 def _forget_pole(table: SlotTable, pole_row: int) -> None:
     """Remove a pole's links, and the slots that no other pole supports."""
     for index in range(table.counters[0].slot_limit):
-        slot = table.slots[index]
+        slot, links = table.slots[index], table.links[index * MAX_LINKS :]
         link_index = find_link(slot, pole_row)
         if slot.is_active and link_index != NO_LINK:
-            slot.is_active = _count_other_poles(slot, pole_row) > 0
+            slot.is_active = _count_other_poles(table, index, pole_row) > 0
             slot.link_count -= 1
             slot.link_pole_rows[link_index] = slot.link_pole_rows[slot.link_count]
-            slot.links[link_index] = slot.links[slot.link_count]
+            links[link_index] = links[slot.link_count]
 
 
-@kernel
+@internal_kernel
 def _find_best_rotation(pole: Record) -> tuple[float, float]:
     """Return the rotation with the most votes, and its lead, which is 0 for a small rotation."""
     votes, best = pole.rotation_votes, _CENTRE_BIN
+    most_votes = votes[best]
     for index in range(ROTATION_BIN_COUNT):
-        if votes[index] > votes[best]:
-            best = index
+        if votes[index] > most_votes:
+            best, most_votes = index, votes[index]
     is_large = abs(best - _CENTRE_BIN) >= _MIN_CORRECTION_BINS
-    return (best - _CENTRE_BIN) * _BIN_WIDTH_RAD, is_large * (
-        votes[best] - 1.3 * votes[_CENTRE_BIN]
-    )
+    return (best - _CENTRE_BIN) * _BIN_WIDTH_RAD, is_large * (most_votes - 1.3 * votes[_CENTRE_BIN])
 
 
 @kernel
-def weigh_poles(table: SlotTable, grid: SlotGrid, poles: RecordArray, tokens: RecordArray) -> None:
+def weigh_poles(
+    table: SlotTable,
+    grid: SlotGrid,
+    poles: RecordArray,
+    tokens: RecordArray,
+    weights: NDArray[np.float32],
+) -> None:
     """Set the weight of frozen poles, and of poles that appear turned, to 0, and of others to 1."""
-    for pole in poles:
+    for row, pole in enumerate(poles):
         if not pole.is_frozen:
             _collect_votes(table, grid, pole, tokens[pole.token_start : pole.token_end])
-        pole.weight = not pole.is_frozen and _find_best_rotation(pole)[1] < _SUSPECT_LEAD
+        pole.best_rotation_rad, pole.rotation_lead = _find_best_rotation(pole)
+        pole.weight = weights[row] = not pole.is_frozen and pole.rotation_lead < _SUSPECT_LEAD
 
 
-@kernel
-def _refine_pose(table: SlotTable, pole: Record, tokens: RecordArray) -> None:
-    """Take one step of recursive least squares on each pose component, with a zero-mean prior."""
-    gradient_x = gradient_y = gradient_rad = 0.0
-    offset_information = rotation_information = 0.0
-    for token in tokens:
-        if (
-            token.slot_index == NO_SLOT
-            or token.is_repeat
-            or table.features[token.slot_index].recent_pole_count < 1
-        ):
-            continue
-        slot = table.slots[token.slot_index]
-        x_m = clip_magnitude(slot.state[X] - token.x_m, _MAX_RESIDUAL_M)
-        y_m = clip_magnitude(slot.state[Y] - token.y_m, _MAX_RESIDUAL_M)
+@internal_kernel
+def _sum_residuals(
+    slots: RecordArray, contexts: RecordArray, pole: Record, tokens: RecordArray
+) -> tuple[float, float, float, float, float]:
+    """Return the gradients of x, y and rotation, and the information on offset and rotation."""
+    sum_x = sum_y = sum_rad = offset_sum = rotation_sum = 0.0
+    for start in range(pole.token_start, pole.token_end, LANE_COUNT):
+        token = load_fields(
+            tokens, get_block_rows(start, pole.token_end), "pole_row", "heading_rad"
+        )
+        indices = max(token.slot_index, 0)
+        state = load_fields(slots, indices, "state", "state").state
+        context = load_fields(contexts, indices, "recent_pole_count", "recent_pole_count")
+        is_used = (token.slot_index != NO_SLOT) & (token.is_repeat == 0)
+        is_used &= (context.recent_pole_count >= 1) & (start + get_lane_indices() < pole.token_end)
+        x_m = select_lanes(is_used, clip_magnitude(state[X] - token.x_m, _MAX_RESIDUAL_M), 0.0)
+        y_m = select_lanes(is_used, clip_magnitude(state[Y] - token.y_m, _MAX_RESIDUAL_M), 0.0)
         xx, xy, yy = invert_covariance(token.xx_m2, token.xy_m2, token.yy_m2)
         lever_x, lever_y = -token.unit_y * token.range_m, token.unit_x * token.range_m
-        pull_x, pull_y = xx * x_m + xy * y_m, xy * x_m + yy * y_m
-        gradient_x += _TOKEN_WEIGHT * pull_x
-        gradient_y += _TOKEN_WEIGHT * pull_y
-        gradient_rad += _TOKEN_WEIGHT * (lever_x * pull_x + lever_y * pull_y)
-        offset_information += _TOKEN_WEIGHT * (xx + yy) / 2
-        rotation_information += _TOKEN_WEIGHT * project_covariance(xx, xy, yy, lever_x, lever_y)
+        pull_x, pull_y, weight = xx * x_m + xy * y_m, xy * x_m + yy * y_m, is_used * _TOKEN_WEIGHT
+        sum_x += weight * pull_x
+        sum_y += weight * pull_y
+        sum_rad += weight * (lever_x * pull_x + lever_y * pull_y)
+        offset_sum += weight * (xx + yy) / 2
+        rotation_sum += weight * project_covariance(xx, xy, yy, lever_x, lever_y)
+    gradients = sum_lanes(sum_x), sum_lanes(sum_y), sum_lanes(sum_rad)
+    return *gradients, sum_lanes(offset_sum), sum_lanes(rotation_sum)
+
+
+@internal_kernel
+def _refine_pose(pole: Record, sums: tuple[float, float, float, float, float]) -> None:
+    """Take one step of recursive least squares on each pose component, with a zero-mean prior."""
+    gradient_x, gradient_y, gradient_rad, offset_information, rotation_information = sums
     if offset_information == 0:
         return
     retention, decay = _CALIBRATION_RETENTION, 1 - _CALIBRATION_RETENTION
@@ -163,16 +212,15 @@ def _refine_pose(table: SlotTable, pole: Record, tokens: RecordArray) -> None:
 
 
 @kernel
-def align_poles(table: SlotTable, poles: RecordArray, tokens: RecordArray) -> None:
+def align_poles(
+    table: SlotTable, contexts: RecordArray, poles: RecordArray, tokens: RecordArray
+) -> None:
     """Update each pole's estimated pose, after this frame's tokens are fused."""
-    for pole_row in range(len(poles)):
-        pole = poles[pole_row]
-        rotation_rad, lead = _find_best_rotation(pole)
-        if lead < _CORRECTION_LEAD:
-            _refine_pose(table, pole, tokens[pole.token_start : pole.token_end])
+    for pole_row, pole in enumerate(poles):
+        if pole.rotation_lead < _CORRECTION_LEAD:
+            _refine_pose(pole, _sum_residuals(table.slots, contexts, pole, tokens))
             continue
-        pole.heading_error_rad += rotation_rad
+        pole.heading_error_rad += pole.best_rotation_rad
         pole.rotation_information = 0.0
-        for index in range(ROTATION_BIN_COUNT):
-            pole.rotation_votes[index] = 0.0
-        _forget_pole(table, pole_row)
+        _scale_votes(pole, 0.0)
+        _forget_pole(table, convert_to_int32(pole_row))

@@ -12,7 +12,7 @@ import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.slots import Record, RecordArray
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 
 # Both tests are cumulative sums of approximate log-likelihood ratios.
 _MAX_EVIDENCE: Final = 36.0
@@ -29,7 +29,7 @@ _MIN_TRAVEL_M: Final = 2.0
 TOKEN_HISTORY_DTYPE: Final = np.dtype(
     [
         ("frame", np.int64),
-        ("signature", np.float64),
+        ("signature", np.int32),
         ("range_m", np.float32),
         ("quantization_m2", np.float32),
         ("anchor_range_m", np.float32),
@@ -38,7 +38,7 @@ TOKEN_HISTORY_DTYPE: Final = np.dtype(
 )
 
 
-@kernel
+@internal_kernel
 def _test_repetition(token: Record, previous: Record) -> float:
     quantization_m2 = (1 - token.position_share) * (token.xx_m2 + token.yy_m2)
     tolerance_m2 = _QUANTIZATION_SIGMAS**2 * abs(quantization_m2 - previous.quantization_m2)
@@ -50,10 +50,10 @@ def _test_repetition(token: Record, previous: Record) -> float:
     return -_DECISIVE_EVIDENCE if has_moved else _REQUANTIZED_EVIDENCE
 
 
-@kernel
+@internal_kernel
 def _test_travel(token: Record, previous: Record, frame: int) -> float:
     evidence = 0.0
-    if token.has_speed and abs(token.radial_speed_m_s) > _MIN_SPEED_M_S:
+    if abs(token.radial_speed_m_s) > _MIN_SPEED_M_S:
         elapsed_s = min((frame - previous.frame) * FRAME_PERIOD_S, 1.0)
         previous.expected_travel_m += token.radial_speed_m_s * elapsed_s
         if abs(previous.expected_travel_m) < _MIN_TRAVEL_M:
@@ -64,7 +64,7 @@ def _test_travel(token: Record, previous: Record, frame: int) -> float:
     return evidence
 
 
-@kernel
+@internal_kernel
 def _add_evidence(total: float, evidence: float) -> float:
     return min(max(total + evidence, 0.0), _MAX_EVIDENCE)
 

@@ -1,71 +1,73 @@
-"""Plane geometry on scalars, and nominal object sizes."""
+"""Plane geometry on scalars or vectors, and nominal object sizes."""
 
 import math
 from typing import Final
 
 import numpy as np
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
+from polefuse.simd.functions import compute_exp, compute_log
+from polefuse.simd.vectors import Value, Vector
 
 # Indexed like CLASS_NAMES. Tokens carry no size, so an object has the nominal size of its class.
 CLASS_LENGTHS_M: Final = np.array([4.5, 8.0, 12.0, 1.8, 0.6])
 CLASS_WIDTHS_M: Final = np.array([1.8, 2.5, 2.55, 0.6, 0.6])
 
 
-@kernel
-def wrap_angle(angle_rad: float) -> float:
+@internal_kernel
+def wrap_angle(angle_rad: Value) -> Value:
     """Return the equivalent angle in [-pi, pi)."""
-    return float(angle_rad - 2 * math.pi * np.floor(angle_rad / (2 * math.pi) + 0.5))
+    return angle_rad - 2 * math.pi * math.floor(angle_rad / (2 * math.pi) + 0.5)
 
 
-@kernel
-def rotate_vector(x: float, y: float, cosine: float, sine: float) -> tuple[float, float]:
+@internal_kernel
+def rotate_vector(x: Value, y: Value, cosine: Value, sine: Value) -> tuple[Value, Value]:
     """Rotate (x, y) anticlockwise. With -sine, the result is (along, across) that direction."""
     return cosine * x - sine * y, sine * x + cosine * y
 
 
-@kernel
-def project_covariance(xx: float, xy: float, yy: float, x: float, y: float) -> float:
+@internal_kernel
+def project_covariance(xx: Value, xy: Value, yy: Value, x: Value, y: Value) -> Value:
     """Return the quadratic form of a symmetric 2 x 2 matrix at (x, y)."""
     return xx * x * x + 2 * xy * x * y + yy * y * y
 
 
-@kernel
+@internal_kernel
 def rotate_covariance(
-    xx: float, xy: float, yy: float, cosine: float, sine: float
-) -> tuple[float, float, float]:
+    xx: Value, xy: Value, yy: Value, cosine: Value, sine: Value
+) -> tuple[Value, Value, Value]:
     """Return the covariance of a vector after rotate_vector."""
     rotated_xx = project_covariance(xx, xy, yy, cosine, -sine)
     rotated_xy = (xx - yy) * cosine * sine + xy * (cosine * cosine - sine * sine)
     return rotated_xx, rotated_xy, xx + yy - rotated_xx
 
 
-@kernel
-def invert_covariance(xx: float, xy: float, yy: float) -> tuple[float, float, float]:
+@internal_kernel
+def invert_covariance(xx: Value, xy: Value, yy: Value) -> tuple[Value, Value, Value]:
     """Return xx, xy and yy of the inverse of a symmetric 2 x 2 matrix."""
     scale = 1 / (xx * yy - xy * xy)
     return yy * scale, -xy * scale, xx * scale
 
 
-@kernel
-def clip_magnitude(value: float, limit: float) -> float:
+@internal_kernel
+def clip_magnitude(value: Value, limit: Value) -> Value:
     """Saturate value to [-limit, limit]."""
     return min(max(value, -limit), limit)
 
 
-@kernel
-def compute_probability(log_odds: float) -> float:
+@internal_kernel
+def compute_probability(log_odds: Vector) -> Vector:
     """Return the logistic function of log_odds."""
-    return 1 / (1 + math.exp(-log_odds))
+    return 1 / (1 + compute_exp(-log_odds))
 
 
-@kernel
-def compute_log_odds(probability: float) -> float:
+@internal_kernel
+def compute_log_odds(probability: Vector) -> Vector:
     """Invert compute_probability, saturating at about 7."""
-    return math.log((probability + 1e-3) / (1 + 1e-3 - probability))
+    return compute_log((probability + 1e-3) / (1 + 1e-3 - probability))
 
 
-@kernel
-def compress_value(value: float) -> float:
+@internal_kernel
+def compress_value(value: Value) -> Value:
     """Return an odd function that is linear near 0 and grows like a square root."""
     return value / math.sqrt(1 + abs(value))

@@ -1,64 +1,106 @@
-"""A spatial hash for finding the slots near a point."""
+"""Finds the slots near a point, from one list of positions per intersection."""
 
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.slots import RecordArray
-from polefuse.jit import kernel
+from polefuse.fusion.slots import Record, RecordArray, X, Y
+from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import allocate_aligned, load_vector
+from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 
+# Objects are tracked before they enter a result, so that they enter it confirmed.
+TRACKED_RADIUS_M: Final = 50.0
 MAX_NEIGHBOURS: Final = 48
-_CELL_SIZE_M: Final = 10.0
-# Cell coordinates wrap around, so the table serves a sector of any extent.
-_CELLS_PER_AXIS: Final = 64
-_ENTRY_DTYPE: Final = np.dtype(
-    [("x_m", np.float32), ("y_m", np.float32), ("existence", np.float32), ("next", np.int32)]
+_CHUNK_SIZE: Final = 3 * LANE_COUNT  # one bit per entry fits an int64
+_NO_CHUNK: Final = -1
+_CHUNK_DTYPE: Final = np.dtype(
+    [
+        *((name, np.int32) for name in ("count", "next")),
+        ("last", np.int32),  # the chunk that takes the list's next entry
+        ("padding", np.int32, LANE_COUNT - 3),
+        *((name, np.float32, _CHUNK_SIZE) for name in ("x_m", "y_m", "existence")),
+        ("slot_indices", np.int32, _CHUNK_SIZE),
+    ]
 )
 
 
 class SlotGrid(NamedTuple):
-    """One linked list of slots per cell."""
+    """Each slot is in the list of its nearest intersection."""
 
-    heads: NDArray[np.int32]  # [_CELLS_PER_AXIS, _CELLS_PER_AXIS]
-    entries: RecordArray  # [slot]
-    neighbours: NDArray[np.int32]  # [MAX_NEIGHBOURS], written by find_neighbours
-
-
-def allocate_grid(slot_count: int) -> SlotGrid:
-    """Return an empty grid."""
-    heads = np.full((_CELLS_PER_AXIS, _CELLS_PER_AXIS), NO_SLOT, np.int32)
-    return SlotGrid(heads, np.zeros(slot_count, _ENTRY_DTYPE), np.zeros(MAX_NEIGHBOURS, np.int32))
+    centres_xy_m: NDArray[np.float32]  # [2, intersection], padded to whole vectors with infinity
+    # List i starts at chunk i. The `last` field of the final chunk is the newest chunk in use.
+    chunks: RecordArray
+    neighbours: NDArray[np.int64]  # [MAX_NEIGHBOURS], written by find_neighbours
 
 
-@kernel
-def _get_cell(coordinate_m: float) -> int:
-    return int(np.floor(coordinate_m / _CELL_SIZE_M))
+def allocate_grid(centres_xy_m: NDArray[np.float32], slot_count: int) -> SlotGrid:
+    """Return a grid for centres_xy_m [intersection, 2]. It must be cleared before use."""
+    padding = (0, 0), (0, -len(centres_xy_m) % LANE_COUNT)
+    padded_xy_m = np.ascontiguousarray(np.pad(centres_xy_m.T, padding, constant_values=np.inf))
+    chunks = allocate_aligned(padded_xy_m.shape[1] + slot_count // _CHUNK_SIZE + 1, _CHUNK_DTYPE)
+    return SlotGrid(padded_xy_m, chunks, np.zeros(MAX_NEIGHBOURS, np.int64))
 
 
-@kernel
-def insert_slot(grid: SlotGrid, slot_index: int, x_m: float, y_m: float, existence: float) -> None:
+@internal_kernel
+def clear_grid(grid: SlotGrid) -> None:
+    """Remove all slots."""
+    for row in range(grid.centres_xy_m.shape[1]):
+        chunk = grid.chunks[row]
+        chunk.count, chunk.next, chunk.last = 0, _NO_CHUNK, row
+        grid.chunks[-1].last = row
+
+
+@internal_kernel
+def insert_slot(chunks: RecordArray, slot_index: int, slot: Record) -> None:
     """Add a slot that is not in the grid."""
-    column, row = _get_cell(x_m) % _CELLS_PER_AXIS, _get_cell(y_m) % _CELLS_PER_AXIS
-    entry = grid.entries[slot_index]
-    entry.x_m, entry.y_m, entry.next = x_m, y_m, grid.heads[column, row]
-    entry.existence, grid.heads[column, row] = existence, slot_index
+    head = chunks[slot.intersection_row]
+    chunk = chunks[head.last]
+    if chunk.count == _CHUNK_SIZE:
+        chunks[-1].last = head.last = chunk.next = chunks[-1].last + 1
+        chunk = chunks[head.last]
+        chunk.count, chunk.next = 0, _NO_CHUNK
+    entry = np.uint64(chunk.count)
+    chunk.x_m[entry], chunk.y_m[entry] = slot.state[X], slot.state[Y]
+    chunk.existence[entry], chunk.slot_indices[entry] = slot.estimate.existence, slot_index
+    chunk.count += 1
 
 
-@kernel
+@internal_kernel
+def _match_entries(
+    chunk: Record, x_m: float, y_m: float, radius_m: float, min_existence: float
+) -> int:
+    """Return one bit per entry of chunk."""
+    matches = 0
+    for start in range(0, _CHUNK_SIZE, LANE_COUNT):
+        offset_x = load_vector(chunk.x_m, start) - x_m
+        offset_y = load_vector(chunk.y_m, start) - y_m
+        is_near = offset_x**2 + offset_y**2 <= radius_m * radius_m
+        is_probable = load_vector(chunk.existence, start) >= min_existence
+        matches |= pack_mask(is_near & is_probable) << start
+    return int(matches & (1 << chunk.count) - 1)
+
+
+@internal_kernel
 def find_neighbours(
     grid: SlotGrid, x_m: float, y_m: float, radius_m: float, min_existence: float
 ) -> int:
     """Write the slots within radius_m that reach min_existence to grid.neighbours; count them."""
-    count = 0
-    for column in range(_get_cell(x_m - radius_m), _get_cell(x_m + radius_m) + 1):
-        for row in range(_get_cell(y_m - radius_m), _get_cell(y_m + radius_m) + 1):
-            slot_index = grid.heads[column % _CELLS_PER_AXIS, row % _CELLS_PER_AXIS]
-            while slot_index != NO_SLOT and count < MAX_NEIGHBOURS:
-                entry = grid.entries[slot_index]
-                grid.neighbours[count] = slot_index
-                is_near = (entry.x_m - x_m) ** 2 + (entry.y_m - y_m) ** 2 <= radius_m**2
-                count += is_near & (entry.existence >= min_existence)
-                slot_index = entry.next
+    count, list_count = 0, grid.centres_xy_m.shape[1]
+    for start in range(0, list_count, LANE_COUNT):
+        offset_x = load_vector(grid.centres_xy_m, start) - x_m
+        offset_y = load_vector(grid.centres_xy_m, list_count + start) - y_m
+        list_mask = pack_mask(offset_x**2 + offset_y**2 <= (TRACKED_RADIUS_M + radius_m) ** 2)
+        while list_mask:
+            chunk_index = start + find_lowest_bit(list_mask)
+            list_mask &= list_mask - 1
+            while chunk_index != _NO_CHUNK:
+                chunk = grid.chunks[np.uint64(chunk_index)]
+                matches = _match_entries(chunk, x_m, y_m, radius_m, min_existence)
+                while matches and count < MAX_NEIGHBOURS:
+                    grid.neighbours[count] = chunk.slot_indices[find_lowest_bit(matches)]
+                    matches &= matches - 1
+                    count += 1
+                chunk_index = chunk.next
     return count

@@ -1,41 +1,44 @@
 """A slot's links: the newest token that each nearby pole contributed to it."""
 
-from polefuse.fusion.slots import MAX_LINK_AGE, MAX_LINKS, NO_LINK, Record
-from polefuse.jit import kernel
+from typing import Final
+
+import numpy as np
+
+from polefuse.fusion.slots import MAX_LINKS, NO_LINK, Record, RecordArray, count_frames
+from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import load_vector
+from polefuse.simd.blocks import clear_record
+from polefuse.simd.vectors import find_lowest_bit, pack_mask
+
+# Every use of a link treats this age like an infinite one.
+MAX_LINK_AGE: Final = 100
 
 
-@kernel
+@internal_kernel
 def find_link(slot: Record, pole_row: int) -> int:
     """Return the index of the slot's link to pole_row, or NO_LINK."""
-    found = NO_LINK
-    for index in range(MAX_LINKS):  # a fixed count avoids mispredicted branches
-        is_match = (slot.link_pole_rows[index] == pole_row) & (index < slot.link_count)
-        found = index if is_match else found
-    return found
+    index: int = find_lowest_bit(pack_mask(load_vector(slot.link_pole_rows, 0) == pole_row))
+    return index if index < slot.link_count else NO_LINK
 
 
-@kernel
-def add_link(slot: Record, token: Record) -> int:
+@internal_kernel
+def get_link(links: RecordArray, slot_index: int, link_index: int) -> Record:
+    """Return one link of one slot."""
+    return links[np.uint64(slot_index * MAX_LINKS + link_index)]
+
+
+@internal_kernel
+def add_link(slot: Record, slot_index: int, links: RecordArray, token: Record, frame: int) -> int:
     """Link slot to the token's pole, replacing the oldest link if all are in use."""
-    link_index: int = min(slot.link_count, MAX_LINKS - 1)
-    if slot.link_count == MAX_LINKS:
-        for index in range(MAX_LINKS):
-            if slot.links[index].age > slot.links[link_index].age:
-                link_index = index
+    link_index, largest_age = min(slot.link_count, MAX_LINKS - 1), -1
+    for index in range(MAX_LINKS if slot.link_count == MAX_LINKS else 0):
+        age = count_frames(get_link(links, slot_index, index).frame, frame)
+        if age > largest_age:
+            link_index, largest_age = index, age
     slot.link_count = min(slot.link_count + 1, MAX_LINKS)
     slot.link_pole_rows[link_index] = token.pole_row
-    link = slot.links[link_index]
-    link.token_index, link.modality_mask = token.index, 0
-    link.age = link.heading_age = link.speed_age = MAX_LINK_AGE
-    return link_index
-
-
-@kernel
-def age_links(slot: Record, frame_count: int) -> None:
-    """Make the slot's links frame_count frames older."""
-    for index in range(slot.link_count):
-        link = slot.links[index]
-        link.age = min(link.age + frame_count, MAX_LINK_AGE)
-        link.alive_age = min(link.alive_age + frame_count, MAX_LINK_AGE)
-        link.heading_age = min(link.heading_age + frame_count, MAX_LINK_AGE)
-        link.speed_age = min(link.speed_age + frame_count, MAX_LINK_AGE)
+    link = get_link(links, slot_index, link_index)
+    clear_record(link)
+    link.token_index = token.index
+    link.frame = link.heading_frame = link.speed_frame = frame - MAX_LINK_AGE
+    return int(link_index)

@@ -11,8 +11,11 @@ from polefuse.fusion.geometry import (
     rotate_vector,
     wrap_angle,
 )
-from polefuse.fusion.slots import AX, AY, HEADING, STATE_SIZE, VX, VY, YAW_RATE, Record, X, Y
-from polefuse.jit import kernel
+from polefuse.fusion.slots import AX, AY, ENTRY, HEADING, STATE_SIZE, VX, VY, YAW_RATE, Record, X
+from polefuse.jit import internal_kernel
+from polefuse.simd.blocks import Block, allocate_rows
+from polefuse.simd.functions import compute_angle, compute_direction
+from polefuse.simd.vectors import Mask, Value, Vector, convert_to_floats, select_lanes
 
 UNKNOWN_HEADING_VARIANCE: Final = 3.0
 # Above this variance the heading says too little about the direction of travel to linearize.
@@ -23,155 +26,175 @@ _MIN_YAW_NOISE_SHARE: Final = 0.002
 
 # A measurement is a weighted sum of four state components.
 Indices = tuple[int, int, int, int]
-Weights = tuple[float, float, float, float]
+Weights = tuple[Vector, Vector, Vector, Vector]
+# An update removes at most this share of a variance, which exceeds the rounding error of float32
+# and so keeps the covariance positive definite.
+_MAX_VARIANCE_REDUCTION: Final = 0.99998
 
 
-@kernel
-def project_block(slot: Record, first: int, x: float, y: float) -> float:
+@internal_kernel
+def project_variance(slot: Record | Block, first: int, x: Value, y: Value) -> Value:
     """Return the variance of x * state[first] + y * state[first + 1]."""
     covariance, second = slot.covariance, first + 1
-    xx, xy, yy = covariance[first, first], covariance[first, second], covariance[second, second]
-    return project_covariance(xx, xy, yy, x, y)
+    xx, yy = covariance[ENTRY[first, first]], covariance[ENTRY[second, second]]
+    return abs(project_covariance(xx, covariance[ENTRY[first, second]], yy, x, y))
 
 
-@kernel
-def _multiply_column(slot: Record, column: int, indices: Indices, weights: Weights) -> float:
-    covariance = slot.covariance
-    return float(
-        weights[0] * covariance[indices[0], column]
-        + weights[1] * covariance[indices[1], column]
-        + weights[2] * covariance[indices[2], column]
-        + weights[3] * covariance[indices[3], column]
+@internal_kernel
+def _multiply_column(covariance: Block, column: int, indices: Indices, weights: Weights) -> Vector:
+    return (
+        weights[0] * covariance[ENTRY[indices[0], column]]
+        + weights[1] * covariance[ENTRY[indices[1], column]]
+        + weights[2] * covariance[ENTRY[indices[2], column]]
+        + weights[3] * covariance[ENTRY[indices[3], column]]
     )
 
 
-@kernel
-def compute_predicted_variance(slot: Record, indices: Indices, weights: Weights) -> float:
+@internal_kernel
+def compute_predicted_variance(covariance: Block, indices: Indices, weights: Weights) -> Vector:
     """Return the variance of the sum of weights * state[indices]."""
-    variance = 0.0
-    for term in range(len(indices)):
-        variance += weights[term] * _multiply_column(slot, indices[term], indices, weights)
-    return variance
-
-
-@kernel
-def apply_measurement(
-    slot: Record, indices: Indices, weights: Weights, innovation: float, noise_variance: float
-) -> None:
-    """Update the filter with one scalar measurement of the sum of weights * state[indices]."""
-    # A tuple stays in registers, whereas an array would be allocated on the heap.
-    cross_covariance = (
-        _multiply_column(slot, X, indices, weights),
-        _multiply_column(slot, Y, indices, weights),
-        _multiply_column(slot, VX, indices, weights),
-        _multiply_column(slot, VY, indices, weights),
-        _multiply_column(slot, AX, indices, weights),
-        _multiply_column(slot, AY, indices, weights),
-        _multiply_column(slot, HEADING, indices, weights),
-        _multiply_column(slot, YAW_RATE, indices, weights),
+    return abs(
+        weights[0] * _multiply_column(covariance, indices[0], indices, weights)
+        + weights[1] * _multiply_column(covariance, indices[1], indices, weights)
+        + weights[2] * _multiply_column(covariance, indices[2], indices, weights)
+        + weights[3] * _multiply_column(covariance, indices[3], indices, weights)
     )
-    precision = 1 / (compute_predicted_variance(slot, indices, weights) + noise_variance)
+
+
+@internal_kernel
+def apply_measurement(
+    state: Block,
+    covariance: Block,
+    indices: Indices,
+    weights: Weights,
+    innovation: Vector,
+    noise_variance: Vector,
+) -> None:
+    """Update the filter with one scalar measurement of the sum of weights * state[indices].
+
+    A lane whose noise_variance is infinite stays unchanged.
+    """
+    cross_covariance = allocate_rows(STATE_SIZE)
+    for row in range(STATE_SIZE):
+        cross_covariance[row] = _multiply_column(covariance, row, indices, weights)
+    variance = compute_predicted_variance(covariance, indices, weights)
+    precision = 1 / (variance / _MAX_VARIANCE_REDUCTION + noise_variance)
     for row in range(STATE_SIZE):
         gain = cross_covariance[row] * precision
-        slot.state[row] += gain * innovation
-        for column in range(STATE_SIZE):
-            slot.covariance[row, column] -= gain * cross_covariance[column]
+        state[row] += gain * innovation
+        for column in range(row + 1):
+            covariance[ENTRY[row, column]] -= gain * cross_covariance[column]
 
 
-@kernel
-def reset_heading(slot: Record, heading_rad: float, variance: float) -> None:
-    """Replace the heading with one that is independent of the rest of the state."""
+@internal_kernel
+def reset_heading(slot: Block, is_reset: Mask, heading_rad: Vector, variance: Vector) -> None:
+    """Where is_reset, replace the heading with one that is independent of the other states."""
     for index in range(STATE_SIZE):
-        slot.covariance[HEADING, index] = slot.covariance[index, HEADING] = 0.0
-    slot.state[HEADING], slot.covariance[HEADING, HEADING] = heading_rad, variance
-    slot.cosine, slot.sine = math.cos(heading_rad), math.sin(heading_rad)
-    slot.has_heading = variance < UNKNOWN_HEADING_VARIANCE
+        entry = ENTRY[HEADING, index]
+        replacement = variance * (index == HEADING)
+        slot.covariance[entry] = select_lanes(is_reset, replacement, slot.covariance[entry])
+    slot.state[HEADING] = select_lanes(is_reset, heading_rad, slot.state[HEADING])
+    cosine, sine = compute_direction(heading_rad)
+    slot.cosine = select_lanes(is_reset, cosine, slot.cosine)
+    slot.sine = select_lanes(is_reset, sine, slot.sine)
+    slot.has_heading = select_lanes(is_reset, variance < UNKNOWN_HEADING_VARIANCE, slot.has_heading)
 
 
-@kernel
-def add_impulse_noise(slot: Record, index: int, rate_index: int, variance: float) -> None:
+@internal_kernel
+def add_impulse_noise(covariance: Block, index: int, rate_index: int, variance: Vector) -> None:
     """Allow for a jump of state[index] during the previous frame period."""
-    slot.covariance[index, index] += variance
-    slot.covariance[index, rate_index] += variance / FRAME_PERIOD_S
-    slot.covariance[rate_index, index] += variance / FRAME_PERIOD_S
-    slot.covariance[rate_index, rate_index] += variance / FRAME_PERIOD_S**2
+    covariance[ENTRY[index, index]] += variance
+    covariance[ENTRY[index, rate_index]] += variance / FRAME_PERIOD_S
+    covariance[ENTRY[rate_index, rate_index]] += variance / FRAME_PERIOD_S**2
 
 
-@kernel
-def _add_component(slot: Record, target: int, source: int, factor: float) -> None:
+@internal_kernel
+def _add_component(slot: Block, target: int, source: int, factor: float) -> None:
     """Apply state[target] += factor * state[source] to the mean and the covariance."""
+    covariance = slot.covariance
     slot.state[target] += factor * slot.state[source]
+    variance = covariance[ENTRY[target, target]] + factor * covariance[ENTRY[target, source]]
     for index in range(STATE_SIZE):
-        slot.covariance[target, index] += factor * slot.covariance[source, index]
-    for index in range(STATE_SIZE):
-        slot.covariance[index, target] += factor * slot.covariance[index, source]
+        covariance[ENTRY[target, index]] += factor * covariance[ENTRY[source, index]]
+    covariance[ENTRY[target, target]] = variance + factor * covariance[ENTRY[target, source]]
 
 
-@kernel
-def _mix_by_class(slot: Record, vehicle_value: float, pedestrian_value: float) -> float:
-    share: float = slot.estimate.class_probabilities[PEDESTRIAN]
+@internal_kernel
+def _scale_component(slot: Block, target: int, factor: Vector) -> None:
+    """Apply state[target] *= factor to the mean and the covariance."""
+    slot.state[target] *= factor
+    slot.covariance[ENTRY[target, target]] *= factor
+    for index in range(STATE_SIZE):
+        slot.covariance[ENTRY[target, index]] *= factor
+
+
+@internal_kernel
+def _mix_by_class(slot: Block, vehicle_value: Value, pedestrian_value: float) -> Vector:
+    share = slot.estimate.class_probabilities[PEDESTRIAN]
     return vehicle_value + share * (pedestrian_value - vehicle_value)
 
 
-@kernel
-def _diffuse_acceleration(slot: Record, parameters: Record) -> None:
+@internal_kernel
+def _diffuse_acceleration(slot: Block, parameters: Record) -> None:
     retention = _mix_by_class(
         slot,
         parameters.vehicle_acceleration_retention,
         parameters.pedestrian_acceleration_retention,
     )
     for index in range(AX, AY + 1):
-        _add_component(slot, index, index, retention - 1)
+        _scale_component(slot, index, retention)
     along = _mix_by_class(
         slot, parameters.vehicle_acceleration_noise, parameters.pedestrian_acceleration_noise
     )
     across = _mix_by_class(
         slot, parameters.vehicle_lateral_noise, parameters.pedestrian_lateral_noise
     )
-    across = across if slot.has_heading else along
+    across = select_lanes(slot.has_heading > 0, across, along)
     xx, xy, yy = rotate_covariance(along, 0.0, across, slot.cosine, slot.sine)
-    slot.covariance[AX, AX] += xx
-    slot.covariance[AX, AY] += xy
-    slot.covariance[AY, AX] += xy
-    slot.covariance[AY, AY] += yy
+    slot.covariance[ENTRY[AX, AX]] += xx
+    slot.covariance[ENTRY[AX, AY]] += xy
+    slot.covariance[ENTRY[AY, AY]] += yy
 
 
-@kernel
-def _diffuse_yaw_rate(slot: Record, parameters: Record) -> None:
+@internal_kernel
+def _diffuse_yaw_rate(slot: Block, parameters: Record) -> None:
     retention = _mix_by_class(
         slot, parameters.vehicle_yaw_rate_retention, parameters.pedestrian_yaw_rate_retention
     )
-    _add_component(slot, YAW_RATE, YAW_RATE, retention - 1)
+    _scale_component(slot, YAW_RATE, retention)
     ratio = (slot.state[VX] ** 2 + slot.state[VY] ** 2) / _TURNING_SPEED_M_S**2
     share = _MIN_YAW_NOISE_SHARE + 2 * ratio / (1 + ratio * ratio)
-    slot.covariance[YAW_RATE, YAW_RATE] += _mix_by_class(
+    slot.covariance[ENTRY[YAW_RATE, YAW_RATE]] += _mix_by_class(
         slot, share * parameters.vehicle_yaw_rate_noise, parameters.pedestrian_yaw_rate_noise
     )
 
 
-@kernel
-def constrain_sideslip(slot: Record, parameters: Record) -> None:
-    """Apply the pseudo-measurement that the velocity across the heading is 0."""
-    heading_variance = slot.covariance[HEADING, HEADING]
-    if heading_variance > _MAX_USABLE_HEADING_VARIANCE:
-        vx, vy = slot.state[VX], slot.state[VY]
-        velocity_variance = slot.covariance[VX, VX] + slot.covariance[VY, VY]
-        if velocity_variance < (vx * vx + vy * vy) * _MAX_USABLE_HEADING_VARIANCE / 2:
-            reset_heading(slot, math.atan2(vy, vx), _MAX_USABLE_HEADING_VARIANCE / 2)
-        elif heading_variance > UNKNOWN_HEADING_VARIANCE:
-            reset_heading(slot, slot.state[HEADING], UNKNOWN_HEADING_VARIANCE)
-        return
-    cosine, sine = math.cos(slot.state[HEADING]), math.sin(slot.state[HEADING])
-    slot.cosine, slot.sine = cosine, sine
-    along, across = rotate_vector(slot.state[VX], slot.state[VY], cosine, -sine)
-    linearization_variance = heading_variance * project_block(slot, VX, cosine, sine)
-    variance = parameters.sideslip_variance + linearization_variance
-    indices = (VX, VY, HEADING, YAW_RATE)
-    apply_measurement(slot, indices, (-sine, cosine, -along, 0.0), -across, variance)
+@internal_kernel
+def constrain_sideslip(slot: Block, is_selected: Mask, parameters: Record) -> None:
+    """Where is_selected, apply the pseudo-measurement that the velocity across the heading is 0."""
+    state, covariance = slot.state, slot.covariance
+    vx, vy, heading_variance = state[VX], state[VY], covariance[ENTRY[HEADING, HEADING]]
+    is_usable = is_selected & (heading_variance <= _MAX_USABLE_HEADING_VARIANCE)
+    velocity_variance = covariance[ENTRY[VX, VX]] + covariance[ENTRY[VY, VY]]
+    is_moving = velocity_variance < (vx * vx + vy * vy) * _MAX_USABLE_HEADING_VARIANCE / 2
+    reset_heading(
+        slot,
+        is_selected & ~is_usable & (is_moving | (heading_variance > UNKNOWN_HEADING_VARIANCE)),
+        select_lanes(is_moving, compute_angle(vx, vy), state[HEADING]),
+        select_lanes(is_moving, _MAX_USABLE_HEADING_VARIANCE / 2, UNKNOWN_HEADING_VARIANCE),
+    )
+    cosine, sine = compute_direction(state[HEADING])
+    slot.cosine = select_lanes(is_usable, cosine, slot.cosine)
+    slot.sine = select_lanes(is_usable, sine, slot.sine)
+    along, across = rotate_vector(vx, vy, cosine, -sine)
+    linearization_variance = heading_variance * project_variance(slot, VX, cosine, sine)
+    noise = select_lanes(is_usable, parameters.sideslip_variance + linearization_variance, math.inf)
+    indices, weights = (VX, VY, HEADING, YAW_RATE), (-sine, cosine, -along, convert_to_floats(0.0))
+    apply_measurement(state, covariance, indices, weights, -across, noise)
 
 
-@kernel
-def predict_motion(slot: Record, parameters: Record) -> None:
+@internal_kernel
+def predict_motion(slot: Block, parameters: Record) -> None:
     """Advance the filter by one frame.
 
     Noise enters only the acceleration and the yaw rate, before they are integrated. The previous
@@ -185,21 +208,20 @@ def predict_motion(slot: Record, parameters: Record) -> None:
         _add_component(slot, X + axis, VX + axis, FRAME_PERIOD_S / 2)
     _add_component(slot, HEADING, YAW_RATE, FRAME_PERIOD_S)
     slot.state[HEADING] = wrap_angle(slot.state[HEADING])
-    constrain_sideslip(slot, parameters)
 
 
-@kernel
-def update_rest_position(slot: Record, frame: int, parameters: Record) -> None:
+@internal_kernel
+def update_rest_position(slot: Block, parameters: Record) -> None:
     """Fold this frame's tokens into the position that the object has if it is stationary."""
-    frame_count = frame - slot.rest_frame
-    slot.rest_frame = frame
+    frame_count = slot.update_frame - slot.rest_frame
+    slot.rest_frame = slot.update_frame
     squared_speed = slot.state[VX] ** 2 + slot.state[VY] ** 2
-    velocity_variance = slot.covariance[VX, VX] + slot.covariance[VY, VY]
+    velocity_variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
     travel_m2 = max(0.0, squared_speed - 2 * velocity_variance) * FRAME_PERIOD_S**2
     noise = frame_count * (parameters.rest_noise + parameters.rest_travel_noise * travel_m2)
-    covariance, precision = slot.rest_covariance_m2, slot.frame_precision
+    covariance, precision = slot.rest_covariance_m2, slot.sums.precision
     xx, xy, yy = invert_covariance(covariance[0] + noise, covariance[1], covariance[2] + noise)
     xx, xy, yy = invert_covariance(xx + precision[0], xy + precision[1], yy + precision[2])
     covariance[0], covariance[1], covariance[2] = xx, xy, yy
-    slot.rest_xy_m[0] += xx * slot.frame_information[0] + xy * slot.frame_information[1]
-    slot.rest_xy_m[1] += xy * slot.frame_information[0] + yy * slot.frame_information[1]
+    slot.rest_xy_m[0] += xx * slot.sums.information[0] + xy * slot.sums.information[1]
+    slot.rest_xy_m[1] += xy * slot.sums.information[0] + yy * slot.sums.information[1]

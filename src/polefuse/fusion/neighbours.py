@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 from polefuse.constants import BUS, CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_vector
 from polefuse.fusion.grid import SlotGrid, find_neighbours
-from polefuse.fusion.links import find_link
-from polefuse.fusion.slots import HEADING, NO_LINK, Record, SlotTable, X, Y
-from polefuse.jit import kernel
+from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.slots import ENTRY, HEADING, NO_LINK, Record, RecordArray, SlotTable, X, Y
+from polefuse.jit import internal_kernel, kernel
 
 _NEIGHBOUR_RADIUS_M: Final = 8.0
 _MIN_EXISTENCE: Final = 0.05
@@ -22,7 +22,7 @@ _MIN_DUPLICATE_PROBABILITY: Final = 0.08
 _PARALLEL_SINE: Final = 0.25
 
 
-@kernel
+@internal_kernel
 def _get_vehicle_probability(slot: Record) -> float:
     probability = 0.0
     for index in range(BUS + 1):
@@ -30,12 +30,12 @@ def _get_vehicle_probability(slot: Record) -> float:
     return probability
 
 
-@kernel
-def _get_strength(slot: Record, features: Record) -> float:
-    return float(slot.estimate.existence + features.recent_pole_count / 4 + features.age / 8)
+@internal_kernel
+def _get_strength(slot: Record, context: Record) -> float:
+    return float(slot.estimate.existence + context.recent_pole_count / 4 + context.age / 8)
 
 
-@kernel
+@internal_kernel
 def _measure_body_distance(slot: Record, other: Record) -> float:
     """Return the offset of slot's centre from other's, which is 1 on the edge of other's box."""
     offset_x, offset_y = slot.state[X] - other.state[X], slot.state[Y] - other.state[Y]
@@ -44,7 +44,7 @@ def _measure_body_distance(slot: Record, other: Record) -> float:
     return float(2 * max(abs(along) / length_m, abs(across) / width_m))
 
 
-@kernel
+@internal_kernel
 def _is_duplicate_vehicle(slot: Record, other: Record) -> bool:
     """Return whether slot lies where no vehicle other than the stronger slot can be."""
     probability = _get_vehicle_probability(slot) * _get_vehicle_probability(other)
@@ -52,45 +52,48 @@ def _is_duplicate_vehicle(slot: Record, other: Record) -> bool:
     return probability > _MIN_DUPLICATE_PROBABILITY and _measure_body_distance(slot, other) < limit
 
 
-@kernel
-def _count_shared_poles(first: Record, second: Record) -> int:
+@internal_kernel
+def _count_shared_poles(table: SlotTable, first_index: int, second_index: int) -> int:
     """Return how many poles see both slots in this frame, which shows that they are distinct."""
-    count = 0
+    first, frame, count = table.slots[first_index], table.counters[0].frame, 0
     for first_link in range(first.link_count):
-        second_link = find_link(second, first.link_pole_rows[first_link])
-        if second_link != NO_LINK and first.links[first_link].alive_age == 0:
-            count += second.links[second_link].alive_age == 0
+        second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
+        is_seen = get_link(table.links, first_index, first_link).alive_frame == frame
+        if is_seen and second_link != NO_LINK:
+            count += get_link(table.links, second_index, second_link).alive_frame == frame
     return count
 
 
-@kernel
-def _describe_neighbour(features: Record, slot: Record, other: Record, distance_m2: float) -> float:
+@internal_kernel
+def _describe_neighbour(context: Record, slot: Record, other: Record, distance_m2: float) -> float:
     """Add other to the slot's inputs, and return how much it resembles a duplicate, in [0, 1]."""
     similarity = 0.0
     for index in range(CLASS_COUNT):
         probability = slot.estimate.class_probabilities[index]
         similarity += probability * other.estimate.class_probabilities[index]
     existence = other.estimate.existence
-    features.crowding += existence * similarity / (2 + distance_m2 / 8)
+    context.crowding += existence * similarity / (2 + distance_m2 / 8)
     overlap = existence * max(0.0, 2 - _measure_body_distance(slot, other))
-    features.body_overlap = max(features.body_overlap, overlap)
+    context.body_overlap = max(context.body_overlap, overlap)
     # Nearly parallel vehicles are usually exactly parallel, whatever the road's direction.
     cosine, sine = rotate_vector(other.cosine, other.sine, slot.cosine, -slot.sine)
     if abs(sine) < _PARALLEL_SINE:
         weight = existence * (1 - other.estimate.class_probabilities[PEDESTRIAN])
-        weight /= 1 + other.covariance[HEADING, HEADING] / 0.003
-        features.flow_weight += weight / 2
-        features.flow_heading += 10 * weight * sine * math.copysign(1.0, cosine)
-    spread_m2 = 1 + slot.covariance[X, X] + slot.covariance[Y, Y]
+        weight /= 1 + other.covariance[ENTRY[HEADING, HEADING]] / 0.003
+        context.flow_weight += weight / 2
+        context.flow_heading += 10 * weight * sine * math.copysign(1.0, cosine)
+    spread_m2 = 1 + slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]
     return float(existence * (1 + 3 * similarity) / 4 / (1 + distance_m2 / spread_m2))
 
 
 @kernel
-def relate_slots(table: SlotTable, grid: SlotGrid, slot_indices: NDArray[np.int64]) -> None:
+def relate_slots(
+    table: SlotTable, contexts: RecordArray, grid: SlotGrid, slot_indices: NDArray[np.int32]
+) -> None:
     """Fill the inputs that describe each slot's surroundings, and remove duplicate vehicles."""
     slots = table.slots
     for index in slot_indices:
-        slot, features = slots[index], table.features[index]
+        slot, context = slots[index], contexts[index]
         x_m, y_m = slot.state[X], slot.state[Y]
         nearest_index, largest_proximity = index, 0.0
         for neighbour in range(
@@ -101,13 +104,13 @@ def relate_slots(table: SlotTable, grid: SlotGrid, slot_indices: NDArray[np.int6
             if other_index == index or not other.is_active:
                 continue
             distance_m2 = (other.state[X] - x_m) ** 2 + (other.state[Y] - y_m) ** 2
-            proximity = 2 * _describe_neighbour(features, slot, other, distance_m2)
-            if _get_strength(other, table.features[other_index]) >= _get_strength(slot, features):
-                features.stronger_proximity = max(features.stronger_proximity, proximity)
+            proximity = 2 * _describe_neighbour(context, slot, other, distance_m2)
+            if _get_strength(other, contexts[other_index]) >= _get_strength(slot, context):
+                context.stronger_proximity = max(context.stronger_proximity, proximity)
                 slot.is_active &= not _is_duplicate_vehicle(slot, other)
             else:
-                features.weaker_proximity = max(features.weaker_proximity, proximity)
+                context.weaker_proximity = max(context.weaker_proximity, proximity)
             if proximity > largest_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
                 nearest_index, largest_proximity = other_index, proximity
         if nearest_index != index:
-            features.shared_pole_count = _count_shared_poles(slot, slots[nearest_index]) / 2
+            context.shared_pole_count = _count_shared_poles(table, index, nearest_index) / 2

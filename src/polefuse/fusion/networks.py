@@ -2,32 +2,37 @@
 
 import base64
 import binascii
-import functools
-import importlib
 import math
 from collections.abc import Mapping
 from typing import Any, Final, NamedTuple
 
 import msgspec
 import numpy as np
-import threadpoolctl
 from numpy.typing import NDArray
 
 from polefuse.errors import InputError
-from polefuse.fusion.hazards import PAIR_FEATURE_DTYPE, PAIR_OUTPUT_COUNT
+from polefuse.fusion.pair_features import (
+    FORECAST_OUTPUT,
+    HAZARD_OUTPUT,
+    PAIR_FEATURE_DTYPE,
+    PAIR_OUTPUT_COUNT,
+)
 from polefuse.fusion.slots import FEATURE_DTYPE, OUTPUT_DTYPE
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
+from polefuse.simd.blocks import Block, allocate_rows, view_columns
+from polefuse.simd.vectors import Vector
 
 Matrix = NDArray[np.float32]
 
 FEATURE_COUNT: Final = FEATURE_DTYPE.itemsize // 4
 OUTPUT_COUNT: Final = OUTPUT_DTYPE.itemsize // 4
 PAIR_FEATURE_COUNT: Final = PAIR_FEATURE_DTYPE.itemsize // 4
-_IS_NEW_COLUMN: Final = (FEATURE_DTYPE.names or ()).index("is_new")
 HIDDEN_WIDTH: Final = 64
 MEMORY_WIDTH: Final = 32
-# The activations of this many slots stay in the first- and second-level caches.
-_BLOCK_ROWS: Final = 96
+# This many independent sums hide the latency of a multiply-add, and fit in registers.
+_TILE_WIDTH: Final = 8
+_JOINED_WIDTH: Final = HIDDEN_WIDTH + MEMORY_WIDTH
+_ACTIVATION_WIDTH: Final = max(HIDDEN_WIDTH, 2 * MEMORY_WIDTH)
 
 
 class Networks(NamedTuple):
@@ -78,78 +83,61 @@ def decode_networks(encoded: Mapping[str, Any] | None) -> Networks:
     return Networks(*layers)
 
 
-@kernel
-def _apply_layer(layer: Matrix, inputs: Matrix, floor: float, out: Matrix) -> None:
-    """Write max(floor, inputs @ weights + bias) to the first columns of out."""
-    products, bias = np.dot(inputs, layer[:-1]), layer[len(layer) - 1]
-    for row in range(len(products)):
-        for column in range(len(bias)):
-            out[row, column] = max(products[row, column] + bias[column], np.float32(floor))
+def tile_networks(networks: Networks) -> Networks:
+    """Return each layer as [tile, input + 1, _TILE_WIDTH], the order in which kernels read it."""
+    layers = []
+    for layer in networks:
+        padded = np.pad(layer, ((0, 0), (0, -layer.shape[1] % _TILE_WIDTH)))
+        layers.append(padded.reshape(len(layer), -1, _TILE_WIDTH).transpose(1, 0, 2).copy())
+    return Networks(*layers)
 
 
-@kernel
-def _load_rows(source: Matrix, rows: NDArray[np.int64], out: Matrix) -> None:
-    """Copy source[rows] to the last columns of out."""
-    for index in range(len(rows)):
-        values, target = source[rows[index]], out[index][out.shape[1] - source.shape[1] :]
-        for column in range(len(values)):
-            target[column] = values[column]
+@internal_kernel
+def _apply_layer(layer: Matrix, inputs: Block, floor: float, out: Block) -> None:
+    """Write max(floor, inputs @ weights + bias) to out, in whole tiles."""
+    input_count = layer.shape[1] - 1
+    for tile in range(len(layer)):
+        sums = allocate_rows(_TILE_WIDTH)
+        for row in range(input_count):
+            for column in range(_TILE_WIDTH):
+                sums[column] += inputs[row] * layer[tile, row, column]
+        for column in range(_TILE_WIDTH):
+            value = sums[column] + layer[tile, input_count, column]
+            out[tile * _TILE_WIDTH + column] = max(value, floor)
 
 
-@kernel
-def _update_memory(
-    activations: Matrix, joined: Matrix, rows: NDArray[np.int64], memory: Matrix
-) -> None:
-    """Apply a gated update. x / sqrt(1 + x * x) replaces tanh because it vectorizes."""
-    one, half, values = np.float32(1), np.float32(0.5), activations.reshape(-1)
-    for index in range(len(values)):
-        values[index] /= math.sqrt(one + values[index] * values[index])
-    for index in range(len(rows)):
-        state = memory[rows[index]]
-        for column in range(len(state)):
-            gate = half + half * activations[index, column]
-            state[column] += gate * (activations[index, MEMORY_WIDTH + column] - state[column])
-    _load_rows(memory, rows, joined)
+@internal_kernel
+def _squash_value(value: Vector) -> Vector:
+    """Return a sigmoid in (-1, 1) that is cheaper than tanh."""
+    return value / math.sqrt(1 + value * value)
 
 
-@kernel
-def apply_slot_network(
-    networks: Networks, features: Matrix, memory: Matrix, slot_indices: NDArray[np.int64]
-) -> Matrix:
-    """Return [len(slot_indices), OUTPUT_COUNT], and update those rows of memory."""
-    outputs = np.empty((len(slot_indices), OUTPUT_COUNT), np.float32)
-    for start in range(0, len(slot_indices), _BLOCK_ROWS):
-        rows = slot_indices[start : start + _BLOCK_ROWS]
-        inputs = np.empty((len(rows), FEATURE_COUNT), np.float32)
-        joined = np.empty((len(rows), HIDDEN_WIDTH + MEMORY_WIDTH), np.float32)
-        activations = np.empty((len(rows), 2 * MEMORY_WIDTH), np.float32)
-        hidden = np.empty((len(rows), HIDDEN_WIDTH), np.float32)
-        _load_rows(features, rows, inputs)
-        for row in rows:
-            for column in range(MEMORY_WIDTH if features[row, _IS_NEW_COLUMN] else 0):
-                memory[row, column] = 0
-        _apply_layer(networks.slot_input, inputs, 0.0, joined)
-        _load_rows(memory, rows, joined)
-        _apply_layer(networks.slot_memory, joined, -math.inf, activations)
-        _update_memory(activations, joined, rows, memory)
-        _apply_layer(networks.slot_hidden, joined, 0.0, hidden)
-        _apply_layer(networks.slot_output, hidden, -math.inf, outputs[start:])
-    return outputs
+@internal_kernel
+def apply_slot_network(networks: Networks, features: Block, memory: Block, outputs: Block) -> None:
+    """Fill outputs and update memory. networks is tiled, and blocks are from view_columns."""
+    joined = view_columns(allocate_rows(_JOINED_WIDTH))
+    activations = view_columns(allocate_rows(_ACTIVATION_WIDTH))
+    _apply_layer(networks.slot_input, features, 0.0, joined)
+    for column in range(MEMORY_WIDTH):
+        joined[HIDDEN_WIDTH + column] = memory[column]
+    _apply_layer(networks.slot_memory, joined, -math.inf, activations)
+    for column in range(MEMORY_WIDTH):
+        gate = 0.5 + 0.5 * _squash_value(activations[column])
+        candidate = _squash_value(activations[MEMORY_WIDTH + column])
+        memory[column] += gate * (candidate - memory[column])
+        joined[HIDDEN_WIDTH + column] = memory[column]
+    _apply_layer(networks.slot_hidden, joined, 0.0, activations)
+    _apply_layer(networks.slot_output, activations, -math.inf, joined)
+    for column in range(OUTPUT_COUNT):
+        outputs[column] = joined[column]
 
 
-@kernel
-def apply_pair_network(networks: Networks, features: Matrix) -> Matrix:
-    """Return [pair, PAIR_OUTPUT_COUNT]: corrections to each pair's baseline log-odds."""
-    hidden = np.empty((len(features), HIDDEN_WIDTH), np.float32)
-    outputs = np.empty((len(features), PAIR_OUTPUT_COUNT), np.float32)
-    _apply_layer(networks.pair_input, features, 0.0, hidden)
-    _apply_layer(networks.pair_hidden, hidden, 0.0, hidden)
-    _apply_layer(networks.pair_output, hidden, -math.inf, outputs)
-    return outputs
-
-
-@functools.cache
-def disable_blas_threads() -> None:
-    """Keep matrix products on the calling thread, because idle BLAS threads spin."""
-    importlib.import_module("scipy.linalg.cython_blas")  # the library that kernels call
-    threadpoolctl.threadpool_limits(1, "blas")
+@internal_kernel
+def apply_pair_network(networks: Networks, features: Block) -> tuple[Vector, Vector]:
+    """Return the corrections to the baseline log-odds of a hazard and of a forecast."""
+    first = view_columns(allocate_rows(HIDDEN_WIDTH))
+    second = view_columns(allocate_rows(HIDDEN_WIDTH))
+    _apply_layer(networks.pair_input, features, 0.0, first)
+    _apply_layer(networks.pair_hidden, first, 0.0, second)
+    _apply_layer(networks.pair_output, second, -math.inf, first)
+    return first[HAZARD_OUTPUT], first[FORECAST_OUTPUT]

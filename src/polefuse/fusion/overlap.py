@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.fusion.collision import Box, compute_gaps
+from polefuse.fusion.collision import Box, compute_gap
 from polefuse.fusion.geometry import (
     compress_value,
     compute_log_odds,
@@ -14,7 +14,10 @@ from polefuse.fusion.geometry import (
     rotate_vector,
 )
 from polefuse.fusion.slots import Record, RecordArray
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
+from polefuse.simd.blocks import Block
+from polefuse.simd.functions import compute_log
+from polefuse.simd.vectors import Vector, convert_to_floats
 
 _SIZE_SIGMA: Final = 0.058  # relative to the nominal size
 _GAP_SMOOTHING_M: Final = 0.08
@@ -29,22 +32,24 @@ def _draw_samples() -> RecordArray:
     uniform = np.outer(np.arange(1, half_count + 1), steps) % 1
     left, _, right = np.linalg.svd(np.vectorize(NormalDist().inv_cdf)(uniform), full_matrices=False)
     half = math.sqrt(half_count) * left @ right
-    return np.vstack([half, -half]).view([(name, np.float64) for name in _SAMPLE_FIELDS])
+    return np.vstack([half, -half], dtype=np.float32).view(
+        [(name, np.float32) for name in _SAMPLE_FIELDS]
+    )
 
 
 ERROR_SAMPLES: Final = _draw_samples()
 
 
-@kernel
-def build_box(estimate: Record, elapsed_s: float) -> Box:
+@internal_kernel
+def build_box(estimate: Block, elapsed_s: float) -> Box:
     vx, vy = estimate.vx_m_s, estimate.vy_m_s
     x_m, y_m = estimate.x_m + elapsed_s * vx, estimate.y_m + elapsed_s * vy
     half_length_m, half_width_m = estimate.length_m / 2, estimate.width_m / 2
     return Box(x_m, y_m, vx, vy, estimate.cosine, estimate.sine, half_length_m, half_width_m)
 
 
-@kernel
-def _perturb_box(estimate: Record, sample: Record) -> Box:
+@internal_kernel
+def _perturb_box(estimate: Block, sample: Record) -> Box:
     """Return a possible true box. One error turns both its heading and its velocity."""
     cosine, sine = estimate.cosine, estimate.sine
     x_m, y_m = rotate_vector(
@@ -68,15 +73,13 @@ def _perturb_box(estimate: Record, sample: Record) -> Box:
     )
 
 
-@kernel
-def estimate_overlap(
-    features: Record, vehicle: Record, other: Record, samples: RecordArray
-) -> float:
+@internal_kernel
+def estimate_overlap(features: Block, vehicle: Block, other: Block, samples: RecordArray) -> Vector:
     """Return the probability that the boxes overlap within the horizon, and describe the gap."""
-    probability = gap_sum = squared_sum = 0.0
+    probability = gap_sum = squared_sum = convert_to_floats(0.0)
     for index in range(_SAMPLE_COUNT):
         first = _perturb_box(vehicle, samples[index, 0])
-        gap_m = max(compute_gaps(first, _perturb_box(other, samples[index, 1])))
+        gap_m = compute_gap(first, _perturb_box(other, samples[index, 1]))
         probability += min(max(0.5 - gap_m / (4 * _GAP_SMOOTHING_M), 0.0), 1.0) / _SAMPLE_COUNT
         gap_sum += gap_m
         squared_sum += gap_m * gap_m
@@ -85,6 +88,6 @@ def estimate_overlap(
     # The samples resolve the centre of the distribution, and a logistic fit its tail.
     probability = (probability + compute_probability(-1.7 * mean_m / sigma_m)) / 2
     features.overlap_log_odds = compute_log_odds(probability) / 3
-    features.gap_mean, features.gap_sigma = compress_value(2 * mean_m), math.log(sigma_m) + 1
+    features.gap_mean, features.gap_sigma = compress_value(2 * mean_m), compute_log(sigma_m) + 1
     features.gap_ratio = compress_value(mean_m / sigma_m)
     return probability

@@ -55,7 +55,7 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     rest_travel_noise: Positive = 10.0
 
 
-PARAMETER_DTYPE = np.dtype([(name, np.float64) for name in FilterParameters.__struct_fields__])
+PARAMETER_DTYPE = np.dtype([(name, np.float32) for name in FilterParameters.__struct_fields__])
 
 
 def read_filter_parameters(values: Mapping[str, Any]) -> RecordArray:

@@ -1,5 +1,6 @@
 """What fusion knows about each pole: its pose, calibration and health."""
 
+import math
 from typing import Final
 
 import numpy as np
@@ -7,58 +8,69 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.interface import Coverage
-from polefuse.fusion.slots import RecordArray
-from polefuse.fusion.tokens import NO_ROW
-from polefuse.jit import kernel
+from polefuse.fusion.interface import NO_SLOT, Coverage
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.jit import internal_kernel
+from polefuse.simd.vectors import LANE_COUNT
 
 ROTATION_BIN_COUNT: Final = 25
 
+# The votes are padded to whole vectors with bins that stay 0.
+PADDED_BIN_COUNT: Final = 2 * LANE_COUNT
+
 POLE_DTYPE: Final = np.dtype(
     [
-        *((name, np.int64) for name in ("intersection_row", "token_start", "token_end")),
-        *((name, np.float64) for name in ("x_m", "y_m", "heading_rad")),  # as configured
-        # Estimated minus configured pose, and the direction of the estimated heading.
-        *((name, np.float64) for name in ("offset_x_m", "offset_y_m", "heading_error_rad")),
-        *((name, np.float64) for name in ("cosine", "sine")),
-        ("weight", np.float64),
-        *((name, np.float64) for name in ("offset_information", "rotation_information")),
-        ("rotation_votes", np.float64, ROTATION_BIN_COUNT),
-        *((name, np.float64) for name in ("repetition_evidence", "standstill_evidence")),
+        ("sent_mask", np.int64),  # bit i is set if this frame's batch has token index i
+        *((name, np.int64) for name in ("token_start", "token_end")),
+        ("intersection_row", np.int32),
+        ("weight", np.float32),
+        # The estimated pose.
+        *((name, np.float32) for name in ("x_m", "y_m", "heading_rad", "cosine", "sine")),
+        *((f"configured_{name}", np.float32) for name in ("x_m", "y_m", "heading_rad")),
+        # Estimated minus configured pose.
+        *((name, np.float32) for name in ("offset_x_m", "offset_y_m", "heading_error_rad")),
+        *((name, np.float32) for name in ("offset_information", "rotation_information")),
+        # The rotation with the most votes, and its lead, which is 0 for a small rotation.
+        *((name, np.float32) for name in ("best_rotation_rad", "rotation_lead")),
+        *((name, np.float32) for name in ("repetition_evidence", "standstill_evidence")),
         ("live_frame", np.int64),  # the newest frame that began with is_frozen false
         ("is_frozen", np.bool_),
-        # This frame's Coverage. A token that is in the batch counts as absent from other slots.
-        ("new_candidate_coverage", np.float64),
-        ("absent_tokens", np.float32, TOKENS_PER_POLE),
-        ("is_token_alive", np.uint8, TOKENS_PER_POLE),
-        # The slot that last fused each token index. It may have been reused since.
-        ("previous_slots", np.int32, TOKENS_PER_POLE),
+        ("rotation_votes", np.float32, PADDED_BIN_COUNT),
+        ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
+        # The slot that last fused each token index, or NO_SLOT. It may have been reused since.
+        ("slot_indices", np.int32, TOKENS_PER_POLE),
     ],
     align=True,
 )
 
 
-def create_poles(layout: SectorLayout) -> RecordArray:
+def create_poles(layout: SectorLayout, origin_xy_m: NDArray[np.float64]) -> RecordArray:
     """Return healthy poles at their configured poses."""
     poles = np.zeros(layout.pole_count, POLE_DTYPE)
     poles["intersection_row"] = layout.pole_intersection_rows
-    poles["x_m"], poles["y_m"] = layout.pole_xy_m.T
-    poles["heading_rad"] = layout.pole_heading_rad
-    poles["weight"] = 1
+    poles["configured_x_m"], poles["configured_y_m"] = (layout.pole_xy_m - origin_xy_m).T
+    poles["configured_heading_rad"] = layout.pole_heading_rad
+    poles["weight"], poles["slot_indices"] = 1, NO_SLOT
     return poles
 
 
-@kernel
-def store_coverage(poles: RecordArray, batch_rows: NDArray[np.int32], coverage: Coverage) -> None:
-    """Copy coverage to poles."""
-    for row in range(len(poles)):
-        pole = poles[row]
-        pole.new_candidate_coverage = coverage.new_candidates[row]
-        for index in range(TOKENS_PER_POLE):
-            is_sent = batch_rows[row, index] != NO_ROW
-            is_alive = coverage.is_token_alive[row, index] > is_sent
-            absence = max(coverage.absent_tokens[row, index], np.float32(is_sent))
-            pole.is_token_alive[index], pole.absent_tokens[index] = (
-                is_alive,
-                absence * (not is_alive),
-            )
+@internal_kernel
+def update_pose(pole: Record) -> None:
+    """Add the estimated errors to the configured pose."""
+    pole.x_m = pole.configured_x_m + pole.offset_x_m
+    pole.y_m = pole.configured_y_m + pole.offset_y_m
+    pole.heading_rad = pole.configured_heading_rad + pole.heading_error_rad
+    pole.cosine, pole.sine = math.cos(pole.heading_rad), math.sin(pole.heading_rad)
+
+
+@internal_kernel
+def read_coverage(
+    coverage: Coverage, pole: Record, pole_row: int, token_index: int
+) -> tuple[bool, float]:
+    """Return whether an index still holds its candidate, and the probability that it does not.
+
+    This is for a slot that did not take the token, so a token in the batch counts as absent.
+    """
+    is_sent = pole.sent_mask >> token_index & 1
+    is_alive = coverage.is_token_alive[pole_row, token_index] > is_sent
+    return is_alive, max(coverage.absent_tokens[pole_row, token_index], is_sent) * (not is_alive)

@@ -1,44 +1,45 @@
 """Selects each intersection's objects, hazards and tokens from the sector's slots."""
 
+import math
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.geometry import rotate_covariance
-from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.slots import RecordArray
-from polefuse.fusion.tokens import NO_ROW
-from polefuse.jit import kernel
-from polefuse.results.tables import HazardTable, ObjectTable
+from polefuse.constants import CYCLIST, PEDESTRIAN
+from polefuse.fusion.geometry import rotate_covariance, rotate_vector
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.jit import internal_kernel, kernel
+from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
+from polefuse.simd.vectors import find_lowest_bit
 
 # A result covers 40 m around the centre, plus a margin for position error.
 PUBLISHED_RADIUS_M: Final = 41.0
 MIN_OBJECT_SCORE: Final = 0.03
 MIN_HAZARD_SCORE: Final = 0.01
+_NO_ROW: Final = -1
 
 
 @kernel
 def select_objects(
-    slots: RecordArray, centres_xy_m: NDArray[np.float64]
-) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    slots: RecordArray, awake_indices: NDArray[np.int32], centres_xy_m: NDArray[np.float32]
+) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
     """Return the offsets and slot indices of all results. Close intersections share objects."""
-    candidates, positions = np.empty(len(slots), np.int64), np.empty((len(slots), 2))
-    candidate_count = 0
-    for index in range(len(slots)):
+    candidates = np.empty(len(awake_indices), np.int32)
+    positions, candidate_count = np.empty((len(awake_indices), 2), np.float32), 0
+    for index in awake_indices:
         estimate = slots[index].estimate
         candidates[candidate_count] = index
         positions[candidate_count, 0], positions[candidate_count, 1] = estimate.x_m, estimate.y_m
-        candidate_count += slots[index].is_active and estimate.score >= MIN_OBJECT_SCORE
+        candidate_count += slots[index].is_active & (estimate.score >= MIN_OBJECT_SCORE)
     offsets = np.empty(len(centres_xy_m) + 1, np.int64)
-    slot_indices = np.empty(candidate_count * len(centres_xy_m), np.int64)
+    slot_indices = np.empty(candidate_count * len(centres_xy_m), np.int32)
     offsets[0] = count = 0
     for row in range(len(centres_xy_m)):
+        centre_x_m, centre_y_m = centres_xy_m[row, 0], centres_xy_m[row, 1]
         for candidate in range(candidate_count):
-            x_m = positions[candidate, 0] - centres_xy_m[row, 0]
-            y_m = positions[candidate, 1] - centres_xy_m[row, 1]
-            slot_indices[count] = candidates[candidate]
+            x_m, y_m = positions[candidate, 0] - centre_x_m, positions[candidate, 1] - centre_y_m
+            slot_indices[np.uint64(count)] = candidates[candidate]
             count += x_m * x_m + y_m * y_m <= PUBLISHED_RADIUS_M**2
         offsets[row + 1] = count
     return offsets, slot_indices[:count]
@@ -47,8 +48,8 @@ def select_objects(
 @kernel
 def _fill_objects(
     slots: RecordArray,
-    slot_indices: NDArray[np.int64],
-    centres_xy_m: NDArray[np.float64],
+    slot_indices: NDArray[np.int32],
+    centres_xy_m: NDArray[np.float32],
     objects: ObjectTable,
 ) -> None:
     for intersection_row in range(len(centres_xy_m)):
@@ -72,8 +73,8 @@ def _fill_objects(
 def build_object_table(
     slots: RecordArray,
     offsets: NDArray[np.int64],
-    slot_indices: NDArray[np.int64],
-    centres_xy_m: NDArray[np.float64],
+    slot_indices: NDArray[np.int32],
+    centres_xy_m: NDArray[np.float32],
 ) -> ObjectTable:
     """Return the objects that select_objects chose."""
     count = len(slot_indices)
@@ -92,25 +93,63 @@ def build_object_table(
     return objects
 
 
-def build_hazard_table(pairs: RecordArray, intersection_count: int) -> HazardTable:
-    """Return the pairs whose score is at least MIN_HAZARD_SCORE."""
-    scores = pairs["score"]
-    (rows,) = (scores >= MIN_HAZARD_SCORE).nonzero()
-    return HazardTable(
-        offsets=pairs["intersection_row"][rows].searchsorted(np.arange(intersection_count + 1)),
-        object_ids=pairs["object_ids"][rows],
-        kinds=pairs["kind"][rows],
-        scores=scores[rows],
-        time_to_collision_s=pairs["time_to_collision_s"][rows],
-    )
+@internal_kernel
+def _classify_hazard(vehicle: Record, other: Record) -> int:
+    if other.class_index == PEDESTRIAN:
+        return HazardKind.PEDESTRIAN.value
+    if other.class_index == CYCLIST:
+        return HazardKind.CYCLIST.value
+    axis = vehicle.cosine, -vehicle.sine
+    cosine = rotate_vector(other.cosine, other.sine, *axis)[0]
+    across_m = rotate_vector(other.x_m - vehicle.x_m, other.y_m - vehicle.y_m, *axis)[1]
+    if abs(cosine) < math.cos(math.radians(30)):
+        return HazardKind.CROSSING.value
+    if cosine < 0:
+        return HazardKind.HEAD_ON.value
+    is_in_line = abs(across_m) < (vehicle.width_m + other.width_m) / 2
+    return HazardKind.REAR_END.value if is_in_line else HazardKind.SIDESWIPE.value
 
 
 @kernel
-def tabulate_token_slots(poles: RecordArray, tokens: RecordArray) -> NDArray[np.int64]:
-    """Return [pole, TOKENS_PER_POLE]: each token's slot, or NO_SLOT."""
-    token_slots = np.full((len(poles), TOKENS_PER_POLE), NO_SLOT, np.int64)
-    for token in tokens[: poles[len(poles) - 1].token_end]:
-        token_slots[token.pole_row, token.index] = token.slot_index
+def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) -> None:
+    row = 0
+    for pair in pairs:
+        if pair.score >= MIN_HAZARD_SCORE:
+            vehicle, other = slots[pair.vehicle_index], slots[pair.other_index]
+            hazards.object_ids[row, 0] = vehicle.object_id
+            hazards.object_ids[row, 1] = other.object_id
+            hazards.kinds[row] = _classify_hazard(vehicle.estimate, other.estimate)
+            hazards.scores[row] = pair.score
+            hazards.time_to_collision_s[row] = pair.time_to_collision_s
+            hazards.offsets[pair.intersection_row + 1] += 1
+            row += 1
+    for row in range(1, len(hazards.offsets)):
+        hazards.offsets[row] += hazards.offsets[row - 1]
+
+
+def build_hazard_table(
+    slots: RecordArray, pairs: RecordArray, count: int, intersection_count: int
+) -> HazardTable:
+    """Return the count pairs whose score is at least MIN_HAZARD_SCORE."""
+    hazards = HazardTable(
+        offsets=np.zeros(intersection_count + 1, np.int64),
+        object_ids=np.empty((count, 2), np.uint32),
+        kinds=np.empty(count, np.uint8),
+        scores=np.empty(count, np.float32),
+        time_to_collision_s=np.empty(count, np.float32),
+    )
+    _fill_hazards(slots, pairs, hazards)
+    return hazards
+
+
+@kernel
+def list_token_slots(
+    poles: RecordArray, pole_rows: NDArray[np.int64], token_indices: NDArray[np.int64]
+) -> NDArray[np.int64]:
+    """Return the slot of each batch row, or NO_SLOT."""
+    token_slots = np.empty(len(pole_rows), np.int64)
+    for row in range(len(pole_rows)):
+        token_slots[row] = poles[pole_rows[row]].slot_indices[token_indices[row]]
     return token_slots
 
 
@@ -135,10 +174,8 @@ def list_result_tokens(
     slot_count: int,
     poles: RecordArray,
     pole_order: NDArray[np.int64],
-    batch_rows: NDArray[np.int32],
-    token_slots: NDArray[np.int64],
     object_offsets: NDArray[np.int64],
-    slot_indices: NDArray[np.int64],
+    slot_indices: NDArray[np.int32],
     listed: NDArray[np.int32],
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return FusedFrame's result_token_offsets and result_token_rows.
@@ -146,7 +183,7 @@ def list_result_tokens(
     pole_order sorts the poles by ID. listed is scratch space of shape [intersection, token].
     """
     # A linked list per slot of the object rows that publish it. NO_SLOT indexes the extra element.
-    first_objects = np.full(slot_count + 1, NO_ROW, np.int64)
+    first_objects = np.full(slot_count + 1, _NO_ROW, np.int64)
     next_objects = np.empty(len(slot_indices), np.int64)
     object_results = np.empty(len(slot_indices), np.int64)
     for result in range(len(object_offsets) - 1):
@@ -155,15 +192,16 @@ def list_result_tokens(
             first_objects[slot_indices[row]] = row
     counts = np.full(len(object_offsets), 0, np.int64)
     for pole_row in pole_order:
-        own_result = poles[pole_row].intersection_row
-        for index in range(TOKENS_PER_POLE):
-            batch_row = batch_rows[pole_row, index]
-            if batch_row == NO_ROW:
-                continue
+        pole = poles[pole_row]
+        own_result, remaining_mask = pole.intersection_row, pole.sent_mask
+        while remaining_mask:
+            index = find_lowest_bit(remaining_mask)
+            remaining_mask &= remaining_mask - 1
+            batch_row = pole.batch_rows[index]
             listed[own_result, counts[own_result]] = batch_row
             counts[own_result] += 1
-            row = first_objects[token_slots[pole_row, index]]
-            while row != NO_ROW:
+            row = first_objects[pole.slot_indices[index]]
+            while row != _NO_ROW:
                 result, row = object_results[row], next_objects[row]
                 if result != own_result:
                     listed[result, counts[result]] = batch_row

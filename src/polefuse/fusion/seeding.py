@@ -10,9 +10,9 @@ from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import CLASS_LENGTHS_M, CLASS_WIDTHS_M
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot
-from polefuse.fusion.motion import project_block, reset_heading
-from polefuse.fusion.slots import AX, AY, VX, VY, Record, SlotTable, X, Y
-from polefuse.jit import kernel
+from polefuse.fusion.motion import project_variance
+from polefuse.fusion.slots import AX, AY, ENTRY, HEADING, VX, VY, Record, SlotTable, X, Y
+from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import ObjectTable
 
 # A result does not store these, so typical values of a confirmed slot are used.
@@ -25,7 +25,7 @@ _MAX_WALKING_SPEED_M_S: Final = 2.0
 _CAMERA_WEIGHT: Final = 3.0
 
 
-@kernel
+@internal_kernel
 def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: float) -> None:
     slot.seed_score = slot.estimate.existence = score
     slot.class_evidence[class_index] = _CLASS_EVIDENCE * score
@@ -35,10 +35,12 @@ def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: fl
         slot.estimate.class_probabilities[index] = index == class_index
     is_pedestrian = class_index == PEDESTRIAN
     variance = _PEDESTRIAN_HEADING_VARIANCE if is_pedestrian else _VEHICLE_HEADING_VARIANCE
-    reset_heading(slot, heading_rad, variance + (1 - score) ** 2)
+    slot.covariance[ENTRY[HEADING, HEADING]] = variance + (1 - score) ** 2
+    slot.state[HEADING], slot.has_heading = heading_rad, True
+    slot.cosine, slot.sine = math.cos(heading_rad), math.sin(heading_rad)
 
 
-@kernel
+@internal_kernel
 def _seed_estimate(slot: Record) -> None:
     """Set the part of the estimate that the planner reads before the next frame is fused."""
     estimate = slot.estimate
@@ -46,25 +48,25 @@ def _seed_estimate(slot: Record) -> None:
     estimate.length_m = CLASS_LENGTHS_M[estimate.class_index]
     estimate.width_m = CLASS_WIDTHS_M[estimate.class_index]
     estimate.cosine, estimate.sine = slot.cosine, slot.sine
-    estimate.along_sigma_m = math.sqrt(project_block(slot, X, slot.cosine, slot.sine))
-    estimate.across_sigma_m = math.sqrt(project_block(slot, X, -slot.sine, slot.cosine))
+    estimate.along_sigma_m = math.sqrt(project_variance(slot, X, slot.cosine, slot.sine))
+    estimate.across_sigma_m = math.sqrt(project_variance(slot, X, -slot.sine, slot.cosine))
     estimate.along_sigma_m_s = estimate.across_sigma_m_s = math.sqrt(_VELOCITY_VARIANCE)
 
 
 @kernel
 def seed_objects(
     table: SlotTable,
-    centres_xy_m: NDArray[np.float64],
+    centres_xy_m: NDArray[np.float32],
     objects: ObjectTable,
     is_selected: NDArray[np.bool_],
 ) -> None:
     """Create a slot with the ID and state of each selected row of objects."""
-    for intersection_row in range(len(centres_xy_m)):
+    for intersection_row in range(len(objects.offsets) - 1):
         for row in range(objects.offsets[intersection_row], objects.offsets[intersection_row + 1]):
             if not is_selected[row]:
                 continue
-            x_m = centres_xy_m[intersection_row, 0] + objects.position_xy_m[row, 0]
-            y_m = centres_xy_m[intersection_row, 1] + objects.position_xy_m[row, 1]
+            x_m = centres_xy_m[0, intersection_row] + objects.position_xy_m[row, 0]
+            y_m = centres_xy_m[1, intersection_row] + objects.position_xy_m[row, 1]
             slot_index = create_slot(table.slots, table.counters[0], centres_xy_m, x_m, y_m)
             if slot_index == NO_SLOT:
                 continue
@@ -72,16 +74,17 @@ def seed_objects(
             slot.object_id = objects.object_ids[row]
             for entry in range(3):
                 slot.rest_covariance_m2[entry] = objects.position_covariance_m2[row, entry]
-            slot.covariance[X, Y] = slot.covariance[Y, X] = slot.rest_covariance_m2[1]
+            slot.covariance[ENTRY[X, Y]] = slot.rest_covariance_m2[1]
             for axis in range(2):
-                slot.covariance[X + axis, X + axis] = slot.rest_covariance_m2[2 * axis]
+                slot.covariance[ENTRY[X + axis, X + axis]] = slot.rest_covariance_m2[2 * axis]
                 slot.state[VX + axis] = objects.velocity_xy_m_s[row, axis]
-                slot.covariance[VX + axis, VX + axis] = _VELOCITY_VARIANCE
+                slot.covariance[ENTRY[VX + axis, VX + axis]] = _VELOCITY_VARIANCE
             score, heading_rad = (
                 np.float64(objects.scores[row]),
                 np.float64(objects.heading_rad[row]),
             )
             _seed_evidence(slot, objects.class_indices[row], score, heading_rad)
             if slot.state[VX] ** 2 + slot.state[VY] ** 2 > _MAX_WALKING_SPEED_M_S**2:
-                slot.covariance[AX, AX] = slot.covariance[AY, AY] = _ACCELERATION_VARIANCE
+                for index in (AX, AY):
+                    slot.covariance[ENTRY[index, index]] = _ACCELERATION_VARIANCE
             _seed_estimate(slot)

@@ -1,4 +1,4 @@
-"""Folds one token into one slot.
+"""Folds tokens into their slots, one token per lane.
 
 A pole's error for an object is a first-order autoregressive process. Subtracting the correlated
 part of that pole's previous measurement leaves a measurement with white noise (measurement
@@ -16,208 +16,229 @@ from polefuse.fusion.geometry import (
     rotate_vector,
     wrap_angle,
 )
+from polefuse.fusion.links import MAX_LINK_AGE
 from polefuse.fusion.motion import (
     add_impulse_noise,
     apply_measurement,
     compute_predicted_variance,
     reset_heading,
 )
-from polefuse.fusion.slots import AX, AY, HEADING, VX, VY, YAW_RATE, Record, X, Y
-from polefuse.fusion.tokens import CAMERA_MASK, RADAR_MASK
-from polefuse.jit import kernel
+from polefuse.fusion.slots import (
+    AX,
+    AY,
+    ENTRY,
+    HEADING,
+    MAX_LINKS,
+    VX,
+    VY,
+    YAW_RATE,
+    Record,
+    RecordArray,
+    SlotTable,
+    X,
+    Y,
+    count_frames,
+)
+from polefuse.fusion.tokens import CAMERA_MASK, MAX_VARIANCE, RADAR_MASK
+from polefuse.jit import internal_kernel
+from polefuse.simd.blocks import Block, load_fields, load_records, store_block
+from polefuse.simd.vectors import Value, Vector, convert_to_floats, pack_mask, select_lanes
 
 # Errors further apart than this are treated as independent.
-_MAX_CORRELATED_FRAMES: Final = 8
+_CORRELATED_FRAME_BITS: Final = 3
+_MAX_CORRELATED_FRAMES: Final = 1 << _CORRELATED_FRAME_BITS
 # Old class evidence decays by this share per independent token, so that a slot which has moved
 # to another object recovers.
 _EVIDENCE_DECAY: Final = 0.03
 _MAX_SPEED_JUMP_VARIANCE: Final = 0.25
 _MAX_HEADING_JUMP_VARIANCE: Final = 0.002
 
-PositionInnovation = tuple[float, float, float, float, float]
+PositionInnovation = tuple[Vector, Vector, Vector, Vector, Vector]
 
 
-@kernel
-def _compute_correlation(per_frame: float, frame_count: int) -> float:
-    if frame_count > _MAX_CORRELATED_FRAMES:
-        return 0.0
-    correlation = per_frame
-    for _ in range(1, frame_count):
-        correlation *= per_frame
-    return correlation
+@internal_kernel
+def _compute_correlation(per_frame: float, frame_count: Value) -> Value:
+    """Return per_frame ** frame_count, or 0 if frame_count is above _MAX_CORRELATED_FRAMES."""
+    correlation = power = per_frame
+    for bit in range(_CORRELATED_FRAME_BITS):
+        correlation = select_lanes(
+            frame_count - 1 & 1 << bit != 0, correlation * power, correlation
+        )
+        power *= power
+    return select_lanes(frame_count > _MAX_CORRELATED_FRAMES, 0.0, correlation)
 
 
-@kernel
+@internal_kernel
 def compute_position_innovation(
-    slot: Record, link: Record, token: Record, frame_count: int, parameters: Record
+    state: Block, link: Block, token: Block, frame_count: Vector, parameters: Record
 ) -> PositionInnovation:
     """Difference the token's position against link, which is frame_count frames old.
 
     Return the innovation's x and y, the weights of position and velocity in the differenced
     measurement, and its noise as a multiple of the token's covariance.
     """
-    state = slot.state
-    innovation_x, innovation_y = token.x_m - state[X], token.y_m - state[Y]
-    if frame_count > _MAX_CORRELATED_FRAMES or not link.modality_mask & token.modality_mask:
-        return innovation_x, innovation_y, 1.0, 0.0, parameters.position_variance_scale
     correlation = _compute_correlation(parameters.position_correlation, frame_count)
+    correlation *= link.modality_mask & token.modality_mask != 0
     # If one of the two tokens merges more sensors, they share only the smaller variance.
-    variance_ratio = (token.xx_m2 + token.yy_m2) / link.position_variance_m2
-    factor = correlation * token.position_share * min(1.0, variance_ratio)
+    variance_ratio = link.position_variance_m2 / (token.xx_m2 + token.yy_m2)
+    factor = correlation * token.position_share / max(1.0, variance_ratio)
     elapsed_s = frame_count * FRAME_PERIOD_S
     previous_x = state[X] - elapsed_s * (state[VX] - state[AX] * elapsed_s / 2)
     previous_y = state[Y] - elapsed_s * (state[VY] - state[AY] * elapsed_s / 2)
     return (
-        innovation_x - factor * (link.x_m - previous_x),
-        innovation_y - factor * (link.y_m - previous_y),
+        token.x_m - state[X] - factor * (link.x_m - previous_x),
+        token.y_m - state[Y] - factor * (link.y_m - previous_y),
         1 - factor,
         factor * elapsed_s,
-        (1 - factor * factor / variance_ratio) * parameters.position_variance_scale,
+        (1 - factor * factor * variance_ratio) * parameters.position_variance_scale,
     )
 
 
-@kernel
+@internal_kernel
 def compute_innovation_covariance(
-    slot: Record, token: Record, position_weight: float, velocity_weight: float, noise_scale: float
-) -> tuple[float, float, float]:
-    """Return xx, xy and yy of the covariance of compute_position_innovation's result."""
-    matrix = slot.covariance
-    first, mixed, second = position_weight**2, position_weight * velocity_weight, velocity_weight**2
-    xx = first * matrix[X, X] + 2 * mixed * matrix[X, VX] + second * matrix[VX, VX]
-    xy = first * matrix[X, Y] + mixed * (matrix[X, VY] + matrix[Y, VX]) + second * matrix[VX, VY]
-    yy = first * matrix[Y, Y] + 2 * mixed * matrix[Y, VY] + second * matrix[VY, VY]
+    covariance: Block, token: Block, innovation: PositionInnovation
+) -> tuple[Vector, Vector, Vector]:
+    """Return xx, xy and yy of the covariance of innovation."""
+    _, _, position_weight, velocity_weight, noise_scale = innovation
+    weights = position_weight, velocity_weight
+    xx = covariance[ENTRY[X, X]], covariance[ENTRY[X, VX]], covariance[ENTRY[VX, VX]]
+    mixed = (covariance[ENTRY[X, VY]] + covariance[ENTRY[Y, VX]]) / 2
+    xy = covariance[ENTRY[X, Y]], mixed, covariance[ENTRY[VX, VY]]
+    yy = covariance[ENTRY[Y, Y]], covariance[ENTRY[Y, VY]], covariance[ENTRY[VY, VY]]
     return (
-        xx + noise_scale * token.xx_m2,
-        xy + noise_scale * token.xy_m2,
-        yy + noise_scale * token.yy_m2,
+        project_covariance(*xx, *weights) + noise_scale * token.xx_m2,
+        project_covariance(*xy, *weights) + noise_scale * token.xy_m2,
+        project_covariance(*yy, *weights) + noise_scale * token.yy_m2,
     )
 
 
-@kernel
-def _apply_position(slot: Record, token: Record, measurement: PositionInnovation) -> None:
-    x, y, position_weight, velocity_weight, noise_scale = measurement
-    # Measure x, then the part of y whose noise is independent of x.
-    indices, state = (X, VX, Y, VY), slot.state
-    slope = token.xy_m2 / token.xx_m2
-    position_before, velocity_before = state[Y] - slope * state[X], state[VY] - slope * state[VX]
-    weights = (position_weight, velocity_weight, 0.0, 0.0)
-    apply_measurement(slot, indices, weights, x, noise_scale * token.xx_m2)
-    innovation = y - slope * x
-    innovation -= position_weight * (state[Y] - slope * state[X] - position_before)
-    innovation -= velocity_weight * (state[VY] - slope * state[VX] - velocity_before)
-    weights = (-slope * position_weight, -slope * velocity_weight, position_weight, velocity_weight)
-    variance = noise_scale * (token.yy_m2 - slope * token.xy_m2)
-    apply_measurement(slot, indices, weights, innovation, variance)
-
-
-@kernel
+@internal_kernel
 def _update_position(
-    slot: Record, link: Record, features: Record, token: Record, parameters: Record
+    slot: Block, link: Block, token: Block, age: Vector, parameters: Record
 ) -> None:
-    x, y, position_weight, velocity_weight, noise_scale = compute_position_innovation(
-        slot, link, token, int(link.age), parameters
-    )
-    xx, xy, yy = compute_innovation_covariance(
-        slot, token, position_weight, velocity_weight, noise_scale
-    )
-    xx, xy, yy = invert_covariance(xx, xy, yy)
+    state, covariance = slot.state, slot.covariance
+    innovation = compute_position_innovation(state, link, token, age, parameters)
+    x, y, position_weight, velocity_weight, noise_scale = innovation
+    xx, xy, yy = invert_covariance(*compute_innovation_covariance(covariance, token, innovation))
     surprise = project_covariance(xx, xy, yy, x, y)
-    features.position_surprise += (min(surprise, 12.0) - 2) / 8
+    slot.sums.features.position_surprise += (min(surprise, 12.0) - 2) / 8
     inflation = max(1.0, surprise / parameters.outlier_threshold)
     noise_scale *= inflation * inflation
-    token_m2 = token.xx_m2 + token.yy_m2
-    _apply_position(slot, token, (x, y, position_weight, velocity_weight, noise_scale))
+
+    # Measure x, then the part of y whose noise is independent of x.
+    indices, zero, slope = (X, VX, Y, VY), convert_to_floats(0.0), token.xy_m2 / token.xx_m2
+    before = state[X], state[VX], state[Y], state[VY]
+    weights = (position_weight, velocity_weight, zero, zero)
+    apply_measurement(state, covariance, indices, weights, x, noise_scale * token.xx_m2)
+    residual = y - slope * x
+    residual -= position_weight * (state[Y] - before[2] - slope * (state[X] - before[0]))
+    residual -= velocity_weight * (state[VY] - before[3] - slope * (state[VX] - before[1]))
+    weights = (-slope * position_weight, -slope * velocity_weight, position_weight, velocity_weight)
+    variance = noise_scale * (token.yy_m2 - slope * token.xy_m2)
+    apply_measurement(state, covariance, indices, weights, residual, variance)
+
     # An outlier does not persist, so the next token is differenced against a clipped value.
     excess = 1 - 1 / inflation
     link.x_m, link.y_m = token.x_m - excess * x, token.y_m - excess * y
-    link.position_variance_m2, link.modality_mask = token_m2, token.modality_mask
+    link.position_variance_m2, link.modality_mask = token.xx_m2 + token.yy_m2, token.modality_mask
 
 
-@kernel
-def _compute_jump_variance(innovation: float, variance: float, parameters: Record) -> float:
+@internal_kernel
+def _compute_jump_variance(innovation: Vector, variance: Vector, parameters: Record) -> Vector:
     """Return the process noise that explains an innovation beyond the manoeuvre threshold."""
     excess = innovation * innovation - parameters.manoeuvre_threshold * variance
-    return float(parameters.manoeuvre_gain * max(0.0, excess))
+    return parameters.manoeuvre_gain * max(0.0, excess)
 
 
-@kernel
+@internal_kernel
 def _update_radial_speed(
-    slot: Record, link: Record, features: Record, token: Record, parameters: Record
+    slot: Block, link: Block, token: Block, frame: int, parameters: Record
 ) -> None:
-    state, unit_x, unit_y = slot.state, token.unit_x, token.unit_y
-    frame_count = int(link.speed_age)
+    state, covariance, unit_x, unit_y = slot.state, slot.covariance, token.unit_x, token.unit_y
+    has_speed = token.speed_variance < MAX_VARIANCE
+    frame_count = min(count_frames(link.speed_frame, frame), MAX_LINK_AGE)
     # The square shortens the correlation, because acceleration is not constant over a gap.
     factor = token.speed_share * _compute_correlation(parameters.motion_correlation, frame_count**2)
     elapsed_s = frame_count * FRAME_PERIOD_S
     radial, tangential = rotate_vector(state[VX], state[VY], unit_x, -unit_y)
     change_rate = unit_x * state[AX] + unit_y * state[AY] + tangential**2 / (token.range_m + 1)
-    residual = token.radial_speed_m_s - radial
+    residual = has_speed * (token.radial_speed_m_s - radial)
     innovation = residual - factor * (link.radial_speed_m_s - radial + change_rate * elapsed_s)
     # The line of sight is known only as well as the token's bearing.
     across_m2 = project_covariance(token.xx_m2, token.xy_m2, token.yy_m2, -unit_y, unit_x)
     noise = token.speed_variance + across_m2 * (tangential / token.range_m) ** 2
-    noise *= 1 - factor * factor
+    noise = select_lanes(has_speed, noise * (1 - factor * factor), math.inf)
     indices, lag_s = (VX, VY, AX, AY), factor * elapsed_s
     weights = ((1 - factor) * unit_x, (1 - factor) * unit_y, lag_s * unit_x, lag_s * unit_y)
-    variance = noise + compute_predicted_variance(slot, indices, weights)
+    variance = noise + compute_predicted_variance(covariance, indices, weights)
     jump_variance = _compute_jump_variance(innovation, variance, parameters)
-    if jump_variance > 0:
-        accepted_variance = min(jump_variance, _MAX_SPEED_JUMP_VARIANCE)
-        for axis in range(2):
-            add_impulse_noise(slot, VX + axis, AX + axis, accepted_variance)
-        noise += jump_variance - accepted_variance
-    apply_measurement(slot, indices, weights, innovation, noise)
-    link.radial_speed_m_s, link.speed_age = token.radial_speed_m_s, 0
+    accepted_variance = min(jump_variance, _MAX_SPEED_JUMP_VARIANCE)
+    for axis in range(2):
+        add_impulse_noise(covariance, VX + axis, AX + axis, accepted_variance)
+    noise += jump_variance - accepted_variance
+    apply_measurement(state, covariance, indices, weights, innovation, noise)
+    link.radial_speed_m_s = select_lanes(has_speed, token.radial_speed_m_s, link.radial_speed_m_s)
+    link.speed_frame = select_lanes(has_speed, frame, link.speed_frame)
 
+    features = slot.sums.features
     along, across = rotate_vector(unit_x, unit_y, slot.cosine, -slot.sine)
-    features.speed_surprise += (min(innovation * innovation / variance, 12.0) - 1) / 8
+    features.speed_surprise += has_speed * (min(innovation * innovation / variance, 12.0) - 1) / 8
     features.radial_speed += min(abs(token.radial_speed_m_s), 1.5)
     features.speed_residual_along += 2 * along * clip_magnitude(residual, 1.5)
     features.speed_residual_across += 2 * across * clip_magnitude(residual, 1.5)
-    features.speed_weight_along += along * along
+    features.speed_weight_along += has_speed * along * along
 
 
-@kernel
-def _update_heading(
-    slot: Record, link: Record, features: Record, token: Record, parameters: Record
-) -> None:
-    if slot.has_heading:
-        frame_count = int(link.heading_age)
-        correlation = _compute_correlation(parameters.motion_correlation, frame_count)
-        factor, elapsed_s = token.heading_share * correlation, frame_count * FRAME_PERIOD_S
-        previous_rad = slot.state[HEADING] - elapsed_s * slot.state[YAW_RATE]
-        residual = wrap_angle(token.heading_rad - slot.state[HEADING])
-        innovation = wrap_angle(residual - factor * wrap_angle(link.heading_rad - previous_rad))
-        indices, weights = (HEADING, YAW_RATE, X, Y), (1 - factor, factor * elapsed_s, 0.0, 0.0)
-        noise = (1 - factor * factor) * token.heading_variance
-        variance = noise + compute_predicted_variance(slot, indices, weights)
-        jump_variance = _compute_jump_variance(innovation, variance, parameters)
-        if jump_variance > 0:
-            # Only a pedestrian can turn on the spot.
-            limit = _MAX_HEADING_JUMP_VARIANCE + slot.estimate.class_probabilities[PEDESTRIAN]
-            add_impulse_noise(slot, HEADING, YAW_RATE, min(jump_variance, limit))
-            noise += max(0.0, jump_variance - limit)
-        apply_measurement(slot, indices, weights, innovation, noise)
-        features.heading_surprise += (min(residual**2 / token.heading_variance, 12.0) - 1) / 8
-        features.heading_residual += 2 * clip_magnitude(residual, 1.0)
-    else:
-        reset_heading(slot, wrap_angle(token.heading_rad), token.heading_variance)
-    link.heading_rad, link.heading_age = token.heading_rad, 0
+@internal_kernel
+def _update_heading(slot: Block, link: Block, token: Block, frame: int, parameters: Record) -> None:
+    state, covariance, features = slot.state, slot.covariance, slot.sums.features
+    has_heading = token.heading_variance < MAX_VARIANCE
+    is_update = has_heading & (slot.has_heading > 0)
+    frame_count, zero = count_frames(link.heading_frame, frame), convert_to_floats(0.0)
+    correlation = _compute_correlation(parameters.motion_correlation, frame_count)
+    factor, elapsed_s = token.heading_share * correlation, frame_count * FRAME_PERIOD_S
+    previous_rad = state[HEADING] - elapsed_s * state[YAW_RATE]
+    residual = wrap_angle(token.heading_rad - state[HEADING])
+    innovation = wrap_angle(residual - factor * wrap_angle(link.heading_rad - previous_rad))
+    indices, weights = (HEADING, YAW_RATE, X, Y), (1 - factor, factor * elapsed_s, zero, zero)
+    noise = select_lanes(is_update, (1 - factor * factor) * token.heading_variance, math.inf)
+    variance = noise + compute_predicted_variance(covariance, indices, weights)
+    jump_variance = _compute_jump_variance(innovation, variance, parameters)
+    # Only a pedestrian can turn on the spot.
+    limit = _MAX_HEADING_JUMP_VARIANCE + slot.estimate.class_probabilities[PEDESTRIAN]
+    add_impulse_noise(covariance, HEADING, YAW_RATE, min(jump_variance, limit))
+    noise += max(0.0, jump_variance - limit)
+    apply_measurement(state, covariance, indices, weights, innovation, noise)
+    surprise = min(residual**2 / token.heading_variance, 12.0)
+    features.heading_surprise += is_update * (surprise - 1) / 8
+    features.heading_residual += is_update * 2 * clip_magnitude(residual, 1.0)
+    is_first = has_heading & ~is_update
+    if pack_mask(is_first):
+        reset_heading(slot, is_first, wrap_angle(token.heading_rad), token.heading_variance)
+    link.heading_rad = select_lanes(has_heading, token.heading_rad, link.heading_rad)
+    link.heading_frame = select_lanes(has_heading, frame, link.heading_frame)
 
 
-@kernel
-def _add_evidence(slot: Record, features: Record, token: Record, novelty: float) -> None:
-    """Add class and objectness evidence. novelty is 1 for a token with independent errors."""
-    retention = 1 - _EVIDENCE_DECAY * novelty
-    mean = 0.0
+@internal_kernel
+def add_token_evidence(
+    slot: Record | Block,
+    link: Record | Block,
+    token: Record | Block,
+    age: Value,
+    parameters: Record,
+) -> Value:
+    """Add class and objectness evidence. Return the token's worth in independent measurements."""
+    correlation = _compute_correlation(parameters.evidence_correlation, age)
+    independence = (1 - correlation) / (1 + correlation)
+    has_new_sensor = token.modality_mask & link.modality_mask != token.modality_mask
+    novelty = select_lanes(has_new_sensor, math.sqrt(independence), independence)
+    retention, features = 1 - _EVIDENCE_DECAY * novelty, slot.sums.features
     for index in range(CLASS_COUNT):
-        mean += token.class_log_likelihood[index] / CLASS_COUNT
-    for index in range(CLASS_COUNT):
-        evidence = novelty * (token.class_log_likelihood[index] - mean)
+        evidence = novelty * token.class_evidence[index]
         slot.class_evidence[index] = retention * slot.class_evidence[index] + evidence
         features.token_classes[index] += evidence / 4
     is_camera, is_radar = token.modality_mask == CAMERA_MASK, token.modality_mask == RADAR_MASK
-    is_dual = not (is_camera or is_radar)
+    is_dual = ~(is_camera | is_radar)
     slot.objectness_evidence = retention * slot.objectness_evidence + novelty * token.objectness
     slot.camera_weight = retention * slot.camera_weight + novelty * is_camera
     slot.radar_weight = retention * slot.radar_weight + novelty * is_radar
@@ -227,43 +248,33 @@ def _add_evidence(slot: Record, features: Record, token: Record, novelty: float)
     features.dual_count += is_dual / 2
     features.objectness += clip_magnitude(token.objectness, 3.0) / 4
     features.novelty += novelty
+    return independence
 
 
-@kernel
-def _add_rest_information(slot: Record, token: Record, novelty: float) -> None:
+@internal_kernel
+def _add_rest_information(slot: Block, token: Block, weight: Vector) -> None:
     xx, xy, yy = invert_covariance(token.xx_m2, token.xy_m2, token.yy_m2)
     offset_x, offset_y = token.x_m - slot.rest_xy_m[0], token.y_m - slot.rest_xy_m[1]
-    slot.frame_precision[0] += novelty * xx
-    slot.frame_precision[1] += novelty * xy
-    slot.frame_precision[2] += novelty * yy
-    slot.frame_information[0] += novelty * (xx * offset_x + xy * offset_y)
-    slot.frame_information[1] += novelty * (xy * offset_x + yy * offset_y)
+    slot.sums.precision[0] += weight * xx
+    slot.sums.precision[1] += weight * xy
+    slot.sums.precision[2] += weight * yy
+    slot.sums.information[0] += weight * (xx * offset_x + xy * offset_y)
+    slot.sums.information[1] += weight * (xy * offset_x + yy * offset_y)
 
 
-@kernel
-def add_token_evidence(
-    slot: Record, link: Record, features: Record, token: Record, frame: int, parameters: Record
-) -> float:
-    """Record that the pole sees slot. Return the token's worth in independent measurements."""
-    correlation = _compute_correlation(parameters.evidence_correlation, int(link.age))
-    novelty = (1 - correlation) / (1 + correlation)
-    has_new_sensor = token.modality_mask & ~link.modality_mask
-    _add_evidence(slot, features, token, math.sqrt(novelty) if has_new_sensor else novelty)
-    link.token_index, link.missed_frames, link.alive_age = token.index, 0.0, 0
-    slot.update_frame = slot.alive_frame = frame
-    return novelty
-
-
-@kernel
-def absorb_token(
-    slot: Record, link: Record, features: Record, token: Record, frame: int, parameters: Record
-) -> None:
-    """Update slot, its link to the token's pole, and its network inputs."""
-    novelty = add_token_evidence(slot, link, features, token, frame, parameters)
-    _add_rest_information(slot, token, novelty)
-    if token.has_heading:
-        _update_heading(slot, link, features, token, parameters)
-    if token.has_speed:
-        _update_radial_speed(slot, link, features, token, parameters)
-    _update_position(slot, link, features, token, parameters)
-    link.age = 0
+@internal_kernel
+def absorb_tokens(table: SlotTable, tokens: RecordArray, pair: Block) -> None:
+    """Update each pair's slot, its link to the token's pole, and its network inputs."""
+    frame, parameters = table.counters[0].frame, table.parameters[0]
+    link_rows = pair.slot_index * MAX_LINKS + pair.link_index
+    token = load_fields(tokens, pair.token_row, "x_m", "class_ratios")
+    slot = load_fields(table.slots, pair.slot_index, "estimate", "rest_xy_m")
+    link = load_records(table.links, link_rows)
+    age = count_frames(link.frame, frame)
+    _add_rest_information(slot, token, add_token_evidence(slot, link, token, age, parameters))
+    _update_heading(slot, link, token, frame, parameters)
+    _update_radial_speed(slot, link, token, frame, parameters)
+    _update_position(slot, link, token, age, parameters)
+    link.frame = frame
+    store_block(table.links, link_rows, link)
+    store_block(table.slots, pair.slot_index, slot)

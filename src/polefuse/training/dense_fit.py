@@ -5,6 +5,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.codec.dequantizer import build_dequantizer, decode_components
 from polefuse.codec.head import (
     BEARING_FIELD,
     HEADING_FIELD,
@@ -14,7 +15,7 @@ from polefuse.codec.head import (
     TokenHead,
     read_fields,
 )
-from polefuse.codec.quantizer import dequantize_components, quantize_components
+from polefuse.codec.quantizer import pack_codes, quantize_components
 from polefuse.codec.readout import AffineLayer, apply_layer, apply_splines
 from polefuse.codec.tables import CodecTables
 from polefuse.constants import CLASS_COUNT
@@ -84,9 +85,13 @@ def fit_dense_codec(
 
     modes = np.zeros(len(tokens), np.int64)
     codes = quantize_components(quantizer, modes, components)
+    dequantizer = build_dequantizer(quantizer)
 
     def dequantize_at(rate_index: int) -> NDArray[np.float32]:
-        return dequantize_components(quantizer, modes, np.full_like(modes, rate_index), codes)[0]
+        rate_indices, rate = np.full_like(modes, rate_index), rates[rate_index]
+        payload, offsets = np.empty(len(modes) * rate, np.uint8), np.arange(len(modes)) * rate
+        pack_codes(quantizer, modes, rate_indices, codes, payload, offsets)
+        return decode_components(dequantizer, rate_indices, payload, offsets)[1]
 
     readout = build_empty_readout()._replace(
         linear=_compose_with_inverse(head.readout.linear, transform),

@@ -1,0 +1,126 @@
+"""Chooses among the plausible (token, slot) pairs of one pole.
+
+Slots compete for each token in a softmax that includes the birth of a new slot. Belief propagation
+adds the constraint that a slot takes one token per pole.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.interface import NO_SLOT
+from polefuse.fusion.likelihoods import get_repeat_share
+from polefuse.fusion.slots import RecordArray, SlotTable
+from polefuse.jit import internal_kernel
+from polefuse.simd.vectors import select_lanes
+
+MIN_PAIR_ODDS: Final = 1.0
+_PROPAGATION_ITERATIONS: Final = 3
+
+CANDIDATE_DTYPE: Final = np.dtype(
+    [
+        *((name, np.int32) for name in ("token_row", "token_index", "slot_index", "link_index")),
+        ("odds", np.float32),
+        ("repeat_odds", np.float32),  # the odds if the slot also takes another token of the pole
+        ("is_repeat", np.int64),
+        ("belief", np.float64),  # odds times the slot's availability to this token
+        ("claim", np.float64),  # the token's message to the slot
+    ]
+)
+
+
+@internal_kernel
+def _propagate_beliefs(
+    pairs: RecordArray, token_sums: NDArray[np.float64], slot_sums: NDArray[np.float64]
+) -> None:
+    """Set each pair's belief to its marginal probability under one-to-one assignment."""
+    for iteration in range(_PROPAGATION_ITERATIONS + 1):
+        for pair in pairs:
+            token_sums[pair.token_index] = slot_sums[pair.slot_index] = 0.0
+        for pair in pairs:
+            token_sums[pair.token_index] += pair.belief
+        if iteration == _PROPAGATION_ITERATIONS:
+            break
+        for pair in pairs:
+            pair.claim = pair.odds / (1 + max(0.0, token_sums[pair.token_index] - pair.belief))
+            slot_sums[pair.slot_index] += pair.claim
+        for pair in pairs:
+            belief = pair.odds / (1 + max(0.0, slot_sums[pair.slot_index] - pair.claim))
+            pair.belief = max(belief, pair.repeat_odds)
+    for pair in pairs:
+        pair.belief /= 1 + token_sums[pair.token_index]
+
+
+@internal_kernel
+def _select_pairs(
+    pairs: RecordArray,
+    tokens: RecordArray,
+    token_best: NDArray[np.float64],
+    slot_best: NDArray[np.float64],
+) -> None:
+    """Assign pairs greedily by belief, by repeatedly accepting those that both members prefer."""
+    count = len(pairs)
+    while count:
+        for pair in pairs[:count]:
+            token_best[pair.token_index] = slot_best[pair.slot_index] = 0.0
+        for pair in pairs[:count]:
+            token_best[pair.token_index] = max(token_best[pair.token_index], pair.belief)
+            slot_best[pair.slot_index] = max(slot_best[pair.slot_index], pair.belief)
+        for pair in pairs[:count]:
+            if not pair.belief < max(token_best[pair.token_index], slot_best[pair.slot_index]):
+                token = tokens[pair.token_row]
+                token.slot_index, token.probability = pair.slot_index, pair.belief
+                token.is_repeat = pair.is_repeat
+                token_best[pair.token_index] = slot_best[pair.slot_index] = math.inf
+        remaining_count = 0
+        for pair in pairs[:count]:
+            pair.is_repeat |= slot_best[pair.slot_index] == math.inf
+            is_possible = not pair.is_repeat or pair.repeat_odds > MIN_PAIR_ODDS
+            if is_possible and token_best[pair.token_index] < math.inf:
+                pairs[remaining_count] = pair
+                remaining_count += 1
+        count = remaining_count
+
+
+@internal_kernel
+def _accept_uncontested_pairs(
+    pairs: RecordArray,
+    tokens: RecordArray,
+    token_counts: NDArray[np.float64],
+    slot_counts: NDArray[np.float64],
+) -> int:
+    """Assign the pairs that share no member. Move the others to the front and count them."""
+    for pair in pairs:
+        token_counts[pair.token_index] = slot_counts[pair.slot_index] = 0.0
+    for pair in pairs:
+        token_counts[pair.token_index] += 1
+        slot_counts[pair.slot_index] += 1
+    count = 0
+    for pair in pairs:
+        is_contested = token_counts[pair.token_index] + slot_counts[pair.slot_index] > 2
+        token = tokens[pair.token_row]
+        token.slot_index = select_lanes(is_contested, NO_SLOT, pair.slot_index)
+        token.probability = pair.odds / (1 + pair.odds)
+        pairs[count] = pair
+        count += is_contested
+    return count
+
+
+@internal_kernel
+def assign_tokens(
+    table: SlotTable, tokens: RecordArray, pairs: RecordArray, scratch: NDArray[np.float64]
+) -> None:
+    """Set slot_index, probability and is_repeat of the tokens that win a pair.
+
+    scratch has one element per token index and one per slot.
+    """
+    token_values, slot_values = scratch[:TOKENS_PER_POLE], scratch[TOKENS_PER_POLE:]
+    contested = pairs[: _accept_uncontested_pairs(pairs, tokens, token_values, slot_values)]
+    for pair in contested:
+        share = get_repeat_share(table.slots[pair.slot_index], table.parameters[0])
+        pair.belief, pair.repeat_odds, pair.is_repeat = pair.odds, pair.odds * share, False
+    _propagate_beliefs(contested, token_values, slot_values)
+    _select_pairs(contested, tokens, token_values, slot_values)

@@ -1,0 +1,131 @@
+"""Describes which poles should have seen each slot in this frame, and did not."""
+
+import math
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.fusion.interface import Coverage
+from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE
+from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.poles import read_coverage
+from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y, count_frames
+from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.blocks import clear_record
+
+NO_POLE: Final = -1
+# A pole is assumed to give a candidate a new index after missing it for this many frames.
+_INDEX_RETENTION_FRAMES: Final = 6
+RECENT_FRAMES: Final = 10
+# Nominal sensor fields. The network learns how much a miss inside each of them means.
+_NEAR_CAMERA_RANGE_M: Final = 45.0
+_FAR_CAMERA_RANGE_M: Final = 70.0
+_RADAR_FIELD_COSINE: Final = 0.5
+
+
+@internal_kernel
+def _add_miss(context: Record, slot: Record, pole: Record, probability: float) -> None:
+    offset_x, offset_y = slot.state[X] - pole.x_m, slot.state[Y] - pole.y_m
+    range_m2 = offset_x**2 + offset_y**2
+    context.missed_near_camera += probability * max(0.0, 1 - range_m2 / _NEAR_CAMERA_RANGE_M**2)
+    context.missed_far_camera += probability * max(0.0, 1 - range_m2 / _FAR_CAMERA_RANGE_M**2)
+    ahead_m = offset_x * pole.cosine + offset_y * pole.sine
+    context.missed_radar += probability * (ahead_m > _RADAR_FIELD_COSINE * math.sqrt(range_m2)) / 2
+
+
+@internal_kernel
+def _describe_silent_link(
+    context: Record, link: Record, new_coverage: float, is_alive: bool, absence: float, frame: int
+) -> float:
+    """Return the probability of a miss by a linked pole that sent no token for the slot."""
+    if link.missed_frames >= _INDEX_RETENTION_FRAMES:
+        return new_coverage
+    if is_alive:
+        link.alive_frame, link.missed_frames = frame, 0.0
+        context.alive_count += 0.5
+        return 0.0
+    # A candidate that returns after a miss is reported like a new one.
+    absence = max(absence, new_coverage * (link.missed_frames >= 1))
+    link.missed_frames += absence
+    context.absent_count += absence / 2
+    context.unknown_count += (1 - absence) / 2
+    return absence
+
+
+@internal_kernel
+def _describe_links(
+    context: Record, table: SlotTable, slot_index: int, poles: RecordArray, coverage: Coverage
+) -> None:
+    slot, frame = table.slots[slot_index], table.counters[0].frame
+    for link_index in range(slot.link_count):
+        link, row = get_link(table.links, slot_index, link_index), slot.link_pole_rows[link_index]
+        if link.frame != frame and poles[row].weight > 0:
+            is_alive, absence = read_coverage(coverage, poles[row], row, link.token_index)
+            new_coverage = coverage.new_candidates[row]
+            miss = _describe_silent_link(context, link, new_coverage, is_alive, absence, frame)
+            _add_miss(context, slot, poles[row], miss)
+            slot.alive_frame = frame if link.alive_frame == frame else slot.alive_frame
+        context.recent_pole_count += (count_frames(link.alive_frame, frame) < RECENT_FRAMES) / 2
+
+
+@internal_kernel
+def _check_clutter(
+    table: SlotTable, slot_index: int, poles: RecordArray, coverage: Coverage
+) -> None:
+    """Remove a clutter slot without a token if its poles report it as gone."""
+    slot, frame, absent_count = table.slots[slot_index], table.counters[0].frame, 0.0
+    for link_index in range(slot.link_count):
+        link, row = get_link(table.links, slot_index, link_index), slot.link_pole_rows[link_index]
+        is_alive, absence = read_coverage(coverage, poles[row], row, link.token_index)
+        absent_count += absence
+        slot.alive_frame = frame if is_alive else slot.alive_frame
+    slot.is_active = absent_count < 1 or slot.alive_frame == frame
+
+
+@internal_kernel
+def _select_awake_slots(
+    table: SlotTable, poles: RecordArray, coverage: Coverage, slot_indices: NDArray[np.int32]
+) -> int:
+    counters, count = table.counters[0], 0
+    for index in range(counters.slot_limit):
+        slot = table.slots[index]
+        is_unseen = slot.is_active & (slot.update_frame != counters.frame)
+        if is_unseen & (slot.estimate.existence < CLUTTER_EXISTENCE):
+            _check_clutter(table, index, poles, coverage)
+        slot_indices[count] = index
+        count += slot.is_active & (not slot.is_dormant)
+    return count
+
+
+@kernel
+def describe_misses(
+    table: SlotTable,
+    contexts: RecordArray,
+    poles: RecordArray,
+    own_pole_rows: NDArray[np.int32],
+    coverage: Coverage,
+    slot_indices: NDArray[np.int32],
+) -> int:
+    """Start each slot's context. List the slots to evaluate in slot_indices, and count them.
+
+    own_pole_rows is [intersection, pole or NO_POLE].
+    """
+    frame, count = (
+        table.counters[0].frame,
+        _select_awake_slots(table, poles, coverage, slot_indices),
+    )
+    for index in range(table.counters[0].slot_limit):
+        clear_record(contexts[index])
+    for position in range(count):
+        index = np.int64(slot_indices[position]).item()
+        slot, context = table.slots[index], contexts[index]
+        context.age = math.sqrt(min(count_frames(slot.birth_frame, frame), 64)) / 4
+        context.pole_count = min(slot.link_count, 4) / 2
+        _describe_links(context, table, index, poles, coverage)
+        for column in range(own_pole_rows.shape[1]):
+            row = own_pole_rows[slot.intersection_row, column]
+            if row != NO_POLE and find_link(slot, row) == NO_LINK:
+                miss = poles[row].weight * coverage.new_candidates[row]
+                _add_miss(context, slot, poles[row], 1.0 * miss)
+    return count

@@ -1,0 +1,104 @@
+"""Moves vectors from and to contiguous arrays. Indices are flat, and are not bounds-checked."""
+
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numpy.typing import DTypeLike, NDArray
+
+from polefuse.jit import internal_kernel
+from polefuse.simd.vectors import (
+    INTEGER_TYPE,
+    LANE_COUNT,
+    LLVM_TYPES,
+    Vector,
+    define_intrinsic,
+    get_lane_indices,
+    promote_types,
+)
+
+_CACHE_LINE_BYTES = 64
+
+
+def allocate_aligned(count: int, dtype: DTypeLike) -> NDArray[Any]:
+    """Return count zeros that start at a cache line."""
+    size = count * np.dtype(dtype).itemsize
+    buffer = np.zeros(size + _CACHE_LINE_BYTES, np.uint8)
+    return np.frombuffer(buffer.data, dtype, count, -buffer.ctypes.data % _CACHE_LINE_BYTES)
+
+
+def emit_data_pointer(context: Any, builder: Any, array_type: Any, array: Any) -> Any:
+    """Return the address of the first element of array."""
+    if array_type.layout != "C":
+        raise TypeError(f"expected a C-contiguous array, got {array_type}")
+    return context.make_array(array_type)(context, builder, array).data
+
+
+@define_intrinsic
+def load_vector(typing_context: Any, array: Any, start: Any) -> Any:
+    """Return array.flat[start : start + LANE_COUNT], for float32, int32 or int16 elements."""
+    result = promote_types(array.dtype)
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        address = builder.gep(emit_data_pointer(context, builder, array, values[0]), [values[1]])
+        stored_type = ir.VectorType(context.get_data_type(array.dtype), LANE_COUNT)
+        vector = builder.load(builder.bitcast(address, stored_type.as_pointer()), align=1)
+        return builder.sext(vector, LLVM_TYPES[result])  # no instruction if the types are equal
+
+    return result(array, types.int64), generate_code
+
+
+@define_intrinsic
+def store_vector(typing_context: Any, array: Any, start: Any, vector: Any) -> Any:
+    """Set array.flat[start : start + LANE_COUNT], for float32 or int32 elements."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        address = builder.gep(emit_data_pointer(context, builder, array, values[0]), [values[1]])
+        builder.store(values[2], builder.bitcast(address, values[2].type.as_pointer()), align=1)
+
+    return types.none(array, types.int64, promote_types(array.dtype)), generate_code
+
+
+@define_intrinsic
+def gather_vector(typing_context: Any, array: Any, indices: Any) -> Any:
+    """Return array.flat[indices], converted to float32, int32 or bool."""
+    result = promote_types(array.dtype)
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        data = emit_data_pointer(context, builder, array, values[0])
+        vector = LLVM_TYPES[result](None)
+        for lane in map(cgutils.int32_t, range(LANE_COUNT)):
+            address = builder.gep(data, [builder.extract_element(values[1], lane)])
+            element = context.unpack_value(builder, array.dtype, address)
+            element = context.cast(builder, element, array.dtype, result.dtype)
+            vector = builder.insert_element(vector, element, lane)
+        return vector
+
+    return result(array, INTEGER_TYPE), generate_code
+
+
+@define_intrinsic
+def scatter_vector(typing_context: Any, array: Any, indices: Any, vector: Any) -> Any:
+    """Set array.flat[indices]."""
+    vector = promote_types(array.dtype)
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        data = emit_data_pointer(context, builder, array, values[0])
+        for lane in map(cgutils.int32_t, range(LANE_COUNT)):
+            index, element = (builder.extract_element(value, lane) for value in values[1:])
+            element = context.cast(builder, element, vector.dtype, array.dtype)
+            context.pack_value(builder, array.dtype, element, builder.gep(data, [index]))
+
+    return types.none(array, INTEGER_TYPE, vector), generate_code
+
+
+@internal_kernel
+def get_block_rows(start: int, end: int) -> Vector:
+    """Return LANE_COUNT rows from start, padded with copies of row end - 1.
+
+    A padding lane computes and stores the same values as the lane that it copies, so the last
+    block of a loop needs no mask.
+    """
+    return min(start + get_lane_indices(), end - 1)
