@@ -108,3 +108,11 @@ def test_invalid_delay_trace_names_the_line(tmp_path):
     path.write_text("time_ms,round_trip_ms\n0,20\n50,-1\n")
     with pytest.raises(InputError, match="line 3"):
         load_delay_trace(str(path))
+
+
+def test_datagram_that_is_relayed_late_gets_the_channel_of_its_send_time():
+    punctual_radio, late_radio = create_radio({}), create_radio({})
+    for sent_ns in range(START_NS, START_NS + SECOND_NS, 7 * MILLISECOND_NS):
+        late_radio.send_downlink(sent_ns + 250 * MILLISECOND_NS, 0, 0)
+        expected_ns = punctual_radio.send_uplink(sent_ns, 3, 0, 100)
+        assert late_radio.send_uplink(sent_ns, 3, 0, 100) == expected_ns

@@ -1,7 +1,10 @@
 """Evaluation of a run's output directory."""
 
+import multiprocessing
 import os
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -13,7 +16,7 @@ from polefuse.evaluation.reading import list_sectors, open_directory
 from polefuse.evaluation.report import Report, ServerUsage, build_report
 from polefuse.evaluation.summary import load_summary, save_summary, summarize_sector
 
-_MAX_THREAD_COUNT = 8
+_MAX_PROCESS_COUNT = 16
 _SUMMARY_PATTERN = "summaries/sector-*.npz"
 _SERVERS_PATH = "summaries/servers.json"
 
@@ -25,12 +28,12 @@ def evaluate_directory(output_directory: Path) -> Report:
     summaries/, so machines can exchange those small files instead of their records. A directory
     that has neither is taken to hold the shards of one run, at any depth.
     """
-    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)) as executor:
-        try:
-            _summarize_records(output_directory, executor)
-        except pa.ArrowException as error:
-            raise InputError(f"cannot read the records in {output_directory}: {error}") from error
-        paths = _find_summaries(output_directory)
+    try:
+        _summarize_records(output_directory)
+    except pa.ArrowException as error:
+        raise InputError(f"cannot read the records in {output_directory}: {error}") from error
+    paths = _find_summaries(output_directory)
+    with ThreadPoolExecutor() as executor:
         summaries = list(executor.map(load_summary, paths))
     summaries.sort(key=lambda summary: summary.statistics.sector)
     shards = sorted({path.parents[1] for path in paths})
@@ -40,14 +43,29 @@ def evaluate_directory(output_directory: Path) -> Report:
     return report
 
 
-def _summarize_records(output_directory: Path, executor: ThreadPoolExecutor) -> None:
+def _exit_with_parent() -> None:
+    """Make a pool's worker exit if its parent is killed, instead of waiting for tasks."""
+
+    def wait_for_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    threading.Thread(target=wait_for_parent, daemon=True).start()
+
+
+def _write_summary(output_directory: Path, sector: int) -> None:
+    path = output_directory / _SUMMARY_PATTERN.replace("*", str(sector))
+    save_summary(summarize_sector(open_directory(output_directory), sector), path)
+
+
+def _summarize_records(output_directory: Path) -> None:
     datasets = open_directory(output_directory)
-
-    def write_summary(sector: int) -> None:
-        path = output_directory / _SUMMARY_PATTERN.replace("*", str(sector))
-        save_summary(summarize_sector(datasets, sector), path)
-
-    list(executor.map(write_summary, list_sectors(datasets)))
+    if sectors := list_sectors(datasets):
+        process_count = min(len(sectors), len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT)
+        context = multiprocessing.get_context("fork")
+        with ProcessPoolExecutor(process_count, context, _exit_with_parent) as executor:
+            list(executor.map(partial(_write_summary, output_directory), sectors))
     if servers := datasets["servers"].to_table().to_pylist():
         path = output_directory / _SERVERS_PATH
         path.parent.mkdir(exist_ok=True)

@@ -90,6 +90,9 @@ def _convert_column(values: Any, field: Any) -> Any:
         # Arrow would share the caller's buffer, which the caller may reuse.
         mask = values < 0 if field.name == "delivered_ns" else None
         return pa.array(values.copy(), field.type, mask=mask)
+    if len(values) and isinstance(values[0], np.ndarray):
+        offsets = np.cumsum([0, *map(len, values)])
+        return build_list_column(offsets, np.concatenate(values)).cast(field.type)
     return pa.array(values, field.type)
 
 

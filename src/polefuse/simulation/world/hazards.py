@@ -3,14 +3,14 @@
 import math
 
 from polefuse.constants import BUS
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import Record, compute_norm, rotate_vector
 
 HAZARD_HORIZON_S = 1.5
 HAZARD_MIN_SPEED_M_S = 2.0
 
 
-@kernel
+@internal_kernel
 def _compute_half_extent(box: Record, axis_rad: float) -> float:
     along, across = rotate_vector(0.5, 0.0, axis_rad - box.heading_rad)
     return float(abs(along) * box.length_m + abs(across) * box.width_m)
@@ -43,7 +43,7 @@ def compute_time_to_collision(first: Record, second: Record) -> float:
     return start_s
 
 
-@kernel
+@internal_kernel
 def is_fast_motor_vehicle(box: Record) -> bool:
     """Return whether box can be the moving member of a hazard."""
     speed_m_s = compute_norm(box.velocity_x_m_s, box.velocity_y_m_s)

@@ -6,7 +6,7 @@ from typing import Any, Protocol, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
 
 # One element of a structured array. Kernels access its fields as attributes.
 Record: TypeAlias = Any
@@ -47,20 +47,20 @@ class TrafficSource(Protocol):
         ...
 
 
-@kernel
+@internal_kernel
 def rotate_vector(x: float, y: float, angle_rad: float) -> tuple[float, float]:
     """Rotate (x, y) anticlockwise."""
     cosine, sine = math.cos(angle_rad), math.sin(angle_rad)
     return cosine * x - sine * y, sine * x + cosine * y
 
 
-@kernel
+@internal_kernel
 def wrap_angle(angle_rad: float) -> float:
     """Return the equivalent angle in [-pi, pi)."""
     return angle_rad - 2 * math.pi * math.floor(angle_rad / (2 * math.pi) + 0.5)
 
 
-@kernel
+@internal_kernel
 def compute_norm(x: float, y: float) -> float:
     """Return the length of (x, y), without the cost of math.hypot's overflow handling."""
     return math.sqrt(x * x + y * y)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 
 _QUANTILE_BITS = 12
 _QUANTILE_COUNT = 1 << _QUANTILE_BITS
@@ -33,13 +33,13 @@ def derive_key(key: int, index: int) -> int:
     return int(np.int64(state ^ (state >> np.uint64(31))))
 
 
-@kernel
+@internal_kernel
 def draw_uniform(key: int, index: int) -> float:
     """Return a value that is uniform in [0, 1)."""
     return (derive_key(key, index) & (2**53 - 1)) / 2**53
 
 
-@kernel
+@internal_kernel
 def draw_between(key: int, index: int, bounds: tuple[float, float]) -> float:
     """Return a value that is uniform between the two bounds."""
     return bounds[0] + (bounds[1] - bounds[0]) * draw_uniform(key, index)

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import BUS, CLASS_COUNT, PEDESTRIAN
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import Record, RecordArray, compute_norm, rotate_vector
 from polefuse.simulation.world.random_numbers import (
     NORMALS_PER_KEY,
@@ -79,13 +79,13 @@ CANDIDATE_DTYPE = np.dtype(
 )
 
 
-@kernel
+@internal_kernel
 def _is_detected(noise: float, probability: float) -> bool:
     """Threshold a correlated normal value, so that misses are correlated like errors."""
     return (1 + math.erf(noise / math.sqrt(2))) / 2 < probability
 
 
-@kernel
+@internal_kernel
 def _detect_source(candidate: Record, source: Record, noise: Record, condition: Condition) -> None:
     candidate.has_camera, candidate.has_radar = source.in_camera_field, source.in_radar_field
     candidate.has_microphone = source.is_sound and _is_detected(
@@ -107,7 +107,7 @@ def _detect_source(candidate: Record, source: Record, noise: Record, condition: 
         candidate.has_radar = _is_detected(noise.radar.detection, probability)
 
 
-@kernel
+@internal_kernel
 def _merge_errors(
     candidate: Record,
     camera_sigma: float,
@@ -122,7 +122,7 @@ def _merge_errors(
     return float(weighted_sum / (camera_weight**2 + radar_weight**2))
 
 
-@kernel
+@internal_kernel
 def _measure_position(
     candidate: Record, source: Record, noise: Record, pole: Record, step: int
 ) -> None:
@@ -154,7 +154,7 @@ def _measure_position(
     candidate.x_m, candidate.y_m = rotate_vector(range_m, 0.0, bearing_rad)
 
 
-@kernel
+@internal_kernel
 def _measure_motion(candidate: Record, source: Record, noise: Record, pole: Record) -> None:
     is_pedestrian = source.object_class == PEDESTRIAN
     sigma_rad = _PEDESTRIAN_HEADING_SIGMA_RAD if is_pedestrian else _HEADING_SIGMA_RAD
@@ -163,7 +163,7 @@ def _measure_motion(candidate: Record, source: Record, noise: Record, pole: Reco
     candidate.radial_speed_m_s = source.radial_speed_m_s + speed_error_m_s
 
 
-@kernel
+@internal_kernel
 def _compute_evidence_weights(
     candidate: Record, camera_separation: float, radar_separation: float
 ) -> tuple[float, float]:
@@ -173,7 +173,7 @@ def _compute_evidence_weights(
     return camera / norm, radar / norm
 
 
-@kernel
+@internal_kernel
 def _measure_evidence(
     candidate: Record,
     source: Record,
@@ -201,7 +201,7 @@ def _measure_evidence(
         candidate.class_evidence[index] = camera_weight * camera + radar_weight * radar
 
 
-@kernel
+@internal_kernel
 def _measure_sound(candidate: Record, source: Record, noise: Record, pole: Record) -> None:
     bearing_rad = math.atan2(source.y_m + pole.error_y_m, source.x_m + pole.error_x_m)
     bearing_rad += pole.error_rad + _MICROPHONE_BEARING_SIGMA_RAD * noise.bearing
@@ -212,7 +212,7 @@ def _measure_sound(candidate: Record, source: Record, noise: Record, pole: Recor
         candidate.class_evidence[index] = separation + noise.classes[index]
 
 
-@kernel
+@internal_kernel
 def _rank_candidate(candidate: Record, source: Record, noise: Record, part: int) -> None:
     strength = source.strength * (1 + _SALIENCE_SIGMA * noise.salience)
     strength /= 1 + compute_norm(source.x_m, source.y_m) / _HALF_SALIENCE_RANGE_M

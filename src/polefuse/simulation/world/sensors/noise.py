@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import Record, RecordArray
 from polefuse.simulation.world.random_numbers import NORMALS_PER_KEY, derive_key, fill_normal
 
@@ -54,7 +54,7 @@ _SHARED_WEIGHTS = np.sqrt(_tabulate_channels(_SHARED_VARIANCE, 1.0))
 _OWN_WEIGHTS = np.sqrt(1 - _SHARED_WEIGHTS**2)
 
 
-@kernel
+@internal_kernel
 def derive_frame_key(pole: Record, source: Record, step: int) -> int:
     """Return the key of the random numbers of one source in one frame."""
     return derive_key(derive_key(pole.key, source.key), step)

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, internal_kernel
 from polefuse.simulation.world.objects import Record, RecordArray
 
 POLE_HEIGHT_M = np.float32(6.0)
@@ -36,7 +36,7 @@ VIEW_DTYPE = np.dtype(
 )
 
 
-@kernel
+@internal_kernel
 def list_views(
     views: RecordArray, objects: RecordArray, pole_x_m: float, pole_y_m: float, max_range_m: float
 ) -> int:
@@ -75,7 +75,7 @@ def _can_hide(occluder: Record, target: Record) -> bool:
     return bool(((separation_cosine > limit_cosine) | surrounds_pole) & is_nearer)
 
 
-@kernel
+@internal_kernel
 def _find_hidden_samples(occluder: Record, target: Record) -> int:
     """Return a bit mask of target's sample points whose rays intersect occluder (slab method)."""
     # Coordinates along and across the occluder's heading.
@@ -104,7 +104,7 @@ def _find_hidden_samples(occluder: Record, target: Record) -> int:
     return mask
 
 
-@kernel
+@internal_kernel
 def compute_visible_fraction(views: RecordArray, target_index: int) -> float:
     """Return the fraction of a box's volume that no other box in views hides."""
     hidden_mask = 0

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import BUS, CLASS_COUNT, CYCLIST, FRAME_PERIOD_S, TRUCK
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import (
     CLASS_HEIGHTS_M,
     CLASS_LENGTHS_M,
@@ -102,13 +102,13 @@ SOURCE_DTYPE = np.dtype(
 )
 
 
-@kernel
+@internal_kernel
 def get_camera_range(object_class: int) -> float:
     """Return the range in metres at which the camera's detection probability reaches 0."""
     return CAMERA_SMALL_OBJECT_RANGE_M if object_class >= CYCLIST else CAMERA_RANGE_M
 
 
-@kernel
+@internal_kernel
 def _describe_false_target(source: Record, pole: Record, index: int, step: int) -> None:
     """Fill source with the pole's false target number index, replacing it when it expires."""
     index_key = derive_key(pole.key, -1 - index)
@@ -132,7 +132,7 @@ def _describe_false_target(source: Record, pole: Record, index: int, step: int) 
     source.visible_fraction, source.strength = 1.0, _CLASS_DIAGONALS_M[source.object_class]
 
 
-@kernel
+@internal_kernel
 def _describe_object(source: Record, pole: Record, box: Record) -> None:
     offset_x, offset_y = box.x_m - pole.x_m, box.y_m - pole.y_m
     source.key = source.object_id = box.id
@@ -147,7 +147,7 @@ def _describe_object(source: Record, pole: Record, box: Record) -> None:
     source.strength = math.sqrt(box.length_m**2 + box.width_m**2 + box.height_m**2)
 
 
-@kernel
+@internal_kernel
 def _list_seen_objects(
     sources: RecordArray, pole: Record, objects: RecordArray, views: RecordArray
 ) -> int:

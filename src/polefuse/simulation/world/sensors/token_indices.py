@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.random_numbers import derive_key, draw_uniform
 
@@ -26,7 +26,7 @@ def create_tracks(pole_count: int) -> RecordArray:
     return tracks
 
 
-@kernel
+@internal_kernel
 def _select_most_confident(candidates: RecordArray, is_selected: NDArray[np.bool_]) -> None:
     selected_count = 0
     for index in range(len(candidates)):
@@ -38,7 +38,7 @@ def _select_most_confident(candidates: RecordArray, is_selected: NDArray[np.bool
         selected_count += is_selected[index]
 
 
-@kernel
+@internal_kernel
 def _find_candidate(candidates: RecordArray, key: int) -> int:
     """Return the index of key in the sorted candidates, or NO_CANDIDATE."""
     low, high = 0, len(candidates)
@@ -73,7 +73,7 @@ def _update_tracks(tracks: RecordArray, candidates: RecordArray, step: int) -> N
             oldest.candidate_index, oldest.last_step = index, step
 
 
-@kernel
+@internal_kernel
 def _swap_close_tracks(tracks: RecordArray, candidates: RecordArray, key: int) -> None:
     for first in range(len(candidates)):
         if candidates[first].has_microphone:
@@ -88,7 +88,7 @@ def _swap_close_tracks(tracks: RecordArray, candidates: RecordArray, key: int) -
                 _swap_tracks(tracks, first, second)
 
 
-@kernel
+@internal_kernel
 def _swap_tracks(tracks: RecordArray, first_candidate: int, second_candidate: int) -> None:
     for first in tracks:
         if first.candidate_index != first_candidate:

@@ -7,7 +7,7 @@ import math
 import numpy as np
 
 from polefuse.constants import BUS, CAR, CLASS_COUNT, CYCLIST, PEDESTRIAN, TRUCK
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.hazards import compute_time_to_collision
 from polefuse.simulation.world.objects import (
     CLASS_LENGTHS_M,
@@ -93,7 +93,7 @@ def build_conflict_zones() -> RecordArray:
     return zones
 
 
-@kernel
+@internal_kernel
 def get_conflict_zone(zones: RecordArray, agent: Record, other: Record) -> Record:
     """Return the stations between which agent overlaps the area that other sweeps."""
     return zones[
@@ -105,7 +105,7 @@ def get_conflict_zone(zones: RecordArray, agent: Record, other: Record) -> Recor
     ]
 
 
-@kernel
+@internal_kernel
 def compute_yield_distance(zones: RecordArray, agent: Record, other: Record) -> float:
     """Return how far agent may advance without obstructing other's right of way."""
     has_priority = 0 < other.ticket < agent.ticket

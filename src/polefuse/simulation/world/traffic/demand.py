@@ -3,7 +3,7 @@
 import math
 
 from polefuse.constants import BUS, CYCLIST, FRAME_PERIOD_S
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import SCORED_RADIUS_M, Record, RecordArray, compute_norm
 from polefuse.simulation.world.random_numbers import derive_key, draw_uniform
 from polefuse.simulation.world.traffic.driving import (
@@ -45,7 +45,7 @@ _ACCESS_CLEARANCE_M = 9.0  # kept free of queues, so that a bus can reach the ac
 _CONVOY_BUSES_PER_INTERSECTION = 3
 
 
-@kernel
+@internal_kernel
 def _record_approach(lane: Record, agent: Record) -> None:
     tail_station_m = agent.station_m - agent.box.length_m / 2
     if tail_station_m < lane.tail_station_m:
@@ -54,7 +54,7 @@ def _record_approach(lane: Record, agent: Record) -> None:
         lane.approach_load_m += get_queue_length(agent)
 
 
-@kernel
+@internal_kernel
 def summarize_lanes(agents: RecordArray, lanes: RecordArray) -> None:
     """Recompute one intersection's [direction, lane] summaries from its agents."""
     for direction in range(DIRECTION_COUNT):
@@ -75,7 +75,7 @@ def summarize_lanes(agents: RecordArray, lanes: RecordArray) -> None:
                 lane.head_distance_m, lane.head_speed_m_s = head_distance_m, agent.speed_m_s
 
 
-@kernel
+@internal_kernel
 def count_agents(intersection: Record, agents: RecordArray) -> None:
     """Recompute the intersection's counts from its agents."""
     intersection.admitted_count = intersection.convoy_bus_count = 0
@@ -115,7 +115,7 @@ def update_deficits(intersections: RecordArray) -> None:
             intersection.deficits[object_class] = error + integral - approaching_count
 
 
-@kernel
+@internal_kernel
 def _start_approach(intersection: Record, agent: Record, direction: int, lane: int) -> None:
     """Choose agent's movement at intersection. Busier neighbours attract more traffic."""
     agent.activity, agent.direction, agent.movement = DRIVING, direction, 2 * lane
@@ -129,14 +129,14 @@ def _start_approach(intersection: Record, agent: Record, direction: int, lane: i
             agent.movement += 1
 
 
-@kernel
+@internal_kernel
 def _has_room(intersection: Record, lane: Record, agent: Record) -> bool:
     storage_m = intersection.entry_distances_m[agent.direction] - STOP_LINE_M - _ACCESS_CLEARANCE_M
     is_below_cap = agent.is_in_convoy or intersection.admitted_count < MAX_SCORED_OBJECTS
     return bool(is_below_cap and lane.approach_load_m + agent.box.length_m <= storage_m)
 
 
-@kernel
+@internal_kernel
 def _admit_vehicle(intersection: Record, lane: Record, agent: Record) -> None:
     """Count agent, which is in the first unused element of the intersection's agents."""
     intersection.agent_count += 1
@@ -146,7 +146,7 @@ def _admit_vehicle(intersection: Record, lane: Record, agent: Record) -> None:
     update_pose(agent)
 
 
-@kernel
+@internal_kernel
 def _continue_to_neighbour(
     neighbour: Record, agents: RecordArray, lanes: RecordArray, agent: Record
 ) -> None:
@@ -188,7 +188,7 @@ def transfer_vehicles(
             agents[row, index] = agents[row, intersection.agent_count]
 
 
-@kernel
+@internal_kernel
 def _insert_vehicle(
     intersection: Record, agent: Record, lanes: RecordArray, row: int, direction: int
 ) -> None:
@@ -221,7 +221,7 @@ def _insert_vehicle(
     _admit_vehicle(intersection, lane, agent)
 
 
-@kernel
+@internal_kernel
 def generate_arrivals(
     intersection: Record,
     agents: RecordArray,

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_S
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
 from polefuse.simulation.world.hazards import compute_time_to_collision
 from polefuse.simulation.world.objects import Record, RecordArray
 from polefuse.simulation.world.traffic.conflicts import compute_yield_distance, get_conflict_zone
@@ -60,7 +60,7 @@ _TURN_PREVIEW_COUNT = 4
 _PEDESTRIAN_CLEARANCE_M = 0.5
 
 
-@kernel
+@internal_kernel
 def compute_safe_speed(style: DrivingStyle, gap_m: float, leader_speed_m_s: float) -> float:
     """Return the highest speed from which a driver can stop if the leader, gap_m ahead, brakes."""
     reaction = style.deceleration_m_s2 * style.reaction_time_s
@@ -68,39 +68,39 @@ def compute_safe_speed(style: DrivingStyle, gap_m: float, leader_speed_m_s: floa
     return math.sqrt(reaction**2 + max(0.0, leader_speed_m_s**2 + braking)) - reaction
 
 
-@kernel
+@internal_kernel
 def get_queue_length(agent: Record) -> float:
     """Return the length of lane that agent occupies in a queue."""
     return float(agent.box.length_m + NORMAL_STYLE.standstill_gap_m)
 
 
-@kernel
+@internal_kernel
 def get_stop_line_gap(agent: Record) -> float:
     """Return the distance from agent's front bumper to the stop line; negative past it."""
     return float(-STOP_LINE_M - agent.station_m - agent.box.length_m / 2)
 
 
-@kernel
+@internal_kernel
 def compute_stop_line_speed(style: DrivingStyle, agent: Record) -> float:
     """Return the highest speed from which agent stops just before the stop line."""
     return compute_safe_speed(style, get_stop_line_gap(agent) + style.standstill_gap_m / 2, 0.0)
 
 
-@kernel
+@internal_kernel
 def can_stop_at_line(style: DrivingStyle, agent: Record) -> bool:
     """Return whether agent can still stop before the stop line in this style."""
     braked_speed_m_s = float(agent.speed_m_s - style.deceleration_m_s2 * FRAME_PERIOD_S)
     return get_stop_line_gap(agent) > 0 and braked_speed_m_s < compute_stop_line_speed(style, agent)
 
 
-@kernel
+@internal_kernel
 def share_approach_lane(agent: Record, other: Record) -> bool:
     """Return whether other is a vehicle that approaches in agent's lane."""
     is_parallel = other.activity == DRIVING and other.direction == agent.direction
     return bool(is_parallel and get_lane(other) == get_lane(agent))
 
 
-@kernel
+@internal_kernel
 def _will_point_at_other_agent(agent: Record, agents: RecordArray) -> bool:
     """Return whether agent's path puts it on a collision course within _TURN_PREVIEW_S."""
     station_m, speed_m_s, course_count = agent.station_m, agent.speed_m_s, 0
@@ -116,7 +116,7 @@ def _will_point_at_other_agent(agent: Record, agents: RecordArray) -> bool:
     return course_count > 0
 
 
-@kernel
+@internal_kernel
 def _compute_turn_speed(style: DrivingStyle, agent: Record, agents: RecordArray) -> float:
     movement = agent.movement
     if QUARTER_TURNS[movement] == 0 or agent.station_m > TURN_END_STATIONS_M[movement]:
@@ -130,7 +130,7 @@ def _compute_turn_speed(style: DrivingStyle, agent: Record, agents: RecordArray)
     return math.sqrt(squared_speed + 2 * style.deceleration_m_s2 * distance_m)
 
 
-@kernel
+@internal_kernel
 def _compute_following_speed(
     style: DrivingStyle, agent: Record, agents: RecordArray, zones: RecordArray
 ) -> tuple[float, bool]:
@@ -156,7 +156,7 @@ def _compute_following_speed(
     return speed_m_s, leaders_hold_tickets
 
 
-@kernel
+@internal_kernel
 def _inspect_exit(
     style: DrivingStyle, agent: Record, intersection: Record, lanes: RecordArray, row: int
 ) -> tuple[float, bool]:
@@ -181,7 +181,7 @@ def _inspect_exit(
     return speed_m_s, has_room or intersection.has_mid_block_access
 
 
-@kernel
+@internal_kernel
 def _advance_vehicle(agent: Record, allowed_speed_m_s: float) -> None:
     speed_m_s = max(allowed_speed_m_s, agent.speed_m_s - _MAX_DECELERATION_M_S2 * FRAME_PERIOD_S)
     if speed_m_s < _MIN_SPEED_M_S:
@@ -191,7 +191,7 @@ def _advance_vehicle(agent: Record, allowed_speed_m_s: float) -> None:
     update_pose(agent)
 
 
-@kernel
+@internal_kernel
 def _compute_free_speed(agent: Record) -> float:
     """Return agent's next speed on an empty road."""
     throttle = 1 - (agent.speed_m_s / agent.desired_speed_m_s) ** 4
@@ -199,7 +199,7 @@ def _compute_free_speed(agent: Record) -> float:
     return float(agent.speed_m_s + acceleration_m_s2 * FRAME_PERIOD_S)
 
 
-@kernel
+@internal_kernel
 def move_vehicles(
     intersection: Record,
     agents: RecordArray,

@@ -7,7 +7,7 @@ of the intersection, and starts only if that trial yields the intended hazard an
 import math
 
 from polefuse.constants import BUS, FRAME_PERIOD_S, FRAMES_PER_SECOND
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.hazards import compute_time_to_collision, is_fast_motor_vehicle
 from polefuse.simulation.world.objects import Record, RecordArray
 from polefuse.simulation.world.random_numbers import derive_key, draw_uniform
@@ -54,7 +54,7 @@ _REDRAW_TIME_S = 30.0
 _STEP_OUT_SHARE = 0.55
 
 
-@kernel
+@internal_kernel
 def _add_pending_near_miss(intersection: Record, key: int) -> None:
     kind = int(BUS_STEP_OUT * draw_uniform(key, 0))
     if intersection.bus_stop_direction != NO_BUS_STOP and draw_uniform(key, 1) < _STEP_OUT_SHARE:
@@ -63,7 +63,7 @@ def _add_pending_near_miss(intersection: Record, key: int) -> None:
         intersection.pending_near_misses[kind] += 1
 
 
-@kernel
+@internal_kernel
 def _can_act(intersection: Record, kind: int, driver: Record, other: Record, step: int) -> bool:
     """Return whether a near miss of this kind between driver and other is worth a trial."""
     if kind == REAR_APPROACH:
@@ -91,7 +91,7 @@ def _can_act(intersection: Record, kind: int, driver: Record, other: Record, ste
     return bool(is_on_exit and driver.box.object_class != BUS)
 
 
-@kernel
+@internal_kernel
 def _select_actors(
     intersection: Record, agents: RecordArray, kind: int, step: int, key: int
 ) -> tuple[int, int]:
@@ -109,7 +109,7 @@ def _select_actors(
     return selected
 
 
-@kernel
+@internal_kernel
 def _start_script(kind: int, driver: Record, other: Record, step: int) -> None:
     driver.script_end_step = step + _SCRIPT_STEPS
     if kind == CROSSWALK_TURN:
@@ -118,7 +118,7 @@ def _start_script(kind: int, driver: Record, other: Record, step: int) -> None:
         other.activity, other.activity_end_step = STEPPING_OUT, step + _STEP_OUT_STEPS
 
 
-@kernel
+@internal_kernel
 def _is_colliding(agent: Record, agents: RecordArray) -> bool:
     collision_count = 0
     for other in agents:

@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from polefuse.constants import FRAMES_PER_SECOND
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import Record
 
 DIRECTION_COUNT = 4
@@ -48,25 +48,25 @@ GREEN_STEPS = 16 * FRAMES_PER_SECOND
 WALK_STEPS = 5 * FRAMES_PER_SECOND
 
 
-@kernel
+@internal_kernel
 def get_steps_since_green(intersection: Record, direction: int, step: int) -> int:
     """Return how many steps ago the signal for direction last turned green."""
     return int(step + intersection.signal_offset_steps + direction * _PHASE_STEPS) % CYCLE_STEPS
 
 
-@kernel
+@internal_kernel
 def get_lane(agent: Record) -> int:
     """Return the lane that a vehicle uses, both before and after the intersection."""
     return int(agent.movement // 2)
 
 
-@kernel
+@internal_kernel
 def get_exit_direction(agent: Record) -> int:
     """Return the direction in which a vehicle leaves the intersection."""
     return int(agent.direction + QUARTER_TURNS[agent.movement]) % DIRECTION_COUNT
 
 
-@kernel
+@internal_kernel
 def get_exit_distance(agent: Record) -> float:
     """Return a vehicle's distance past the centre, measured along its exit leg."""
     return float(agent.station_m + EXIT_OFFSETS_M[agent.movement])
@@ -80,7 +80,7 @@ def rotate_to_direction(x: float, y: float, direction: int) -> tuple[float, floa
     return x, y
 
 
-@kernel
+@internal_kernel
 def _locate_station(movement: int, station_m: float) -> tuple[float, float, float, float]:
     """Return the point and the unit tangent of an eastbound path."""
     y_m, sign = -_RIGHT_OFFSETS_M[movement], QUARTER_TURNS[movement]
@@ -94,7 +94,7 @@ def _locate_station(movement: int, station_m: float) -> tuple[float, float, floa
     return start_m + radius_m * sine, y_m, cosine, sign * sine
 
 
-@kernel
+@internal_kernel
 def update_pose(agent: Record) -> None:
     """Set the position, heading and velocity of agent.box from its path, station and speed."""
     box = agent.box

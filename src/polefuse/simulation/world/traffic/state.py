@@ -7,7 +7,7 @@ coordinates relative to its centre.
 import numpy as np
 
 from polefuse.constants import CLASS_COUNT
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import (
     CLASS_HEIGHTS_M,
     CLASS_LENGTHS_M,
@@ -125,7 +125,7 @@ def initialize_agent(agent: Record, object_class: int, key: int) -> None:
     agent.is_in_convoy = False
 
 
-@kernel
+@internal_kernel
 def issue_ticket(intersection: Record, agent: Record) -> None:
     """Let agent enter the intersection, yielding to every current ticket holder."""
     intersection.last_ticket += 1

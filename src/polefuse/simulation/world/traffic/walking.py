@@ -3,7 +3,7 @@
 import math
 
 from polefuse.constants import FRAME_PERIOD_S, FRAMES_PER_SECOND
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import Record, RecordArray, compute_norm, wrap_angle
 from polefuse.simulation.world.random_numbers import derive_key, draw_between, draw_uniform
 from polefuse.simulation.world.traffic.conflicts import compute_yield_distance
@@ -59,20 +59,20 @@ def get_pavement_end(intersection: Record) -> float:
     return float(min(_PAVEMENT_END_M, intersection.block_length_m / 2 - 1))
 
 
-@kernel
+@internal_kernel
 def _get_path_coordinates(agent: Record) -> tuple[float, float]:
     """Return agent's position along agent.direction and to the left of it."""
     return rotate_to_direction(agent.box.x_m, agent.box.y_m, -agent.direction % DIRECTION_COUNT)
 
 
-@kernel
+@internal_kernel
 def _set_waypoint(agent: Record, x_m: float, y_m: float) -> None:
     """Aim at (x_m, y_m), mirrored into the quadrant that agent is in."""
     agent.target_x_m = math.copysign(x_m, agent.box.x_m)
     agent.target_y_m = math.copysign(y_m, agent.box.y_m)
 
 
-@kernel
+@internal_kernel
 def _leave_corner(intersection: Record, agent: Record, key: int) -> None:
     """Choose a crosswalk or a destination along a leg."""
     has_crossed = agent.activity == CROSSING
@@ -93,7 +93,7 @@ def _leave_corner(intersection: Record, agent: Record, key: int) -> None:
     _set_waypoint(agent, x_m, y_m)
 
 
-@kernel
+@internal_kernel
 def _update_bus_passenger(intersection: Record, agent: Record, step: int) -> None:
     """Wait on the pavement, or in front of the bus while a step-out is pending."""
     if step >= agent.activity_end_step:
@@ -110,7 +110,7 @@ def _update_bus_passenger(intersection: Record, agent: Record, step: int) -> Non
     intersection.is_pedestrian_in_road = is_in_road or agent.activity == STEPPING_OUT
 
 
-@kernel
+@internal_kernel
 def _update_activity(intersection: Record, agent: Record, is_crowded: bool, step: int) -> None:
     box, key = agent.box, derive_key(agent.key, step)
     distance_m = compute_norm(agent.target_x_m - box.x_m, agent.target_y_m - box.y_m)
@@ -139,7 +139,7 @@ def _update_activity(intersection: Record, agent: Record, is_crowded: bool, step
         _leave_corner(intersection, agent, key)
 
 
-@kernel
+@internal_kernel
 def _scan_neighbours(
     agent: Record, agents: RecordArray, zones: RecordArray
 ) -> tuple[float, float, float]:
@@ -157,7 +157,7 @@ def _scan_neighbours(
     return repulsion_x, repulsion_y, max(0.0, free_m - _ARRIVAL_RADIUS_M)
 
 
-@kernel
+@internal_kernel
 def _compute_desired_velocity(
     agent: Record, repulsion_x: float, repulsion_y: float, free_m: float
 ) -> tuple[float, float]:
@@ -177,7 +177,7 @@ def _compute_desired_velocity(
     return scale * (forward_x - sidestep * forward_y), scale * (forward_y + sidestep * forward_x)
 
 
-@kernel
+@internal_kernel
 def _confine_velocity(position_m: float, velocity_m_s: float, max_offset_m: float) -> float:
     """Limit one velocity component so that the coordinate stays on the pavement."""
     sign = math.copysign(1.0, position_m)
@@ -186,7 +186,7 @@ def _confine_velocity(position_m: float, velocity_m_s: float, max_offset_m: floa
     return sign * min(max(sign * velocity_m_s, lowest), highest)
 
 
-@kernel
+@internal_kernel
 def _advance_pedestrian(agent: Record, desired_x_m_s: float, desired_y_m_s: float) -> None:
     box, gain = agent.box, FRAME_PERIOD_S / _VELOCITY_TIME_CONSTANT_S
     velocity_x = box.velocity_x_m_s + gain * (desired_x_m_s - box.velocity_x_m_s)
@@ -212,7 +212,7 @@ def _advance_pedestrian(agent: Record, desired_x_m_s: float, desired_y_m_s: floa
     agent.station_m = _get_path_coordinates(agent)[0]
 
 
-@kernel
+@internal_kernel
 def move_pedestrians(
     intersection: Record, agents: RecordArray, zones: RecordArray, step: int
 ) -> None:
