@@ -18,7 +18,8 @@ from polefuse.client.event_stream import iterate_result_events
 from polefuse.errors import InputError
 from polefuse.results.packing import pack_outcome
 from polefuse.results.rendering import render_result
-from polefuse.results.row_stream import ROW_STREAM_TYPE, split_outcome
+from polefuse.results.row_stream import ROW_STREAM_TYPE, split_rows
+from polefuse.results.rows import decode_rows
 from polefuse.results.schema import parse_result
 from tests.results.outcomes import build_outcome
 
@@ -56,7 +57,8 @@ class ScriptedReplica:
         await response.prepare(request)
         for frame in self.frames:
             if request.headers["Accept"] == ROW_STREAM_TYPE:
-                await response.write(split_outcome(pack_outcome(build_outcome(frame, 1)), frame)[0])
+                rows = decode_rows(pack_outcome(build_outcome(frame, 1)))
+                await response.write(split_rows(rows, frame)[0])
             elif (
                 int(request.headers.get("Last-Event-ID", 0))
                 < frame

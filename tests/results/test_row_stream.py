@@ -5,7 +5,8 @@ from hypothesis import strategies as st
 
 from polefuse.results.packing import pack_outcome
 from polefuse.results.rendering import render_results
-from polefuse.results.row_stream import iterate_records, render_record, split_outcome
+from polefuse.results.row_stream import iterate_records, render_record, split_rows
+from polefuse.results.rows import decode_rows
 from tests.results.outcomes import build_outcome
 
 FRAME = 17_993_760_123
@@ -15,7 +16,7 @@ FRAME = 17_993_760_123
 @given(st.integers(0, 100), st.integers(1, 3000))
 def test_records_render_the_same_json_for_any_chunk_size(seed, chunk_size):
     packed = pack_outcome(build_outcome(seed, intersection_count=4))
-    body = b"".join(split_outcome(packed, FRAME).values())
+    body = b"".join(split_rows(decode_rows(packed), FRAME).values())
 
     async def iterate_chunks():
         for start in range(0, len(body), chunk_size):
@@ -30,7 +31,7 @@ def test_records_render_the_same_json_for_any_chunk_size(seed, chunk_size):
 @settings(derandomize=True, max_examples=300, deadline=None)
 @given(st.integers(0, 200), st.integers(0, 3), st.binary(max_size=3))
 def test_damaged_record_is_rendered_or_raises_value_error(start, length, insertion):
-    (prefixed,) = split_outcome(pack_outcome(build_outcome(0, 1, 3, 5)), FRAME).values()
+    (prefixed,) = split_rows(decode_rows(pack_outcome(build_outcome(0, 1, 3, 5))), FRAME).values()
     record = prefixed[4:]
     try:
         result = render_record(record[:start] + insertion + record[start + length :])

@@ -32,9 +32,12 @@ async def open_links(directory, client_tls=None):
     """Yield node 0's links, node 1's links and the messages that either has received."""
     messages = []
 
+    def record_messages(node, worker, received):
+        messages.extend((node, worker, *message) for message in received)
+
     def create_links(local, tls=None):
         tls = tls or load_tls_contexts(directory, SITE.nodes[local.node])
-        return PeerLinks(local, tls, lambda *message: messages.append(message))
+        return PeerLinks(local, tls, record_messages)
 
     client, server = create_links(CLIENT, client_tls), create_links(SERVER)
     listener = socket.create_server(("127.0.0.1", 0))

@@ -2,16 +2,19 @@
 
 Rendering uses integer arithmetic only, so every replica produces the same bytes on any CPU.
 Rereads depend on that: the output for a stored format version must never change.
+
+Each _write kernel appends to buffer[:end] and returns the new end. Indices and operands are
+unsigned, which spares Numba's corrections for negative indices and floor division.
 """
 
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.results.rows import (
     CORRELATION_STEP_COUNT,
     SIGMA_STEP_CM,
@@ -21,242 +24,278 @@ from polefuse.results.rows import (
 )
 from polefuse.results.tables import UNKNOWN_EVIDENCE_AGE_MS, AbstainReason, HazardKind
 
-Buffer = NDArray[np.uint8]
-
-_fragments: list[bytes] = []
+Text = NDArray[np.uint8]
 
 
-def _define_fragments(texts: Iterable[str]) -> np.int64:
-    """Add texts to the fragment table, and return the index of the first."""
-    first_index = np.int64(len(_fragments))
-    _fragments.extend(text.encode("ascii") for text in texts)
-    return first_index
+def _encode_text(text: str) -> Text:
+    return np.frombuffer(text.encode("ascii"), np.uint8)
 
 
-def _define_fragment(text: str) -> np.int64:
-    return _define_fragments([text])
+def _build_text_table(texts: Iterable[str], row_bytes: int) -> Text:
+    """Return [text, row_bytes]: each text, padded, with its length in the last byte."""
+    rows = "".join(text.ljust(row_bytes - 1) + chr(len(text)) for text in texts)
+    return _encode_text(rows).reshape(-1, row_bytes)
 
 
-_INTERSECTION = _define_fragment('{"intersection":')
-_FRAME = _define_fragment(',"frame":')
-_CAPTURE_TIME = _define_fragment(',"capture_time_ms":')
-_STATUS_BY_REASON = _define_fragments(
-    f',"status":"abstain","abstain_reason":"{reason.name.lower()}"'
-    if reason
-    else ',"status":"result","abstain_reason":null'
-    for reason in AbstainReason
+_INTERSECTION: Final = _encode_text('{"intersection":')
+_FRAME: Final = _encode_text(',"frame":')
+_CAPTURE_TIME: Final = _encode_text(',"capture_time_ms":')
+_STATUS_BY_REASON: Final = _build_text_table(
+    (
+        f',"status":"abstain","abstain_reason":"{reason.name.lower()}"'
+        if reason
+        else ',"status":"result","abstain_reason":null'
+        for reason in AbstainReason
+    ),
+    row_bytes=64,
 )
-_EVIDENCE_AGE = _define_fragment(',"evidence_age_ms":')
-_UNKNOWN_EVIDENCE_AGE = _define_fragment(',"evidence_age_ms":null')
-_OBJECTS = _define_fragment(',"objects":[')
-_OBJECT_ID = _define_fragment('{"id":')
-_SCORE_BY_CLASS = _define_fragments(f',"class":"{name}","score":' for name in CLASS_NAMES)
-_X = _define_fragment(',"x_m":')
-_Y = _define_fragment(',"y_m":')
-_VX = _define_fragment(',"vx_m_s":')
-_VY = _define_fragment(',"vy_m_s":')
-_HEADING = _define_fragment(',"heading_rad":')
-_LENGTH = _define_fragment(',"length_m":')
-_WIDTH = _define_fragment(',"width_m":')
-_COVARIANCE = _define_fragment(',"covariance_m2":[')
-_HAZARDS = _define_fragment('],"hazards":[')
-_A_ID = _define_fragment('{"a_id":')
-_B_ID = _define_fragment(',"b_id":')
-_SCORE_BY_KIND = _define_fragments(f',"kind":"{kind.name.lower()}","score":' for kind in HazardKind)
-_TIME_TO_COLLISION = _define_fragment(',"time_to_collision_s":')
-_TOKENS = _define_fragment('],"tokens":[')
-_POLE = _define_fragment('{"pole":')
-_INDICES = _define_fragment(',"indices":[')
-_RATES = _define_fragment('],"rates":[')
-_COMMA = _define_fragment(",")
-_OBJECT_END = _define_fragment("}")
-_ARRAY_AND_OBJECT_END = _define_fragment("]}")
+_EVIDENCE_AGE: Final = _encode_text(',"evidence_age_ms":')
+_NULL: Final = _encode_text("null")
+_OBJECTS: Final = _encode_text(',"objects":[')
+_OBJECT_ID: Final = _encode_text('{"id":')
+_CLASS_BY_INDEX: Final = _build_text_table(
+    (f',"class":"{name}"' for name in CLASS_NAMES), row_bytes=32
+)
+_SCORE: Final = _encode_text(',"score":')
+_X: Final = _encode_text(',"x_m":')
+_Y: Final = _encode_text(',"y_m":')
+_VX: Final = _encode_text(',"vx_m_s":')
+_VY: Final = _encode_text(',"vy_m_s":')
+_HEADING: Final = _encode_text(',"heading_rad":')
+_LENGTH: Final = _encode_text(',"length_m":')
+_WIDTH: Final = _encode_text(',"width_m":')
+_COVARIANCE: Final = _encode_text(',"covariance_m2":[')
+_HAZARDS: Final = _encode_text('],"hazards":[')
+_A_ID: Final = _encode_text('{"a_id":')
+_B_ID: Final = _encode_text(',"b_id":')
+_KIND_BY_INDEX: Final = _build_text_table(
+    (f',"kind":"{kind.name.lower()}"' for kind in HazardKind), row_bytes=32
+)
+_TIME_TO_COLLISION: Final = _encode_text(',"time_to_collision_s":')
+_TOKENS: Final = _encode_text('],"tokens":[')
+_POLE: Final = _encode_text('{"pole":')
+_INDICES: Final = _encode_text(',"indices":[')
+_RATES: Final = _encode_text('],"rates":[')
+_MODEL_HASH: Final = _encode_text('],"model_hash":"')
+_RESULT_END: Final = _encode_text('"}')
+_COMMA: Final = _encode_text(",")
+_MINUS: Final = _encode_text("-")
+_POINT: Final = _encode_text(".")
+_OBJECT_END: Final = _encode_text("}")
+_ARRAY_AND_OBJECT_END: Final = _encode_text("]}")
+_SMALL_INTEGERS: Final = _build_text_table(map(str, range(256)), row_bytes=4)
+_ASCII_ZERO: Final = ord("0")
 
-_FRAGMENT_BYTES = np.frombuffer(b"".join(_fragments), np.uint8)
-_FRAGMENT_OFFSETS = np.cumsum([0, *map(len, _fragments)]).astype(np.uint64)
-
-# A result is a sequence of items. An item is a text fragment followed by a fixed-point number.
-_ITEM = np.dtype([("value", np.int64), ("fragment", np.int32), ("decimal_count", np.int32)])
-_NO_NUMBER, _UNITS, _TENTHS, _HUNDREDTHS, _THOUSANDTHS, _TEN_THOUSANDTHS = np.arange(-1, 5)
-_MAX_ITEMS_PER_ROW = 14
-_ITEMS_PER_TOKEN = 2
-_MAX_NUMBER_BYTES = 21
-_MAX_ITEM_BYTES = max(map(len, _fragments)) + _MAX_NUMBER_BYTES
-_ALL_INTERSECTIONS = -1
-_ASCII_ZERO, _ASCII_MINUS, _ASCII_POINT = b"0-."
-
-
-@kernel
-def _set_item(item: Any, fragment: np.int64, value: int, decimal_count: np.integer) -> None:
-    item["fragment"] = fragment
-    item["value"] = value
-    item["decimal_count"] = decimal_count
+# Decimal places of a fixed-point number.
+_TENTHS, _HUNDREDTHS, _THOUSANDTHS, _TEN_THOUSANDTHS = np.arange(1, 5)
+# Bounds on the text of one row, which include the padding that a table's last text writes.
+_MAX_ROW_BYTES: Final = 256
+_MAX_TOKEN_BYTES: Final = 12
+ALL_INTERSECTIONS: Final = -1
 
 
-@kernel
-def _set_text(item: Any, fragment: np.int64) -> None:
-    _set_item(item, fragment, 0, _NO_NUMBER)
+@internal_kernel
+def _write_text(buffer: Text, end: int, text: Text) -> int:
+    for index in range(len(text)):
+        buffer[np.uint64(end + index)] = text[np.uint64(index)]
+    return end + len(text)
 
 
-@kernel
-def _append_objects(items: Rows, end: int, objects: Rows) -> int:
-    """Write the items of objects from items[end] on, and return the new end."""
-    for index, row in enumerate(objects):
-        if index:
-            _set_text(items[end], _COMMA)
-            end += 1
-        sigma_x_cm = row["sigma_x_steps"] * SIGMA_STEP_CM
-        sigma_y_cm = row["sigma_y_steps"] * SIGMA_STEP_CM
-        steps = row["correlation_steps"]
-        xy_cm2 = np.sign(steps) * (sigma_x_cm * sigma_y_cm * abs(steps) // CORRELATION_STEP_COUNT)
-        score_fragment = _SCORE_BY_CLASS + row["class_index"]
-        _set_item(items[end], _OBJECT_ID, row["id"], _UNITS)
-        _set_item(items[end + 1], score_fragment, row["score_permille"], _THOUSANDTHS)
-        _set_item(items[end + 2], _X, row["x_cm"], _HUNDREDTHS)
-        _set_item(items[end + 3], _Y, row["y_cm"], _HUNDREDTHS)
-        _set_item(items[end + 4], _VX, row["vx_cm_s"], _HUNDREDTHS)
-        _set_item(items[end + 5], _VY, row["vy_cm_s"], _HUNDREDTHS)
-        _set_item(items[end + 6], _HEADING, row["heading_centirad"], _HUNDREDTHS)
-        _set_item(items[end + 7], _LENGTH, row["length_dm"], _TENTHS)
-        _set_item(items[end + 8], _WIDTH, row["width_dm"], _TENTHS)
-        _set_item(items[end + 9], _COVARIANCE, sigma_x_cm * sigma_x_cm, _TEN_THOUSANDTHS)
-        _set_item(items[end + 10], _COMMA, xy_cm2, _TEN_THOUSANDTHS)
-        _set_item(items[end + 11], _COMMA, sigma_y_cm * sigma_y_cm, _TEN_THOUSANDTHS)
-        _set_text(items[end + 12], _ARRAY_AND_OBJECT_END)
-        end += 13
+@internal_kernel
+def _write_text_if(buffer: Text, end: int, text: Text, condition: bool) -> int:
+    """Write text, and keep it only if condition holds. A branch would be mispredicted."""
+    _write_text(buffer, end, text)
+    return end + len(text) * condition
+
+
+@internal_kernel
+def _write_table_text(buffer: Text, end: int, table: Text, index: np.uint64) -> int:
+    """Write a whole row, which has a constant length, and keep the text without its padding."""
+    _write_text(buffer, end, table[index])
+    return end + int(table[index, -1])
+
+
+@internal_kernel
+def _write_digits(buffer: Text, end: int, value: np.uint64, digit_count: int) -> int:
+    """Write the last digit_count decimal digits of value."""
+    for index in range(digit_count):
+        digit = value % np.uint64(10)
+        buffer[np.uint64(end + digit_count - 1 - index)] = np.uint64(_ASCII_ZERO) + digit
+        value //= np.uint64(10)
+    return end + digit_count
+
+
+@internal_kernel
+def _write_integer(buffer: Text, end: int, value: np.uint64) -> int:
+    if value < np.uint64(len(_SMALL_INTEGERS)):
+        return _write_table_text(buffer, end, _SMALL_INTEGERS, value)
+    digit_count, limit = 3, np.uint64(1000)
+    while value >= limit:
+        digit_count += 1
+        limit *= np.uint64(10)
+    return _write_digits(buffer, end, value, digit_count)
+
+
+@internal_kernel
+def _write_integer_field(buffer: Text, end: int, name: Text, value: np.int64) -> int:
+    end = _write_text_if(buffer, _write_text(buffer, end, name), _MINUS, bool(value < 0))
+    return _write_integer(buffer, end, np.uint64(abs(value)))
+
+
+@internal_kernel
+def _write_decimal_field(
+    buffer: Text, end: int, name: Text, value: np.int64, places: np.intp
+) -> int:
+    """Write name, and value / 10 ** places."""
+    whole_part = magnitude = np.uint64(abs(value))
+    for _ in range(places):
+        whole_part //= np.uint64(10)
+    end = _write_text_if(buffer, _write_text(buffer, end, name), _MINUS, bool(value < 0))
+    end = _write_text(buffer, _write_integer(buffer, end, whole_part), _POINT)
+    return _write_digits(buffer, end, magnitude, int(places))
+
+
+@internal_kernel
+def _write_object(buffer: Text, end: int, row: Any) -> int:
+    sigma_x_cm = row["sigma_x_steps"] * SIGMA_STEP_CM
+    sigma_y_cm = row["sigma_y_steps"] * SIGMA_STEP_CM
+    steps = row["correlation_steps"]
+    xy_cm2 = np.sign(steps) * (sigma_x_cm * sigma_y_cm * abs(steps) // CORRELATION_STEP_COUNT)
+    end = _write_integer_field(buffer, end, _OBJECT_ID, np.int64(row["id"]))
+    end = _write_table_text(buffer, end, _CLASS_BY_INDEX, np.uint64(row["class_index"]))
+    write = _write_decimal_field
+    end = write(buffer, end, _SCORE, np.int64(row["score_permille"]), _THOUSANDTHS)
+    end = write(buffer, end, _X, np.int64(row["x_cm"]), _HUNDREDTHS)
+    end = write(buffer, end, _Y, np.int64(row["y_cm"]), _HUNDREDTHS)
+    end = write(buffer, end, _VX, np.int64(row["vx_cm_s"]), _HUNDREDTHS)
+    end = write(buffer, end, _VY, np.int64(row["vy_cm_s"]), _HUNDREDTHS)
+    end = write(buffer, end, _HEADING, np.int64(row["heading_centirad"]), _HUNDREDTHS)
+    end = write(buffer, end, _LENGTH, np.int64(row["length_dm"]), _TENTHS)
+    end = write(buffer, end, _WIDTH, np.int64(row["width_dm"]), _TENTHS)
+    end = write(buffer, end, _COVARIANCE, sigma_x_cm * sigma_x_cm, _TEN_THOUSANDTHS)
+    end = write(buffer, end, _COMMA, xy_cm2, _TEN_THOUSANDTHS)
+    end = write(buffer, end, _COMMA, sigma_y_cm * sigma_y_cm, _TEN_THOUSANDTHS)
+    return _write_text(buffer, end, _ARRAY_AND_OBJECT_END)
+
+
+@internal_kernel
+def _write_hazard(buffer: Text, end: int, row: Any) -> int:
+    end = _write_integer_field(buffer, end, _A_ID, np.int64(row["a_id"]))
+    end = _write_integer_field(buffer, end, _B_ID, np.int64(row["b_id"]))
+    end = _write_table_text(buffer, end, _KIND_BY_INDEX, np.uint64(row["kind"]))
+    end = _write_decimal_field(buffer, end, _SCORE, np.int64(row["score_permille"]), _THOUSANDTHS)
+    time_cs = np.int64(row["time_to_collision_cs"])
+    end = _write_decimal_field(buffer, end, _TIME_TO_COLLISION, time_cs, _HUNDREDTHS)
+    return _write_text(buffer, end, _OBJECT_END)
+
+
+@internal_kernel
+def _write_pole(buffer: Text, end: int, pole: np.int64, tokens: Rows) -> int:
+    end = _write_text(buffer, _write_integer_field(buffer, end, _POLE, pole), _INDICES)
+    index = np.uint64(0)
+    for rank in range(len(tokens)):
+        index += tokens[rank]["index_step"]
+        end = _write_integer(buffer, _write_text_if(buffer, end, _COMMA, rank > 0), index)
+    end = _write_text(buffer, end, _RATES)
+    for rank in range(len(tokens)):
+        rate = np.uint64(tokens[rank]["rate"])
+        end = _write_integer(buffer, _write_text_if(buffer, end, _COMMA, rank > 0), rate)
+    return _write_text(buffer, end, _ARRAY_AND_OBJECT_END)
+
+
+@internal_kernel
+def _write_summary(buffer: Text, end: int, row: Any, frame: int, capture_time_ms: int) -> int:
+    end = _write_integer_field(buffer, end, _INTERSECTION, np.int64(row["intersection"]))
+    end = _write_integer_field(buffer, end, _FRAME, np.int64(frame))
+    end = _write_integer_field(buffer, end, _CAPTURE_TIME, np.int64(capture_time_ms))
+    end = _write_table_text(buffer, end, _STATUS_BY_REASON, np.uint64(row["abstain_reason"]))
+    if row["evidence_age_ms"] == UNKNOWN_EVIDENCE_AGE_MS:
+        return _write_text(buffer, _write_text(buffer, end, _EVIDENCE_AGE), _NULL)
+    return _write_integer_field(buffer, end, _EVIDENCE_AGE, np.int64(row["evidence_age_ms"]))
+
+
+@internal_kernel
+def _write_arrays(
+    buffer: Text, end: int, objects: Rows, hazards: Rows, poles: Rows, tokens: Rows
+) -> int:
+    """Write one result's rows, and leave the array of its tokens open."""
+    end = _write_text(buffer, end, _OBJECTS)
+    for index in range(len(objects)):
+        end = _write_object(buffer, _write_text_if(buffer, end, _COMMA, index > 0), objects[index])
+    end = _write_text(buffer, end, _HAZARDS)
+    for index in range(len(hazards)):
+        end = _write_hazard(buffer, _write_text_if(buffer, end, _COMMA, index > 0), hazards[index])
+    end = _write_text(buffer, end, _TOKENS)
+    for index in range(len(poles)):
+        pole, token_count = np.int64(poles[index]["pole"]), poles[index]["token_count"]
+        end = _write_text_if(buffer, end, _COMMA, index > 0)
+        end = _write_pole(buffer, end, pole, tokens[:token_count])
+        tokens = tokens[token_count:]
     return end
-
-
-@kernel
-def _append_hazards(items: Rows, end: int, hazards: Rows) -> int:
-    """Write the items of hazards from items[end] on, and return the new end."""
-    for index, row in enumerate(hazards):
-        if index:
-            _set_text(items[end], _COMMA)
-            end += 1
-        _set_item(items[end], _A_ID, row["a_id"], _UNITS)
-        _set_item(items[end + 1], _B_ID, row["b_id"], _UNITS)
-        _set_item(items[end + 2], _SCORE_BY_KIND + row["kind"], row["score_permille"], _THOUSANDTHS)
-        _set_item(items[end + 3], _TIME_TO_COLLISION, row["time_to_collision_cs"], _HUNDREDTHS)
-        _set_text(items[end + 4], _OBJECT_END)
-        end += 5
-    return end
-
-
-@kernel
-def _append_tokens(items: Rows, end: int, poles: Rows, tokens: Rows) -> int:
-    """Write the items of poles, whose tokens start at tokens[0], and return the new end."""
-    token_start = 0
-    for pole_index, pole in enumerate(poles):
-        if pole_index:
-            _set_text(items[end], _COMMA)
-            end += 1
-        _set_item(items[end], _POLE, pole["pole"], _UNITS)
-        token_count = pole["token_count"]
-        indices_start, rates_start = end + 1, end + 1 + token_count
-        index = 0
-        for rank in range(token_count):
-            token = tokens[token_start + rank]
-            index += token["index_step"]
-            _set_item(items[indices_start + rank], _COMMA if rank else _INDICES, index, _UNITS)
-            _set_item(items[rates_start + rank], _COMMA if rank else _RATES, token["rate"], _UNITS)
-        _set_text(items[rates_start + token_count], _ARRAY_AND_OBJECT_END)
-        end = rates_start + token_count + 1
-        token_start += token_count
-    return end
-
-
-@kernel
-def _format_items(items: Rows, buffer: Buffer) -> int:
-    """Write items as text at the start of buffer, and return the byte count."""
-    # Unsigned indices and operands spare Numba's negative-index and floor-division corrections.
-    end, one, ten = np.uint64(0), np.uint64(1), np.uint64(10)
-    for item in items:
-        fragment = item["fragment"]
-        for index in range(_FRAGMENT_OFFSETS[fragment], _FRAGMENT_OFFSETS[fragment + 1]):
-            buffer[end] = _FRAGMENT_BYTES[index]
-            end += one
-        decimal_count = item["decimal_count"]
-        if decimal_count == _NO_NUMBER:
-            continue
-        if item["value"] < 0:
-            buffer[end] = _ASCII_MINUS
-            end += one
-        remainder = np.uint64(abs(item["value"]))
-        digit_count, limit = 1, ten
-        while remainder >= limit or digit_count <= decimal_count:
-            digit_count += 1
-            limit *= ten
-        end += np.uint64(digit_count + (decimal_count > 0))
-        position = end
-        for digit_index in range(digit_count):
-            if digit_index == decimal_count and digit_index:
-                position -= one
-                buffer[position] = _ASCII_POINT
-            position -= one
-            buffer[position] = np.uint64(_ASCII_ZERO) + remainder % ten
-            remainder //= ten
-    return int(np.int64(end))
 
 
 @kernel
 def _render_rows(
-    tables: tuple[Rows, Rows, Rows, Rows, Rows],
+    results: Rows,
+    objects: Rows,
+    hazards: Rows,
+    poles: Rows,
+    tokens: Rows,
+    model_hash: Text,
     frame: int,
     capture_time_ms: int,
     intersection: int,
-    items: Rows,
-    buffer: Buffer,
-    text_ends: NDArray[np.int64],
-) -> None:
-    """Write the selected results up to their model hash to buffer, and fill text_ends."""
-    results, objects, hazards, poles, tokens = tables
-    text_end = 0
-    for result_index, result in enumerate(results):
-        own_poles = poles[: result["pole_count"]]
-        if intersection == _ALL_INTERSECTIONS or intersection == result["intersection"]:
-            _set_item(items[0], _INTERSECTION, result["intersection"], _UNITS)
-            _set_item(items[1], _FRAME, frame, _UNITS)
-            _set_item(items[2], _CAPTURE_TIME, capture_time_ms, _UNITS)
-            _set_text(items[3], _STATUS_BY_REASON + result["abstain_reason"])
-            if result["evidence_age_ms"] == UNKNOWN_EVIDENCE_AGE_MS:
-                _set_text(items[4], _UNKNOWN_EVIDENCE_AGE)
-            else:
-                _set_item(items[4], _EVIDENCE_AGE, result["evidence_age_ms"], _UNITS)
-            _set_text(items[5], _OBJECTS)
-            end = _append_objects(items, 6, objects[: result["object_count"]])
-            _set_text(items[end], _HAZARDS)
-            end = _append_hazards(items, end + 1, hazards[: result["hazard_count"]])
-            _set_text(items[end], _TOKENS)
-            end = _append_tokens(items, end + 1, own_poles, tokens)
-            text_end += _format_items(items[:end], buffer[text_end:])
-        text_ends[result_index] = text_end
-        objects = objects[result["object_count"] :]
-        hazards = hazards[result["hazard_count"] :]
-        poles = poles[result["pole_count"] :]
+    buffer: Text,
+    ranges: NDArray[np.int64],
+) -> int:
+    """Write the selected results to buffer, and return their count.
+
+    Each fills one row of ranges with its intersection ID, and its start and end in buffer.
+    """
+    end = count = 0
+    for result in results:
+        own_objects, objects = objects[: result["object_count"]], objects[result["object_count"] :]
+        own_hazards, hazards = hazards[: result["hazard_count"]], hazards[result["hazard_count"] :]
+        own_poles, poles = poles[: result["pole_count"]], poles[result["pole_count"] :]
+        if intersection == ALL_INTERSECTIONS or intersection == result["intersection"]:
+            start = end
+            end = _write_summary(buffer, end, result, frame, capture_time_ms)
+            end = _write_arrays(buffer, end, own_objects, own_hazards, own_poles, tokens)
+            end = _write_text(buffer, _write_text(buffer, end, _MODEL_HASH), model_hash)
+            end = _write_text(buffer, end, _RESULT_END)
+            row = ranges[count]
+            row[0], row[1], row[2] = result["intersection"], start, end
+            count += 1
         for pole in own_poles:
             tokens = tokens[pole["token_count"] :]
+    return count
 
 
-def render_decoded(rows: OutcomeRows, frame: int, intersection: int) -> dict[int, bytes]:
-    """Return the JSON of intersection, or of all intersections if it is -1, by ID."""
-    row_count = len(rows.results) + len(rows.objects) + len(rows.hazards) + len(rows.poles)
-    items = np.empty(row_count * _MAX_ITEMS_PER_ROW + len(rows.tokens) * _ITEMS_PER_TOKEN, _ITEM)
-    buffer = np.empty(len(items) * _MAX_ITEM_BYTES, np.uint8)
-    text_ends = np.empty(len(rows.results), np.int64)
-    capture_time_ms = (frame * FRAME_PERIOD_NS + rows.phase_ns) // MILLISECOND_NS
-    _render_rows(rows[2:], frame, capture_time_ms, intersection, items, buffer, text_ends)
-    suffix = f'],"model_hash":"{rows.model_hash}"}}'.encode("ascii")
-    text, ends = buffer.data, text_ends.tolist()
-    ranges = zip(rows.results["intersection"].tolist(), [0, *ends], ends, strict=False)
-    return {key: b"".join((text[start:end], suffix)) for key, start, end in ranges if end > start}
+def render_decoded(rows: OutcomeRows, frame: int, intersection: int) -> dict[int, memoryview]:
+    """Return the JSON of intersection, or of ALL_INTERSECTIONS, by ID."""
+    model_hash, phase_ns, results, objects, hazards, poles, tokens = rows
+    buffer = np.empty(
+        len(results) * (2 * _MAX_ROW_BYTES + len(model_hash))
+        + (len(objects) + len(hazards) + len(poles)) * _MAX_ROW_BYTES
+        + len(tokens) * _MAX_TOKEN_BYTES,
+        np.uint8,
+    )
+    ranges = np.empty((len(results), 3), np.int64)
+    capture_time_ms = (frame * FRAME_PERIOD_NS + phase_ns) // MILLISECOND_NS
+    count = _render_rows(
+        *rows[2:], _encode_text(model_hash), frame, capture_time_ms, intersection, buffer, ranges
+    )
+    text = buffer.data
+    return {key: text[start:end] for key, start, end in ranges[:count].tolist()}
 
 
 def render_results(packed: bytes, frame: int) -> dict[int, bytes]:
     """Return one line of JSON per intersection ID of the stored outcome of frame."""
-    return render_decoded(decode_rows(packed), frame, _ALL_INTERSECTIONS)
+    results = render_decoded(decode_rows(packed), frame, ALL_INTERSECTIONS)
+    return {intersection: bytes(text) for intersection, text in results.items()}
 
 
 def render_result(packed: bytes, frame: int, intersection: int) -> bytes | None:
     """Return one intersection's line of JSON, or None if the outcome does not cover it."""
-    return render_decoded(decode_rows(packed), frame, intersection).get(intersection)
+    text = render_decoded(decode_rows(packed), frame, intersection).get(intersection)
+    return None if text is None else bytes(text)

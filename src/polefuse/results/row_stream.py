@@ -20,20 +20,21 @@ from polefuse.results.rows import (
     TOKEN_ROW,
     OutcomeRows,
     Rows,
-    decode_rows,
 )
 from polefuse.results.tables import AbstainReason, HazardKind
 
 ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v1"
+# A sector's history without rendering: each record is a frame and its stored outcome.
+OUTCOME_STREAM_TYPE: Final = "application/vnd.polefuse.outcomes.v1"
 
 _SIZE: Final = struct.Struct("<I")  # of the record that follows
 _HEADER: Final = struct.Struct("<qIB")  # frame, phase_ns, length of the model hash
+_FRAME: Final = struct.Struct("<q")
 _MAX_FRAME: Final = 2**36  # the capture time must fit in 64 bits
 
 
-def split_outcome(packed: bytes, frame: int) -> dict[int, bytes]:
-    """Return one size-prefixed record per intersection ID of the stored outcome of frame."""
-    rows = decode_rows(packed)
+def split_rows(rows: OutcomeRows, frame: int) -> dict[int, bytes]:
+    """Return one size-prefixed record per intersection ID of the outcome of frame."""
     header = _HEADER.pack(frame, rows.phase_ns, len(rows.model_hash)) + rows.model_hash.encode()
     read_result, read_objects, read_hazards, read_poles, read_tokens = (
         io.BytesIO(table.tobytes()).read for table in rows[2:]
@@ -68,6 +69,17 @@ async def iterate_records(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
             buffer = buffer[end:]
 
 
+def format_outcome_record(frame: int, packed: bytes) -> bytes:
+    """Return the size-prefixed record of the stored outcome of frame."""
+    return _SIZE.pack(_FRAME.size + len(packed)) + _FRAME.pack(frame) + packed
+
+
+async def iterate_outcomes(chunks: AsyncIterable[bytes]) -> AsyncIterator[tuple[int, bytes]]:
+    """Yield each frame and stored outcome of a response body of OUTCOME_STREAM_TYPE."""
+    async for record in iterate_records(chunks):
+        yield _FRAME.unpack_from(record)[0], record[_FRAME.size :]
+
+
 def render_record(record: bytes) -> bytes:
     """Return the JSON of a record from iterate_records. Raise ValueError if it is malformed."""
     if len(record) < _HEADER.size:
@@ -99,7 +111,7 @@ def render_record(record: bytes) -> bytes:
     ):
         raise ValueError(f"record of frame {frame} has an invalid length, frame or enumeration")
     rows = OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)
-    return render_decoded(rows, frame, intersection)[intersection]
+    return bytes(render_decoded(rows, frame, intersection)[intersection])
 
 
 async def iterate_rendered_records(

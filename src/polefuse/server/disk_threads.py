@@ -22,10 +22,14 @@ class DiskThreads:
     """
 
     def __init__(
-        self, storage: Storage, handle_completions: Callable[[list[StorageCompletion]], None]
+        self,
+        storage: Storage,
+        handle_completions: Callable[[list[StorageCompletion]], None],
+        finish_wake_up: Callable[[], None] = lambda: None,
     ) -> None:
         self._storage = storage
         self._handle_completions = handle_completions
+        self._finish_wake_up = finish_wake_up
         self._loop = asyncio.get_running_loop()
         self._queues = {lane: queue.SimpleQueue[_Submission | None]() for lane in Lane}
         self._completed_batches: deque[list[StorageCompletion]] = deque()
@@ -55,6 +59,10 @@ class DiskThreads:
         for thread in self._threads:
             await asyncio.to_thread(thread.join)
 
+    def _handle_wake_up(self) -> None:
+        self.deliver_completions()
+        self._finish_wake_up()
+
     def _run_lane(self, lane: Lane) -> None:
         submissions = self._queues[lane]
         requests: list[StorageRequest] = []
@@ -64,7 +72,7 @@ class DiskThreads:
             if submissions.empty():
                 self._execute_batch(requests)
                 if not request.is_deferrable or input_count != self._input_count or requests[1:]:
-                    self._loop.call_soon_threadsafe(self.deliver_completions)
+                    self._loop.call_soon_threadsafe(self._handle_wake_up)
                 requests = []
         self._execute_batch(requests)
 

@@ -27,14 +27,15 @@ _MAX_QUEUED_BYTES: Final = 1 << 20
 
 _RECONNECT_INTERVAL_S: Final = 0.1
 _CONNECT_TIMEOUT_S: Final = 1.0
-HEARTBEAT_INTERVAL_S: Final = 0.25
+# Intervals between calls of check_liveness, so that a pause of this process counts as one.
+# Replicas write to each other more often than this, so only a link without them needs heartbeats.
+_MAX_IDLE_INTERVALS: Final = 3
 # TCP's retransmission back-off would keep a connection idle long after a partition has healed.
-# Silence is counted in heartbeat intervals, so that a pause of this process counts as one.
-_MAX_SILENT_INTERVALS: Final = 4
-_BULK_INTERVAL_FACTOR: Final = 4
+_MAX_SILENT_INTERVALS: Final = 5
+_BULK_INTERVAL_FACTOR: Final = 3
 
-# Called with the sender's node ID and worker, the sector ID and the payload.
-MessageHandler = Callable[[int, int, int, bytes], None]
+# Called with the sender's node ID and worker, and the sector ID and payload of each message.
+MessageHandler = Callable[[int, int, list[tuple[int, bytes]]], None]
 
 
 class _LinkKey(NamedTuple):
@@ -53,8 +54,7 @@ class _Connection(asyncio.Protocol):
         self._links = links
         self._unparsed = bytearray()
         self._unsent: list[bytes] = []
-        self._has_sent = False
-        self._silent_intervals = 0
+        self._idle_intervals = self._silent_intervals = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -78,21 +78,31 @@ class _Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._silent_intervals = 0
-        buffer = self._unparsed
-        buffer += data
-        if self.key is None and len(buffer) >= _GREETING.size:
-            self._accept_greeting()
-        while self.key is not None and len(buffer) >= _HEADER.size:
-            payload_size, sector = _HEADER.unpack_from(buffer)
-            end = _HEADER.size + payload_size
+        buffer: bytes | bytearray = data
+        if self._unparsed or self.key is None:
+            self._unparsed += data
+            buffer = self._unparsed
+            if self.key is None and len(buffer) >= _GREETING.size:
+                self._accept_greeting()
+            if self.key is None:
+                return
+        messages, start = [], 0
+        while len(buffer) - start >= _HEADER.size:
+            payload_size, sector = _HEADER.unpack_from(buffer, start)
+            end = start + _HEADER.size + payload_size
             if len(buffer) < end:
                 if payload_size > _MAX_PAYLOAD_BYTES:
                     self.transport.abort()
-                return
-            payload = bytes(memoryview(buffer)[_HEADER.size : end])
-            del buffer[:end]
-            if payload:
-                self._links.handle_message(self.key.node, self.key.worker, sector, payload)
+                break
+            if payload_size:
+                messages.append((sector, bytes(buffer[end - payload_size : end])))
+            start = end
+        if buffer is not data:
+            del self._unparsed[:start]
+        elif start < len(data):
+            self._unparsed += data[start:]
+        if messages:
+            self._links.handle_messages(self.key.node, self.key.worker, messages)
 
     def _accept_greeting(self) -> None:
         version, node, worker, is_bulk = _GREETING.unpack_from(self._unparsed)
@@ -114,24 +124,26 @@ class _Connection(asyncio.Protocol):
         if not self.transport.is_closing():
             self.transport.write(b"".join(self._unsent))
         self._unsent.clear()
-        self._has_sent = True
+        self._idle_intervals = 0
 
     def check_liveness(self) -> None:
         """Abort the connection if the peer is silent, and send a heartbeat if it is idle."""
         self._silent_intervals += 1
+        self._idle_intervals += 1
         if self._silent_intervals > _MAX_SILENT_INTERVALS:
             self.transport.abort()
-        elif not self._has_sent and not self.is_congested and not self.transport.is_closing():
-            self.transport.write(_HEARTBEAT)
-        self._has_sent = False
+        elif self._idle_intervals > _MAX_IDLE_INTERVALS and not self.is_congested:
+            self._unsent.append(_HEARTBEAT)
+            self.flush_messages()
+            self._idle_intervals = 1  # this interval has only begun
 
 
 class PeerLinks:
     """All peer connections of the worker local."""
 
-    def __init__(self, local: Replica, tls: TlsContexts, handle_message: MessageHandler) -> None:
+    def __init__(self, local: Replica, tls: TlsContexts, handle_messages: MessageHandler) -> None:
         self.local = local
-        self.handle_message = handle_message
+        self.handle_messages = handle_messages
         self.sent_bytes = 0
         self.dropped_message_count = 0
         self._tls = tls
@@ -183,7 +195,7 @@ class PeerLinks:
             self._unflushed.pop().flush_messages()
 
     def check_liveness(self) -> None:
-        """Send heartbeats and abort silent connections. Call every HEARTBEAT_INTERVAL_S."""
+        """Send heartbeats and abort silent connections. Call four times a second."""
         self._interval_count += 1
         includes_bulk = self._interval_count % _BULK_INTERVAL_FACTOR == 0
         for connection in list(self._connections):

@@ -1,9 +1,8 @@
-"""Connects one SectorReplica to real sockets, disk threads and timers."""
+"""Connects one SectorReplica to real sockets, disk threads and the worker's scheduler."""
 
 import asyncio
 import bisect
 import itertools
-import math
 import secrets
 import time
 from collections.abc import Callable
@@ -11,9 +10,9 @@ from typing import Final
 
 from polefuse.config.access import AccessList, derive_pole_keys
 from polefuse.config.site import Replica, Sector, Site
-from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
+from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.file_system import FileSystem
-from polefuse.replication.interface import Decision, Instant, ReadAnswer, ReadStatus
+from polefuse.replication.interface import Decision, Effects, Instant, ReadAnswer, ReadStatus
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import StorageCompletion
@@ -24,6 +23,7 @@ from polefuse.server.logs import abort_worker
 from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.pole_socket import PoleSocket
+from polefuse.server.scheduler import Scheduler
 from polefuse.server.sector.replica import SectorReplica
 from polefuse.server.sector.settings import build_sector_settings
 from polefuse.server.status import LATENCY_BOUNDS_S, HostedSectorStatus, ServingStatus
@@ -41,6 +41,7 @@ class SectorDriver:
         self,
         context: NodeContext,
         links: PeerLinks,
+        scheduler: Scheduler,
         pole_socket: PoleSocket,
         file_system: FileSystem,
         site: Site,
@@ -48,19 +49,23 @@ class SectorDriver:
     ) -> None:
         self.feed = LiveFeed()
         self.first_frame = site.first_frame
+        self.deadline_ns = NEVER_NS
         self._context = context
+        self._environment = context.environment
         self._links = links
+        self._scheduler = scheduler
         self._pole_socket = pole_socket
         self._sector = sector
         self._loop = asyncio.get_running_loop()
-        self._disk = DiskThreads(Storage(file_system), self._complete_storage)
+        self._disk = DiskThreads(
+            Storage(file_system), self._complete_storage, scheduler.finish_inputs
+        )
         self._peers: dict[int, Replica] = {}  # by node ID
         self._pole_keys: dict[int, bytes] = {}
         self._reads: dict[int, asyncio.Future[ReadAnswer | None]] = {}
         self._read_ids = itertools.count()
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_ns = NEVER_NS
-        self._poll_ns = 0
+        self._unapplied_effects: list[Effects] = []
+        self._poll_ns = self._poll_interval_ns = 0
         self._busy_ns = 0
         self._latency_counts = [0] * (len(LATENCY_BOUNDS_S) + 1)
         self._latency_sum_s = 0.0
@@ -82,10 +87,25 @@ class SectorDriver:
         if site.revision != self._revision:
             self._revision = site.revision
             self._replica.set_target(build_sector_settings(site, sector))
+        frame_bytes = max(
+            _BUFFER_MARGIN * sector.budget_bytes, _MIN_BUFFER_BYTES_PER_POLE * len(sector.poles)
+        )
+        # With a buffer of more than a frame, the replica's own timers read the socket in time.
+        self._poll_interval_ns = FRAME_PERIOD_NS * self._pole_socket.buffer_bytes // frame_bytes
         self._run_step(self._replica.handle_timer)
+        self._scheduler.finish_inputs()
+
+    @property
+    def is_owner(self) -> bool:
+        return self._replica.owner_node == self._links.local.node
+
+    def handle_timer(self) -> None:
+        """Read the poles' datagrams, and do the work that is due."""
+        self._disk.deliver_completions()
+        self._run_step(self._poll_inputs)
 
     def receive_message(self, node: int, worker: int, payload: bytes) -> None:
-        """Process a message from the sector's replica on node."""
+        """Process a message from the replica on node. Scheduler.finish_inputs must follow."""
         if node not in self._peers:
             self._peers[node] = Replica(node, worker)
         self._disk.deliver_completions()
@@ -99,6 +119,7 @@ class SectorDriver:
             future = self._reads[read_id] = self._loop.create_future()
             try:
                 self._run_step(self._replica.read_outcomes, read_id, first_frame, frame_count)
+                self._scheduler.finish_inputs()
                 answer = await future
             finally:
                 del self._reads[read_id]
@@ -127,66 +148,57 @@ class SectorDriver:
         self._pole_socket.close()
 
     def _read_clocks(self) -> Instant:
-        return Instant(time.monotonic_ns(), self._context.environment.read_wall_ns())
+        return Instant(time.monotonic_ns(), self._environment.read_wall_ns())
 
     def _complete_storage(self, completions: list[StorageCompletion]) -> None:
         for completion in completions:
             self._run_step(self._replica.complete_storage, completion)
 
-    def _handle_timer(self) -> None:
-        self._timer_ns = NEVER_NS
-        self._disk.deliver_completions()
-        self._run_step(self._poll_inputs)
-
     def _poll_inputs(self, now: Instant) -> None:
-        frame_bytes = max(
-            _BUFFER_MARGIN * self._sector.budget_bytes,
-            _MIN_BUFFER_BYTES_PER_POLE * len(self._sector.poles),
-        )
-        fill_time_ns = FRAME_PERIOD_NS * self._pole_socket.buffer_bytes // frame_bytes
-        self._poll_ns = now.monotonic_ns + min(fill_time_ns, SECOND_NS)
+        self._poll_ns = now.monotonic_ns + self._poll_interval_ns
         self._replica.receive_datagrams(self._pole_socket.receive_datagrams())
         if self._replica.get_deadline_ns() <= now.monotonic_ns:
             self._replica.handle_timer(now)
 
     def _run_step(self, handle_input: Callable[..., None], *arguments: object) -> None:
-        """Call handle_input(now, *arguments), and carry out the replica's effects."""
+        """Call handle_input(now, *arguments), queue its messages and keep its other effects."""
         if self.feed.is_closed:
             return
-        now = self._read_clocks()
+        start_ns, replica = time.monotonic_ns(), self._replica
         try:
-            handle_input(now, *arguments)
-            self._apply_effects()
-            deadline_ns = min(self._replica.get_deadline_ns(), self._poll_ns)
+            handle_input(Instant(start_ns, self._environment.read_wall_ns()), *arguments)
+            effects = replica.take_effects()
+            for node, payload, is_bulk in effects.messages:
+                if node in self._peers and self._environment.can_send_to_peer(node):
+                    self._links.queue_message(self._peers[node], self._sector.id, payload, is_bulk)
+            deadline_ns = replica.get_deadline_ns()
         except Exception as error:
             abort_worker(error)
-        end_ns = time.monotonic_ns()
-        self._busy_ns += end_ns - now.monotonic_ns
-        if not 0 <= deadline_ns - self._timer_ns < MILLISECOND_NS:
-            if self._timer is not None:
-                self._timer.cancel()
-            # uvloop rounds to the nearest millisecond, and an early timer is a wasted wake-up.
-            delay_ms = math.ceil((deadline_ns - end_ns) / MILLISECOND_NS)
-            self._timer = self._loop.call_later(delay_ms / 1000, self._handle_timer)
-            self._timer_ns = deadline_ns
+        self.deadline_ns = deadline_ns if deadline_ns < self._poll_ns else self._poll_ns
+        self._unapplied_effects.append(effects)
+        self._scheduler.unapplied[self] = None
+        self._busy_ns += time.monotonic_ns() - start_ns
 
-    def _apply_effects(self) -> None:
-        effects = self._replica.take_effects()
-        if effects.messages:
-            for node, payload, is_bulk in effects.messages:
-                if node in self._peers and self._context.environment.can_send_to_peer(node):
-                    self._links.queue_message(self._peers[node], self._sector.id, payload, is_bulk)
-            self._links.flush_messages()
-        for request in effects.storage_requests:
-            self._disk.submit_request(request)
-        for decision in effects.decisions:
-            self._publish_decision(decision)
+    def apply_effects(self) -> None:
+        """Send results and grants, answer reads and, last, start the disk threads.
+
+        A thread that starts earlier competes with this one for the GIL at each socket call.
+        """
+        start_ns = time.monotonic_ns()
+        unapplied, self._unapplied_effects = self._unapplied_effects, []
+        for effects in unapplied:
+            for decision in effects.decisions:
+                self._publish_decision(decision)
         if datagrams := self._replica.take_datagrams():
             self._pole_socket.send_datagrams(datagrams)
-        for answer in effects.read_answers:
-            future = self._reads.get(answer.request_id)
-            if future is not None and not future.done():
-                future.set_result(answer)
+        for effects in unapplied:
+            for answer in effects.read_answers:
+                future = self._reads.get(answer.request_id)
+                if future is not None and not future.done():
+                    future.set_result(answer)
+            for request in effects.storage_requests:
+                self._disk.submit_request(request)
+        self._busy_ns += time.monotonic_ns() - start_ns
 
     def _publish_decision(self, decision: Decision) -> None:
         self.feed.publish_outcome(decision.frame, decision.outcome)

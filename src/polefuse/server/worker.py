@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import itertools
 import sys
 from multiprocessing.connection import Connection
 from typing import Final
@@ -11,6 +10,7 @@ import uvloop
 
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.site import Replica, Sector, Site
+from polefuse.constants import SECOND_NS
 from polefuse.errors import InputError
 from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
@@ -28,8 +28,9 @@ from polefuse.server.logs import (
     log_warning,
 )
 from polefuse.server.node_context import NodeContext
-from polefuse.server.peer_links import HEARTBEAT_INTERVAL_S, PeerLinks
+from polefuse.server.peer_links import PeerLinks
 from polefuse.server.pole_socket import PoleSocket
+from polefuse.server.scheduler import CHECK_INTERVAL_NS, Scheduler
 from polefuse.server.sector_driver import SectorDriver
 from polefuse.server.sockets import WorkerListeners
 from polefuse.server.status_reporter import StatusReporter
@@ -38,7 +39,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 # The longest time for which a disk thread waits for the GIL; the default is 5 ms.
 _SWITCH_INTERVAL_S: Final = 0.001
 _START_RETRY_INTERVAL_S: Final = 0.25
-_INTERVALS_PER_REPORT: Final = round(1 / HEARTBEAT_INTERVAL_S)
+_CHECKS_PER_REPORT: Final = SECOND_NS // CHECK_INTERVAL_NS
 
 
 class _Worker:
@@ -52,7 +53,9 @@ class _Worker:
         self._context = context
         self._drivers: dict[int, SectorDriver] = {}
         self._reconfigured = asyncio.Event()
-        self._links = PeerLinks(Replica(context.node.id, index), context.tls, self._handle_message)
+        self._links = PeerLinks(Replica(context.node.id, index), context.tls, self._handle_messages)
+        self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
+        self._check_count = 0
         self._reporter = StatusReporter(context.status, self._links, self._drivers)
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
         self._authorizer = Authorizer(derive_node_token(context.root_key))
@@ -71,7 +74,6 @@ class _Worker:
         application = build_application(self._authorizer, self._node, self._results, self._throttle)
         tasks = [
             self._maintain_sectors(),
-            self._run_periodic_checks(),
             serve_application(application, listeners.api, self._context.tls.api),
         ]
         if self._links.local.worker == 0:
@@ -91,14 +93,12 @@ class _Worker:
         self._links.set_peers({(site.get_node(peer.node), peer.worker) for peer in peers})
         self._reconfigured.set()
 
-    def _handle_message(self, node: int, worker: int, sector: int, payload: bytes) -> None:
-        driver = self._drivers.get(sector)
-        if (
-            driver
-            and node in self._node_ids
-            and self._context.environment.can_receive_from_peer(node)
-        ):
-            driver.receive_message(node, worker, payload)
+    def _handle_messages(self, node: int, worker: int, messages: list[tuple[int, bytes]]) -> None:
+        if node in self._node_ids and self._context.environment.can_receive_from_peer(node):
+            for sector, payload in messages:
+                if sector in self._drivers:
+                    self._drivers[sector].receive_message(node, worker, payload)
+            self._scheduler.finish_inputs()
 
     async def _maintain_sectors(self) -> None:
         """Keep the running replicas equal to those that the configuration assigns."""
@@ -128,16 +128,15 @@ class _Worker:
             log_warning("replica_not_started", sector=sector.id, error=error)
             return False
         self._drivers[sector.id] = SectorDriver(
-            context, self._links, pole_socket, file_system, site, sector
+            context, self._links, self._scheduler, pole_socket, file_system, site, sector
         )
         return True
 
-    async def _run_periodic_checks(self) -> None:
-        for interval in itertools.count():
-            self._links.check_liveness()
-            if interval % _INTERVALS_PER_REPORT == 0 or not self._reporter.is_ready:
-                self._reporter.publish_status()
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+    def _run_checks(self) -> None:
+        self._links.check_liveness()
+        self._check_count += 1
+        if self._check_count % _CHECKS_PER_REPORT == 0 or not self._reporter.is_ready:
+            self._reporter.publish_status()
 
 
 def run_worker(

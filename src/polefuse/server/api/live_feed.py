@@ -1,15 +1,18 @@
 """Fan-out of a sector's newly decided results to its live subscribers."""
 
 import asyncio
+from collections.abc import Mapping
 from typing import Final
 
-from polefuse.results.rendering import render_results
-from polefuse.results.row_stream import split_outcome
+from polefuse.results.rendering import ALL_INTERSECTIONS, render_decoded, render_results
+from polefuse.results.row_stream import split_rows
+from polefuse.results.rows import decode_rows
 
 # A subscriber with this much unsent data, beyond its socket buffer, skips frames.
 _MAX_UNSENT_BYTES: Final = 32 << 10
 # A replay that has caught up reads from these frames instead of from the history.
 _RECENT_FRAME_COUNT: Final = 3
+_CONTENT: Final = b"%b"
 
 
 def format_result_event(frame: int, result: bytes) -> bytes:
@@ -21,8 +24,9 @@ def _format_gap_event(first_frame: int, last_frame: int) -> bytes:
     return b'event: gap\ndata: {"first_frame":%d,"last_frame":%d}\n\n' % (first_frame, last_frame)
 
 
-def _format_chunk(content: bytes) -> bytes:
-    return b"%x\r\n%b\r\n" % (len(content), content)
+def _build_chunk_template(event_template: bytes) -> bytes:
+    """Return the template of an HTTP chunk, whose first argument is the size of the event."""
+    return b"%x\r\n" + event_template + b"\r\n"
 
 
 class LiveSubscriber:
@@ -36,6 +40,12 @@ class LiveSubscriber:
         self.is_chunked = is_chunked
         self.next_frame: int | None = None
 
+    def report_gap(self, frame: int) -> None:
+        """Send the range of frames that this subscriber has missed before frame."""
+        if self.next_frame is not None and not self.is_binary:
+            gap = _format_gap_event(self.next_frame, frame - 1)
+            self.transport.write(_build_chunk_template(gap) % len(gap) if self.is_chunked else gap)
+
 
 class LiveFeed:
     """Writes each result directly to its subscribers' sockets, without waiting for any of them."""
@@ -44,26 +54,29 @@ class LiveFeed:
         self.newest_frame = -1
         self.is_closed = False
         self.skipped_event_count = 0
-        # By intersection ID and is_binary.
-        self._subscribers: dict[tuple[int, bool], set[LiveSubscriber]] = {}
+        # By is_binary, then by intersection ID.
+        self._subscribers: tuple[dict[int, list[LiveSubscriber]], ...] = ({}, {})
         self._recent_outcomes: dict[int, bytes] = {}
         self._recent_results: dict[int, dict[int, bytes]] = {}
-        self._published = asyncio.Event()
+        self._published: asyncio.Event | None = None  # exists while a replay waits
 
     @property
     def subscriber_count(self) -> int:
-        return sum(map(len, self._subscribers.values()))
+        return len(self._list_subscribers())
+
+    def _list_subscribers(self) -> list[LiveSubscriber]:
+        return [item for table in self._subscribers for items in table.values() for item in items]
 
     def add_subscriber(self, intersection: int, subscriber: LiveSubscriber) -> None:
         """Send intersection's results to subscriber from the next frame on."""
-        self._subscribers.setdefault((intersection, subscriber.is_binary), set()).add(subscriber)
+        self._subscribers[subscriber.is_binary].setdefault(intersection, []).append(subscriber)
 
     def remove_subscriber(self, intersection: int, subscriber: LiveSubscriber) -> None:
         """Undo add_subscriber."""
-        key = intersection, subscriber.is_binary
-        self._subscribers[key].remove(subscriber)
-        if not self._subscribers[key]:
-            del self._subscribers[key]
+        subscribers = self._subscribers[subscriber.is_binary]
+        subscribers[intersection].remove(subscriber)
+        if not subscribers[intersection]:
+            del subscribers[intersection]
 
     def publish_outcome(self, frame: int, outcome: bytes) -> None:
         """Send the decided outcome of frame, unless a later frame has been published."""
@@ -75,29 +88,45 @@ class LiveFeed:
             oldest_frame = next(iter(self._recent_outcomes))
             del self._recent_outcomes[oldest_frame]
             self._recent_results.pop(oldest_frame, None)
-        records: dict[int, bytes] = {}
-        for (intersection, is_binary), subscribers in self._subscribers.items():
-            if is_binary:
-                records = records or split_outcome(outcome, frame)
-                if record := records.get(intersection):
-                    self._send_event(frame, record, subscribers)
-            elif result := (self.get_recent_results(frame) or {}).get(intersection):
-                self._send_event(frame, format_result_event(frame, result), subscribers)
-        self._published.set()
-        self._published.clear()
+        text_subscribers, binary_subscribers = self._subscribers
+        if binary_subscribers or text_subscribers:
+            rows = decode_rows(outcome)
+            if binary_subscribers:
+                self._send_events(frame, _CONTENT, split_rows(rows, frame), binary_subscribers)
+            if text_subscribers:
+                results = render_decoded(rows, frame, ALL_INTERSECTIONS)
+                template = format_result_event(frame, _CONTENT)
+                self._send_events(frame, template, results, text_subscribers)
+        self._wake_replays()
 
-    def _send_event(self, frame: int, event: bytes, subscribers: set[LiveSubscriber]) -> None:
-        chunk = _format_chunk(event)
-        for subscriber in subscribers:
-            transport = subscriber.transport
-            if transport.is_closing() or transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
-                self.skipped_event_count += 1
+    def _send_events(
+        self,
+        frame: int,
+        template: bytes,
+        contents: Mapping[int, bytes | memoryview],
+        subscribers: Mapping[int, list[LiveSubscriber]],
+    ) -> None:
+        """Send template % content to the subscribers of each intersection ID in contents."""
+        chunk_template, next_frame = _build_chunk_template(template), frame + 1
+        template_bytes = len(template) - len(_CONTENT)
+        for intersection, content in contents.items():
+            if intersection not in subscribers:
                 continue
-            if subscriber.next_frame and subscriber.next_frame < frame and not subscriber.is_binary:
-                gap = _format_gap_event(subscriber.next_frame, frame - 1)
-                transport.write(_format_chunk(gap) if subscriber.is_chunked else gap)
-            transport.write(chunk if subscriber.is_chunked else event)
-            subscriber.next_frame = frame + 1
+            chunk = chunk_template % (template_bytes + len(content), content)
+            for subscriber in subscribers[intersection]:
+                transport = subscriber.transport
+                if transport.is_closing() or transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
+                    self.skipped_event_count += 1
+                    continue
+                if subscriber.next_frame != frame:
+                    subscriber.report_gap(frame)
+                transport.write(chunk if subscriber.is_chunked else template % content)
+                subscriber.next_frame = next_frame
+
+    def _wake_replays(self) -> None:
+        if self._published is not None:
+            self._published.set()
+            self._published = None
 
     def get_recent_results(self, frame: int) -> dict[int, bytes] | None:
         """Return the JSON by intersection ID if frame is one of the last published."""
@@ -107,12 +136,12 @@ class LiveFeed:
 
     async def wait_for_publication(self) -> None:
         """Return after the next publish_outcome, or when the feed closes."""
+        self._published = self._published or asyncio.Event()
         await self._published.wait()
 
     def close(self) -> None:
         """Disconnect all subscribers, because the sector has left this worker."""
         self.is_closed = True
-        self._published.set()
-        for subscribers in self._subscribers.values():
-            for subscriber in subscribers:
-                subscriber.transport.abort()
+        self._wake_replays()
+        for subscriber in self._list_subscribers():
+            subscriber.transport.abort()

@@ -13,7 +13,7 @@ from polefuse.config.topology import SectorRoute
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.results.rendering import render_result, render_results
-from polefuse.results.row_stream import ROW_STREAM_TYPE
+from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE, format_outcome_record
 from polefuse.server.api.live_feed import LiveSubscriber, format_result_event
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
@@ -118,6 +118,9 @@ class ResultEndpoints:
         if (await self._read_outcomes(driver, last_frame, last_frame)).status == ReadStatus.NOT_YET:
             raise _build_read_error(ReadStatus.NOT_YET, last_frame)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
+        is_binary = intersection is None and request.headers.get("Accept") == OUTCOME_STREAM_TYPE
+        if is_binary:
+            response.content_type = OUTCOME_STREAM_TYPE
         while frame <= last_frame:
             answer = await self._read_outcomes(driver, frame, last_frame)
             if answer.status != ReadStatus.FOUND:
@@ -129,7 +132,9 @@ class ResultEndpoints:
             await response.prepare(request)
             for outcome in answer.outcomes:
                 await self._throttle.acquire_slice()
-                if intersection is None:
+                if is_binary:
+                    await response.write(format_outcome_record(frame, outcome))
+                elif intersection is None:
                     await response.write(
                         b"\n".join([*render_results(outcome, frame).values(), b""])
                     )

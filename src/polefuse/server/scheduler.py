@@ -1,0 +1,117 @@
+"""The single timer of a worker, and the order of its replicas' work within one wake-up."""
+
+import asyncio
+import time
+from collections.abc import Callable, Mapping
+from operator import attrgetter
+from typing import Final, Protocol
+
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.server.logs import abort_worker
+
+CHECK_INTERVAL_NS: Final = 250 * MILLISECOND_NS
+# Periodic checks wait this long for a replica's timer, whose wake-up they then share.
+_CHECK_SLACK_NS: Final = FRAME_PERIOD_NS
+# Once timers have run this long, their messages are sent and the sockets are read.
+_MAX_TIMER_RUN_NS: Final = 3 * MILLISECOND_NS // 2
+
+_get_timer_priority: Final = attrgetter("is_owner", "deadline_ns")
+
+
+class ScheduledReplica(Protocol):
+    """What the scheduler needs from a SectorDriver."""
+
+    deadline_ns: int  # monotonic
+
+    @property
+    def is_owner(self) -> bool:
+        """Whether handle_timer is likely to fuse a frame."""
+
+    def handle_timer(self) -> None:
+        """Do the work that is due, and queue the resulting peer messages."""
+
+    def apply_effects(self) -> None:
+        """Carry out the other effects of the inputs since the previous call."""
+
+
+class Scheduler:
+    """Runs the timers of replicas, and calls run_checks every CHECK_INTERVAL_NS.
+
+    The messages that one group of inputs causes leave together, through flush_messages, before
+    any result is sent.
+    """
+
+    def __init__(
+        self,
+        replicas: Mapping[int, ScheduledReplica],
+        flush_messages: Callable[[], None],
+        run_checks: Callable[[], None],
+    ) -> None:
+        # Replicas add themselves after each input. The values are unused; a set has no order.
+        self.unapplied: dict[ScheduledReplica, None] = {}
+        self._replicas = replicas.values()
+        self._flush_messages = flush_messages
+        self._run_checks = run_checks
+        self._loop = asyncio.get_running_loop()
+        self._check_ns = self._timer_ns = time.monotonic_ns()
+        self._timer = self._loop.call_soon(self._run_timers)
+        self._is_run_queued = True
+
+    def finish_inputs(self) -> None:
+        """Carry out the effects of the inputs since the previous call, and set the timer."""
+        self._apply_effects()
+        if self._is_run_queued:
+            return
+        deadline_ns = self._check_ns + _CHECK_SLACK_NS
+        for replica in self._replicas:
+            if replica.deadline_ns < deadline_ns:
+                deadline_ns = replica.deadline_ns
+        now_ns = time.monotonic_ns()
+        if deadline_ns <= now_ns:
+            # The loop polls between the two callbacks, so a waiting Commit precedes a takeover.
+            self._loop.call_soon(self._loop.call_soon, self._run_timers)
+            self._is_run_queued = True
+        elif not 0 <= deadline_ns - self._timer_ns < MILLISECOND_NS:
+            self._timer.cancel()
+            # libuv counts whole milliseconds, and an early timer is a wasted wake-up.
+            delay_ms = -(-deadline_ns // MILLISECOND_NS) - now_ns // MILLISECOND_NS
+            self._timer = self._loop.call_later(delay_ms / 1000, self._handle_timeout)
+            self._timer_ns = deadline_ns
+
+    def _apply_effects(self) -> None:
+        try:
+            self._flush_messages()
+            for replica in self.unapplied:
+                replica.apply_effects()
+        except Exception as error:
+            abort_worker(error)
+        self.unapplied.clear()
+
+    def _handle_timeout(self) -> None:
+        self._timer_ns = 0
+        if not self._is_run_queued:
+            self._run_timers()
+
+    def _run_timers(self) -> None:
+        """Run standbys first, since other workers wait for their relays, and at most one fusion."""
+        self._is_run_queued = False
+        now_ns = time.monotonic_ns()
+        due = [replica for replica in self._replicas if replica.deadline_ns <= now_ns]
+        if len(due) > 1:
+            due.sort(key=_get_timer_priority)
+        for replica in due:
+            if self.unapplied and replica.is_owner:
+                self._apply_effects()
+            replica.handle_timer()
+            if time.monotonic_ns() - now_ns > _MAX_TIMER_RUN_NS:
+                break
+        is_check_due = now_ns >= self._check_ns
+        if is_check_due:
+            # A pause of this process counts as one interval.
+            self._check_ns = max(self._check_ns, now_ns - _CHECK_SLACK_NS) + CHECK_INTERVAL_NS
+        self.finish_inputs()
+        if is_check_due:
+            try:
+                self._run_checks()
+            except Exception as error:
+                abort_worker(error)
