@@ -37,6 +37,7 @@ def _reach_each(model: str, bounds: str, goals: str) -> list[Check]:
 _TWO_BALLOTS = "FRAMES=1 BALLOTS=2"
 _THREE_BALLOTS = "FRAMES=1 BALLOTS=3"
 _ONE_LOSS = f"{_TWO_BALLOTS} LOSSES=1 RESTARTS=0 CACHE CORRUPTION"
+_BIT_ROT = f"{_TWO_BALLOTS} HISTORY BIT_ROT"
 _EXPIRY = f"{_TWO_BALLOTS} HISTORY EXPIRY"
 _TWO_FRAMES = "FRAMES=2 BALLOTS=2 RESTARTS=0"
 _OLD_FRAME = "TRACKED=OLD_FRAME SEAL_FRAMES=0"
@@ -56,6 +57,9 @@ _EXHAUSTIVE_CHECKS = [
     Check("register", "expiry", f"{_EXPIRY} LOSSES=1"),
     Check("register", "two_frames", f"{_TWO_FRAMES} LOSSES=1"),
     Check("register", "one_loss", _ONE_LOSS),
+    Check("register", "bit_rot", f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=2"),
+    Check("register", "bit_rot_and_loss", f"{_BIT_ROT} LOSSES=1"),
+    Check("founding", "two_revisions", ""),
     Check("clocks", "one_wrong_clock", ""),
 ]
 
@@ -67,10 +71,13 @@ _REMOVAL_CHECKS = [
         _ONE_LOSS,
         "one_result",
         "owner_proposes_once reject_lower_ballot fence fenced_quorum fresh_report proposer_reports "
-        "clock_bound no_early_vote no_vote_after_decision corrupt_frame_fence",
+        "clock_bound no_early_vote no_vote_after_decision",
     ),
     *_remove_each(
-        "register", _ONE_LOSS, "saved_result", "sync_before_reply vote_retention read_decided_only"
+        "register",
+        _ONE_LOSS,
+        "saved_result",
+        "sync_before_reply vote_retention read_decided_only commit_ballot",
     ),
     *_remove_each("register", _ONE_LOSS, "single_grant", "grant_decided_only"),
     *_remove_each(
@@ -81,6 +88,20 @@ _REMOVAL_CHECKS = [
     ),
     *_remove_each(
         "register", f"{_TWO_BALLOTS} LOSSES=2 RESTARTS=0 HISTORY", "one_result", "round_timeout"
+    ),
+    *_remove_each(
+        "register",
+        f"{_BIT_ROT} LOSSES=0 RESTARTS=2",
+        "one_result",
+        "damaged_own_rounds_only damaged_in_manifest",
+    ),
+    *_remove_each("register", f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=0", "one_result", "corrupt_frame_fence"),
+    *_remove_each("register", f"{_BIT_ROT} LOSSES=1", "no_new_result", "damaged_adopts_only"),
+    *_remove_each(
+        "founding",
+        "",
+        "one_epoch",
+        "unanimous_first_decision vote_pins_founding fence_pins_founding first_value_same_epochs",
     ),
     *_remove_each("register", f"{_TWO_FRAMES} LOSSES=1", "one_result", "range_weight"),
     *_remove_each(
@@ -137,6 +158,8 @@ _GOAL_CHECKS = [
     ),
     *_reach_each("epochs", f"{_OLD_FRAME} DESTRUCTION", "implicit_vote_decision"),
     *_reach_each("epochs", f"{_OLD_FRAME} RESTARTS=0", "disk_loss_after_handoff"),
+    *_reach_each("register", f"{_BIT_ROT} LOSSES=0", "damaged_frame_restored"),
+    *_reach_each("founding", "", "old_founding_wins new_founding_wins"),
     *_reach_each("clocks", "", "resume_with_wrong_clock"),
 ]
 

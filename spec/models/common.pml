@@ -23,6 +23,8 @@ mtype = { nothing };
 #define C 2
 #define D 3
 #define NAME(node) ('A' + (node))
+#define BIT(node) (1 << (node))
+#define HAS_TWO_NODES(nodes) (((nodes) & ((nodes) - 1)) != 0)
 
 /* A restart keeps the disk, except for its unsynced writes. RESTARTS bounds their total. */
 #ifdef RESTARTS
@@ -41,7 +43,7 @@ byte f, g, n, b, weight, bound, answer, count;
 
 /* Each property is a variable, so that Spin names it in an assertion violation. */
 bool one_result = true, saved_result = true, single_grant = true, grant_budget = true;
-bool one_epoch = true, fence_covers_votes = true, goal_unreached = true;
+bool no_new_result = true, one_epoch = true, fence_covers_votes = true, goal_unreached = true;
 #ifdef PROPERTY /* The search continues past violations of all other properties. */
 #define CHECK(property, condition) property = (condition); assert(PROPERTY); property = true
 #else

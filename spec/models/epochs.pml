@@ -14,7 +14,7 @@
 #include "common.pml"
 
 /* The values of TRACKED, for an epoch that starts at frame e. */
-#define OLD_FRAME 0     /* before e - PLAN_LEAD_FRAMES */
+#define OLD_FRAME 0     /* before e - PLAN_HORIZON_FRAMES */
 #define PLAN_FRAME 1    /* before e, with the plan of a frame from e on */
 #define NEW_FRAME 2     /* e */
 #define NO_FRAME 3      /* only the seals are checked */
@@ -71,10 +71,8 @@ bool is_epoch_decided, is_old_plan_granted, is_disk_lost, is_handoff_complete;
 
 #define self replicas[node]
 #define round rounds[index]
-#define BIT(node) (1 << (node))
 #define OLD_MEMBERS (BIT(A) | BIT(B) | BIT(C))
 #define NEW_MEMBERS (BIT(A) | BIT(B) | BIT(D))
-#define HAS_TWO_NODES(nodes) (((nodes) & ((nodes) - 1)) != 0)
 #define MEMBERS(epoch) (epoch == NEW_EPOCH -> NEW_MEMBERS : OLD_MEMBERS)
 #define VOTERS(epoch) (TRACKED == NEW_FRAME -> MEMBERS(epoch) : OLD_MEMBERS)
 #define IS_RUNNING(node) (node != C || !is_removed)

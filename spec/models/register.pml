@@ -7,7 +7,8 @@
  *
  * Bounds: FRAMES, and BALLOTS ballots that any replica may start in any order. LOSSES data
  * losses, one disk at a time. Other restarts are unlimited unless RESTARTS is set.
- * UNSYNCED, HISTORY, CACHE, CORRUPTION and EXPIRY add steps.
+ * UNSYNCED, HISTORY, CACHE, CORRUPTION and EXPIRY add steps. With BIT_ROT, any number of history
+ * records become corrupt besides the LOSSES, which exceeds the fault assumption.
  */
 #include "common.pml"
 
@@ -21,11 +22,12 @@ mtype = { /* safeguards */
     adopt_highest_ballot, sync_before_reply, fence, fenced_quorum, fresh_report, proposer_reports,
     clock_bound, no_early_vote, vote_retention, no_vote_after_decision, read_decided_only,
     grant_decided_only, range_weight, corrupt_frame_fence, no_vote_after_expiry,
-    watermark_before_delete, round_timeout
+    watermark_before_delete, round_timeout, commit_ballot, damaged_own_rounds_only,
+    damaged_adopts_only, damaged_in_manifest
 };
 mtype = { /* goals */
     owner_decision, takeover_decision, adopted_decision, fenced_decision, exact_resume,
-    one_peer_resume, disk_rebuilt, outage_fill, expired_frame_deleted
+    one_peer_resume, disk_rebuilt, outage_fill, expired_frame_deleted, damaged_frame_restored
 };
 
 typedef Vote { byte promised_ballot; byte accepted_ballot; byte accepted_value };
@@ -36,6 +38,7 @@ typedef Replica {
     Vote logged[FRAMES];        /* the synced part of the vote log */
     byte cached[FRAMES];        /* Learner.cache */
     byte stored[FRAMES];        /* the history files, listed in a durable manifest */
+    bool is_damaged[FRAMES];    /* Learner.damaged */
     byte highest_stop;          /* Group.highest_frame */
     byte restart_stop;          /* Fence._restart_frame */
     byte corrupt_stop;          /* Fence._corrupt_frame */
@@ -48,6 +51,8 @@ typedef Proposal {
     byte adopted_ballot;        /* of the highest AcceptRecord in the counted promises */
     byte adopted_value;
     byte sent_value;            /* of the Accept in the network */
+    bool is_committed;          /* its Commit is in the network; kept only with CACHE */
+    bool postdates_decision;    /* a history variable; kept only with BIT_ROT */
     byte weights[NODES]
 };
 
@@ -85,6 +90,7 @@ byte loss_count;
     (KNOWN_VALUE(frame) == NO_VALUE || !HAS(no_vote_after_decision)) \
     && (frame >= self.expiry_stop || !HAS(no_vote_after_expiry)) \
     && (ballot >= self.votes[frame].promised_ballot || !HAS(reject_lower_ballot)) \
+    && (!self.is_damaged[frame] || round.proposer == node || !HAS(damaged_own_rounds_only)) \
     && (frame < votable_stop || !HAS(no_early_vote)))
 /* Exact for ranges of up to two frames. */
 #define ADMITS_PREPARE \
@@ -160,7 +166,9 @@ inline finish_step() {
             && (rounds[b].predates_repair || damaged_stop > 0))
     };
     detect_repair();
+#ifndef BIT_ROT
     check_saved_results();
+#endif
     if /* Reports that can no longer lower the fence are dropped. */
     :: self.highest_stop >= self.restart_stop -> for (n : A .. C) { self.reported_stop[n] = FRAMES }
     :: else

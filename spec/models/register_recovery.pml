@@ -16,6 +16,15 @@ inline record_data_loss() {
     damaged_stop = MAX(damaged_stop, self.highest_stop)
 }
 
+/* HistorySources.complete_read */
+inline find_corruption(frame) {
+    self.stored[frame] = NO_VALUE;
+    self.is_damaged[frame] = true;
+    self.corrupt_stop = MAX(self.corrupt_stop, (HAS(corrupt_frame_fence) -> frame + 1 : 0))
+}
+
+inline erase_history(frame) { self.stored[frame] = NO_VALUE; self.is_damaged[frame] = false }
+
 /* Unsynced votes are lost. Those that survive equal votes that were synced without a reply. */
 inline restart_replica() {
     for (b : 0 .. BALLOTS - 1) {
@@ -26,18 +35,25 @@ inline restart_replica() {
     };
     self.expiry_stop = self.logged_expiry_stop;
     self.highest_stop = self.expiry_stop;
+    self.corrupt_stop = 0;
     for (f : 0 .. FRAMES - 1) {
         copy_vote(self.votes[f], self.logged[f]);
         self.cached[f] = NO_VALUE;
+        /* Until the damage is found again, the frame counts as known, which only removes votes. */
+        self.is_damaged[f] = self.is_damaged[f] && HAS(damaged_in_manifest);
         if
-        :: self.votes[f].promised_ballot || self.votes[f].accepted_value || self.stored[f] ->
+        :: self.is_damaged[f] -> find_corruption(f)
+        :: else
+        fi;
+        if
+        :: self.votes[f].promised_ballot || self.votes[f].accepted_value || self.stored[f] ||
+                self.is_damaged[f] ->
             self.highest_stop = f + 1
         :: else
         fi
     };
     for (n : A .. C) { self.reported_stop[n] = FRAMES };
-    self.restart_stop = (HAS(fence) -> FRAMES : 0);
-    self.corrupt_stop = 0
+    self.restart_stop = (HAS(fence) -> FRAMES : 0)
 }
 
 /* Fence.add_report. A delayed report only keeps the fence up for longer, which removes quorums. */
@@ -69,7 +85,7 @@ proctype recovery(byte node) {
         printf("%c restarts with an empty disk\n", NAME(node));
         record_data_loss();
         self.logged_expiry_stop = 0;
-        for (f : 0 .. FRAMES - 1) { clear_vote(self.logged[f]); self.stored[f] = NO_VALUE };
+        for (f : 0 .. FRAMES - 1) { clear_vote(self.logged[f]); erase_history(f) };
         restart_replica()
     )
     :: STEP(IS_USEFUL_REPORT(NEXT_PEER) -> add_report(NEXT_PEER))
@@ -86,8 +102,8 @@ inline restore_stale_disk(ballot) {
     record_data_loss();
     self.logged_expiry_stop = MIN(self.logged_expiry_stop, frame);
     bound = self.logged[frame].accepted_ballot + (self.logged[frame].accepted_value != NO_VALUE);
-    bound = (self.stored[frame] != NO_VALUE -> BALLOTS : bound);
-    self.stored[frame] = NO_VALUE;
+    bound = (self.stored[frame] != NO_VALUE || self.is_damaged[frame] -> BALLOTS : bound);
+    erase_history(frame);
     clear_vote(self.logged[frame]);
     if
     :: ballot < bound && proposal.sent_value != NO_VALUE ->
@@ -101,7 +117,7 @@ inline restore_stale_disk(ballot) {
 
 inline prune_votes() { clear_vote(self.votes[frame]); clear_vote(self.logged[frame]) }
 
-/* Proposer.poll_rounds */
+/* Proposer.poll_rounds: no round lasts while its frame is known. */
 inline end_rounds_of_frame() {
     for (b : 0 .. BALLOTS - 1) {
         if
@@ -112,12 +128,12 @@ inline end_rounds_of_frame() {
     }
 }
 
-/* A Commit, a Decided or a HistoryReply arrives. */
+/* A Decided or a HistoryReply carries the value. A Commit refers to an Accept. */
 #define MAY_LEARN (decided[frame] && !KNOWN_VALUE(frame) && frame >= self.expiry_stop)
 
-inline learn_frame() {
+inline learn_frame(value) {
     printf("%c learns frame %d\n", NAME(node), frame);
-    self.cached[frame] = decided[frame];
+    self.cached[frame] = value;
     self.highest_stop = MAX(self.highest_stop, frame + 1);
     if
     :: !HAS(vote_retention) -> prune_votes()
@@ -126,10 +142,19 @@ inline learn_frame() {
     end_rounds_of_frame()
 }
 
+inline receive_commit() {
+    if
+    :: proposal.sent_value != NO_VALUE && (proposal.is_committed || !HAS(commit_ballot)) ->
+        learn_frame(proposal.sent_value)
+    :: else
+    fi
+}
+
 /* The history write, and the checkpoint that replaces the votes by a manifest. */
 inline store_frame() {
     printf("%c stores frame %d\n", NAME(node), frame);
     self.stored[frame] = self.cached[frame];
+    self.is_damaged[frame] = false;
     self.cached[frame] = NO_VALUE;
     prune_votes()
 }
@@ -138,15 +163,21 @@ proctype learner(byte node, frame) {
     byte ballot;
     do
 #ifdef CACHE
-    :: STEP(MAY_LEARN -> learn_frame())
+    :: STEP(MAY_LEARN -> learn_frame(decided[frame]))
     :: STEP(self.cached[frame] != NO_VALUE -> store_frame())
     :: STEP(
         self.cached[frame] != NO_VALUE -> /* Learner._trim_cache */
         printf("%c evicts the unstored frame %d\n", NAME(node), frame);
         self.cached[frame] = NO_VALUE
     )
+    :: atomic {
+        /* Replica._receive_commit, when the latest Accept that arrived has ballot */
+        MAY_LEARN ->
+        select (ballot : 0 .. BALLOTS - 1);
+        STEP(receive_commit(); ballot = 0)
+    }
 #elif defined(HISTORY)
-    :: STEP(MAY_LEARN -> learn_frame(); store_frame())
+    :: STEP(MAY_LEARN -> learn_frame(decided[frame]); store_frame())
 #endif
     :: atomic {
         MAY_LOSE_DATA && self.highest_stop > frame ->
@@ -155,12 +186,18 @@ proctype learner(byte node, frame) {
     }
 #ifdef CORRUPTION
     :: STEP(
-        /* HistorySources.complete_read */
         MAY_LOSE_DATA && self.stored[frame] != NO_VALUE ->
         printf("%c finds frame %d corrupt\n", NAME(node), frame);
         record_data_loss();
-        self.stored[frame] = NO_VALUE;
-        self.corrupt_stop = MAX(self.corrupt_stop, (HAS(corrupt_frame_fence) -> frame + 1 : 0))
+        end_rounds_of_frame();
+        find_corruption(frame)
+    )
+#elif defined(BIT_ROT)
+    :: STEP(
+        self.stored[frame] != NO_VALUE ->
+        printf("%c finds frame %d corrupt\n", NAME(node), frame);
+        end_rounds_of_frame();
+        find_corruption(frame)
     )
 #endif
 #ifdef EXPIRY
@@ -181,7 +218,7 @@ proctype learner(byte node, frame) {
         printf("%c logs its watermark and deletes frame %d\n", NAME(node), frame);
         REACH(expired_frame_deleted, self.stored[frame] != NO_VALUE);
         self.logged_expiry_stop++;
-        self.stored[frame] = NO_VALUE;
+        erase_history(frame);
         prune_votes()
     )
 #endif

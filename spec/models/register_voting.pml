@@ -25,6 +25,17 @@ inline start_round() {
 /* Every proposal differs from all others. It stands for an outcome, a plan and a next owner. */
 #define NEW_VALUE (10 * use_count + ballot)
 
+inline propose_new_value(frame) {
+    if
+    :: replicas[round.proposer].is_damaged[frame] && HAS(damaged_adopts_only)
+    :: else ->
+#ifdef BIT_ROT
+        round.proposals[frame].postdates_decision = decided[frame] != NO_VALUE;
+#endif
+        round.proposals[frame].sent_value = NEW_VALUE
+    fi
+}
+
 /* The register of an earlier frame names one incarnation; round.proposer lasts as long as it. */
 #define MAY_USE_OWNER_BALLOT (use_count == 0 || (use_count == 1 \
     && (round.proposer == node -> !HAS(owner_proposes_once) : !HAS(owner_incarnation))))
@@ -37,7 +48,7 @@ proctype owner() {
         choose_range(first_frame, stop_frame);
         STEP(
             start_round();
-            for (f : round.start .. round.stop - 1) { round.proposals[f].sent_value = NEW_VALUE }
+            for (f : round.start .. round.stop - 1) { propose_new_value(f) }
         )
     }
     od
@@ -62,17 +73,21 @@ proctype takeover(byte ballot) {
     :: STEP(/* Proposer._finish_prepare */
         SUM(round.promise_weights) >= QUORUM_WEIGHT ->
         for (f : round.start .. round.stop - 1) {
-            answer = round.proposals[f].adopted_value;
-            round.proposals[f].sent_value = (answer != NO_VALUE -> answer : NEW_VALUE);
+            if
+            :: round.proposals[f].adopted_value == NO_VALUE -> propose_new_value(f)
+            :: else -> round.proposals[f].sent_value = round.proposals[f].adopted_value
+            fi;
             round.proposals[f].adopted_ballot = 0;
             round.proposals[f].adopted_value = NO_VALUE;
+            REACH(damaged_frame_restored,
+                replicas[round.proposer].is_damaged[f] && round.proposals[f].sent_value);
             printf("ballot %d proposes %d for frame %d\n", ballot, round.proposals[f].sent_value, f)
         };
         CLEAR(round.promise_weights))
     od
 }
 
-/* VoteWriter.write_records: a sync also covers all earlier votes. */
+/* VoteWriter.write_vote: a sync also covers all earlier votes. */
 inline write_votes(fate) {
     if
     :: fate == REPLY_LOST || (fate == REPLY_COUNTED && HAS(sync_before_reply)) ->
@@ -110,7 +125,14 @@ inline receive_prepare(fate) {
 inline announce_decision() {
     answer = proposal.sent_value;
     printf("ballot %d decides %d for frame %d\n", ballot, answer, frame);
+#if defined(BIT_ROT) && LOSSES > 0 /* Only a vote for a value that lost may be left. */
+    CHECK(no_new_result, !proposal.postdates_decision);
+#else
     CHECK(one_result, decided[frame] == NO_VALUE || decided[frame] == answer);
+#endif
+#ifdef CACHE
+    proposal.is_committed = true;
+#endif
     decided[frame] = answer;
     REACH(owner_decision, ballot == 0);
     REACH(takeover_decision, ballot > 0 && answer % 10 == ballot);

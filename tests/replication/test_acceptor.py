@@ -75,7 +75,9 @@ class ScriptedGroup:
         return sum(reply.weight for reply in self.send_message(1, accept, messages.Accepted))
 
     def announce_value(self, frame, value, epoch_count=1):
-        self.send_message(1, messages.Decided(epoch_count, [Span(frame, frame + 1, value)]))
+        checksum = self.summary.epoch_checksum + epoch_count - 1
+        spans = [Span(frame, frame + 1, value)]
+        self.send_message(1, messages.Decided(epoch_count, checksum, spans))
 
 
 @pytest.fixture
@@ -141,8 +143,15 @@ def test_plan_for_another_revision_is_not_delivered(group):
     assert [decision.plan for decision in group.decisions] == [b"plan", b""]
 
 
+def test_first_value_is_not_learned_from_another_founding_epoch(group):
+    spans = [Span(FRAME, FRAME + 1, Value(b"x"))]
+    group.send_message(1, messages.Decided(1, group.summary.epoch_checksum + 1, spans))
+    assert group.decisions == []
+
+
 def test_votes_and_values_follow_the_known_epochs(group):
     epoch = Epoch(FRAME + EPOCH_LEAD_FRAMES, replace(CONFIGURATION, revision=2))
+    group.announce_value(0, Value(b"first"))
     group.announce_value(FRAME + 1, Value(b"after an unknown epoch"), epoch_count=2)
     assert group.decisions == []
     group.announce_value(FRAME, Value(b"change", next_epoch=epoch), epoch_count=2)
@@ -183,7 +192,7 @@ def test_vote_counts_only_until_the_round_times_out(group, delay_ns, is_decided)
 def test_malformed_message_is_dropped(suffix, prefix_size):
     group = ScriptedGroup()
     prefix = messages.encode_message(
-        messages.Decided(1, [Span(FRAME, FRAME + 1, Value(bytes(99)))])
+        messages.Decided(1, 1, [Span(FRAME, FRAME + 1, Value(bytes(99)))])
     )
     group.replica.receive_message(group.now, 1, prefix[:prefix_size] + suffix)
     assert (group.collect_messages(), group.decisions) == ([], [])

@@ -127,7 +127,8 @@ class Acceptor:
             spans = learner.list_cached_spans(start, stop)[:CACHED_FRAMES]
             if spans and node != group.node:
                 is_bulk = start < group.get_first_live_frame()
-                group.send_message((node,), Decided(len(group.epochs.items), spans), is_bulk)
+                decided = Decided(len(group.epochs.items), group.epochs.checksum, spans)
+                group.send_message((node,), decided, is_bulk)
             return False
         for old_start, old_stop, old_ballot, _ in self._votes if start < self._vote_stop else ():
             if start < old_stop and old_start < stop and old_ballot > ballot:

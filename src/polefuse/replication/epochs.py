@@ -44,12 +44,12 @@ class EpochList:
         epoch = self.get_epoch(frame)
         return epoch.configuration.members if epoch else ()
 
-    def merge_epochs(self, epochs: Iterable[Epoch]) -> bool:
-        """Add the unknown ones of epochs, and return whether there were any.
+    def clear_epochs(self) -> None:
+        """Drop a founding epoch that has decided nothing."""
+        self.items, self.checksum, self._newest_first = [], 0, []
 
-        Two epochs share a first_frame only if the site file changed while the sector was being
-        founded. The lower revision then reached no quorum, and the higher one replaces it.
-        """
+    def merge_epochs(self, epochs: Iterable[Epoch]) -> bool:
+        """Add the unknown ones of epochs, and return whether there were any."""
         ordered = sorted((*epochs, *self.items), key=_get_key)
         items = list({epoch.first_frame: epoch for epoch in ordered}.values())
         keys = [_get_key(epoch) for epoch in items]

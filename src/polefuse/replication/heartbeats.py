@@ -5,7 +5,7 @@ from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group, Peer
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import NEVER_NS
-from polefuse.replication.messages import Echo, Epochs, Heartbeat, Summary
+from polefuse.replication.messages import Echo, Heartbeat, Summary
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.reconfiguration import Reconfigurer
 
@@ -55,7 +55,7 @@ class Heartbeats:
         if not group.epochs.items:
             self._reconfigurer.found_sector()
         elif summary.epoch_checksum != group.epochs.checksum:
-            group.send_message((node,), Epochs(group.epochs.items))
+            self._reconfigurer.send_epochs(node)
         if echo is not None and is_fresh:
             group.clock.add_sample(group.now, node, summary, echo)
             # Safeguard "unanimous first decision": without fences it takes three votes, so all

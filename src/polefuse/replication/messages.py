@@ -59,18 +59,20 @@ class Reject(_Message, frozen=True, tag=5):
     promised_number: int
 
 
-class Commit(_Message, frozen=True, tag=6):
+class Commit(_Message, frozen=True, tag=16):
     """The value of the Accept for frame at ballot is decided."""
 
     epoch_count: int
+    epoch_checksum: int
     ballot: Ballot
     frame: int
 
 
-class Decided(_Message, frozen=True, tag=7):
+class Decided(_Message, frozen=True, tag=17):
     """Decided values, from a replica that knows epoch_count epochs."""
 
     epoch_count: int
+    epoch_checksum: int
     spans: list[Span]
 
 
@@ -87,10 +89,12 @@ class Sealed(_Message, frozen=True, tag=9):
     frame: int
 
 
-class Epochs(_Message, frozen=True, tag=10):
-    """All decided epochs that the sender knows."""
+class Epochs(_Message, frozen=True, tag=15):
+    """All epochs that the sender knows. The flags settle a conflict between founding epochs."""
 
     epochs: list[Epoch]
+    is_pinned: bool = False
+    has_decision: bool = False
 
 
 class HistoryRequest(_Message, frozen=True, tag=11):

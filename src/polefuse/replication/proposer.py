@@ -73,7 +73,7 @@ class Proposer:
         if (round_ := self.rounds.get(frame)) is not None:
             if round_.request is None:
                 self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
-        elif is_owner and (epoch := group.epochs.get_epoch(frame)):
+        elif is_owner and frame not in self._damaged and (epoch := group.epochs.get_epoch(frame)):
             self._start_owner_round(epoch, span)
 
     def start_prepare(self, start: int, stop: int, epoch: Epoch) -> None:
@@ -215,9 +215,9 @@ class Proposer:
             if node != group.node:
                 has_value = is_live and node not in round_.skipped_nodes
                 (informed_nodes if has_value else uninformed_nodes).append(node)
-        epoch_count = len(group.epochs.items)
-        group.send_message(informed_nodes, Commit(epoch_count, round_.ballot, span.start))
-        group.send_message(uninformed_nodes, Decided(epoch_count, [span]))
+        count, checksum = len(group.epochs.items), group.epochs.checksum
+        group.send_message(informed_nodes, Commit(count, checksum, round_.ballot, span.start))
+        group.send_message(uninformed_nodes, Decided(count, checksum, [span]))
 
 
 def _select_values(

@@ -2,11 +2,12 @@
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.epochs import compute_checksum
+from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, MAX_FRAME, SEAL_RETRY_FRAMES
-from polefuse.replication.messages import Seal, Sealed
+from polefuse.replication.messages import Epochs, Seal, Sealed
 from polefuse.replication.values import NO_FRAME, Configuration, Epoch
 
 
@@ -17,8 +18,9 @@ class Reconfigurer:
     new epoch or does not vote in it. So later frames may be decided before all earlier ones.
     """
 
-    def __init__(self, group: Group, learner: Learner, site_first_frame: int) -> None:
+    def __init__(self, group: Group, fence: Fence, learner: Learner, site_first_frame: int) -> None:
         self._group = group
+        self._fence = fence
         self._learner = learner
         self._site_first_frame = site_first_frame
         self._sealing_frame = NO_FRAME
@@ -46,6 +48,33 @@ class Reconfigurer:
         is_founded = any(peer.summary.epoch_checksum for peer in group.peers.values())
         if not is_founded and agreeing_nodes.issuperset(group.target.members):
             self._learner.learn_epochs([Epoch(self._site_first_frame, group.target)])
+
+    def is_founding_pinned(self) -> bool:
+        """Safeguard "pinned founding": return whether its epoch may have decided a frame."""
+        return self._group.highest_frame != NO_FRAME or self._fence.frame != MAX_FRAME
+
+    def send_epochs(self, node: int) -> None:
+        """Send the known epochs to node, which reported other ones."""
+        group, has_decision = self._group, bool(self._learner.known.bounds)
+        message = Epochs(group.epochs.items, self.is_founding_pinned(), has_decision)
+        group.send_message((node,), message)
+
+    def receive_epochs(self, node: int, message: Epochs) -> None:
+        """Learn node's epochs. Two foundings exist if the site file changed during the first."""
+        own, other = self._group.epochs.items, message.epochs
+        if own and other and own[0].configuration.revision != other[0].configuration.revision:
+            if not self._yields_founding(node, message):
+                return
+            self._group.epochs.clear_epochs()
+        self._learner.learn_epochs(other)
+
+    def _yields_founding(self, node: int, message: Epochs) -> bool:
+        if self._learner.known.bounds:
+            return False
+        own, other = self._group.epochs.items[0].configuration, message.epochs[0].configuration
+        # A member that is pinned elsewhere will never cast the vote that a first decision needs.
+        is_preferred = other.revision > own.revision or (message.is_pinned and node in own.members)
+        return message.has_decision or (is_preferred and not self.is_founding_pinned())
 
     def request_seal(self, frame: int) -> None:
         """Start sealing frame, which this replica owns, once all old and new members are ready."""

@@ -74,7 +74,7 @@ class Replica:
         self._proposer = Proposer(group, learner.damaged, self._learn_span)
         self._ownership = Ownership(group)
         self._takeovers = TakeoverScheduler(group, fence, learner, self._proposer, self._ownership)
-        self._reconfigurer = Reconfigurer(group, learner, site_first_frame)
+        self._reconfigurer = Reconfigurer(group, fence, learner, site_first_frame)
         self._heartbeats = Heartbeats(
             group, fence, learner, self._acceptor, self._ownership, self._reconfigurer
         )
@@ -96,7 +96,7 @@ class Replica:
             messages.Decided: self._receive_decided,
             messages.Seal: self._acceptor.receive_seal,
             messages.Sealed: self._reconfigurer.receive_sealed,
-            messages.Epochs: lambda _node, message: learner.learn_epochs(message.epochs),
+            messages.Epochs: self._reconfigurer.receive_epochs,
             messages.HistoryRequest: sources.receive_request,
             messages.HistoryReply: sources.receive_reply,
             messages.Heartbeat: self._receive_heartbeat,
@@ -318,20 +318,27 @@ class Replica:
             self._takeovers.observe_progress(message.span.start, message.ballot, phase=2)
         self._acceptor.receive_accept(node, message)
 
-    def _receive_commit(self, node: int, message: messages.Commit) -> None:
+    def _receive_commit(self, _node: int, message: messages.Commit) -> None:
         accept = self._uncommitted.pop(message.frame, None)
         # Safeguard "commit ballot": another ballot's Accept may hold another value.
         if accept is not None and accept.ballot == message.ballot:
-            self._receive_decided(node, messages.Decided(message.epoch_count, [accept.span]))
+            self._receive_span(accept.span, message)
 
     def _receive_decided(self, _node: int, message: messages.Decided) -> None:
-        epochs = self._group.epochs.items
         for span in message.spans:
-            next_epoch = span.value.next_epoch
-            is_new = bool(next_epoch and epochs and next_epoch.first_frame > epochs[-1].first_frame)
+            self._receive_span(span, message)
+
+    def _receive_span(self, span: Span, message: messages.Commit | messages.Decided) -> None:
+        epochs, next_epoch = self._group.epochs.items, span.value.next_epoch
+        if message.epoch_checksum != self._group.epochs.checksum:
+            # Safeguard "first value, same epochs": the sender may hold another founding epoch.
+            if not (epochs and self._learner.known.bounds):
+                return
             # Safeguard "epochs before values": a known frame never hides an unknown epoch.
-            if message.epoch_count <= len(epochs) + is_new:
-                self._learn_span(span)
+            is_new = next_epoch is not None and next_epoch.first_frame > epochs[-1].first_frame
+            if message.epoch_count > len(epochs) + is_new:
+                return
+        self._learn_span(span)
 
     def _learn_span(self, span: Span) -> None:
         self._learner.learn_span(span)

@@ -236,7 +236,9 @@ class TakeoverScheduler:
         for node in group.list_reachable_peers():
             summary = group.peers[node].summary
             is_responsive = 2 * group.peers[node].round_trip_ns < ROUND_TIMEOUT_NS
-            if is_responsive and summary.group_ns is not None and summary.epoch_checksum:
+            # A vote pins the founding epoch, so the first round waits for agreement on it.
+            has_epochs = summary.epoch_checksum == group.epochs.checksum or summary.known_bounds
+            if is_responsive and summary.group_ns is not None and has_epochs:
                 fence_frames[node] = summary.fence_frame
         return fence_frames
 

@@ -1,0 +1,49 @@
+"""The site file replaces node 2 with node 3 while the sector is being founded."""
+
+import itertools
+
+import pytest
+
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.simulation.schedules.checkers import find_violations
+from polefuse.simulation.schedules.cluster import Cluster
+from polefuse.simulation.schedules.schedule import FaultKind, Schedule
+from polefuse.simulation.schedules.trace import FIRST_FRAME
+from tests.replication.scripted_schedules import build_change, build_fault
+
+
+def connect_groups(cluster, *groups):
+    """Cut every link whose two nodes are not in one of groups."""
+    cluster.environment.active_faults[:] = [
+        build_fault(0, 0, FaultKind.DROP_TO_PEER, *link)
+        for link in itertools.permutations(range(4), 2)
+        if not any(set(link) <= group for group in groups)
+    ]
+
+
+def found_alone(cluster, node):
+    """Let only node hear from nodes 0 and 1, and cut it off as soon as it has founded."""
+    connect_groups(cluster, {0, node}, {1, node})
+    while node not in cluster.processes or not cluster.processes[node].replica.get_epoch(
+        FIRST_FRAME
+    ):
+        assert cluster.environment.now_ns < 5 * SECOND_NS
+        cluster.environment.run_until(cluster.environment.now_ns + MILLISECOND_NS // 20)
+    connect_groups(cluster)
+
+
+@pytest.mark.parametrize("first_group", [{0, 1, 2}, {0, 1, 3}, {0, 1, 2, 3}, {0, 2}])
+@pytest.mark.parametrize("duration_s", [0.2, 0.4, 3])
+def test_only_one_of_two_founded_revisions_decides_frames(first_group, duration_s):
+    for seed in range(3):
+        changes = (build_change(2, (0, 1, 3)),)
+        cluster = Cluster(Schedule(seed, changes=changes, is_single_fault=False))
+        environment = cluster.environment
+        found_alone(cluster, 2)
+        found_alone(cluster, 3)
+        connect_groups(cluster, first_group)
+        environment.run_until(environment.now_ns + round(duration_s * SECOND_NS))
+        connect_groups(cluster, {0, 2}, {1, 3})
+        environment.run_until(environment.now_ns + 5 * SECOND_NS)
+        connect_groups(cluster, {0, 1, 2, 3})
+        assert find_violations(cluster.run_schedule()) == {}
