@@ -95,7 +95,12 @@ _REMOVAL_CHECKS = [
         "one_result",
         "damaged_own_rounds_only damaged_in_manifest",
     ),
-    *_remove_each("register", f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=0", "one_result", "corrupt_frame_fence"),
+    *_remove_each(
+        "register",
+        f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=0",
+        "one_result",
+        "corrupt_frame_fence",
+    ),
     *_remove_each("register", f"{_BIT_ROT} LOSSES=1", "no_new_result", "damaged_adopts_only"),
     *_remove_each(
         "founding",

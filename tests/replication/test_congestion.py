@@ -1,5 +1,6 @@
 """All three replicas share one simulated core. A frame without faults takes about 13 inputs."""
 
+import itertools
 from dataclasses import replace
 
 import pytest
@@ -110,3 +111,12 @@ def test_only_a_failed_owner_is_replaced_by_a_busy_member(
     trace = cluster.run_schedule()
     assert find_violations(trace) == {}
     assert set(list_authors(trace, 5, 7)) == {expected_node}
+
+
+def test_pole_outage_rarely_moves_the_sector_and_the_primary_returns_after_it():
+    faults = tuple(build_fault(3, 120, FaultKind.LOSE_POLES, node) for node in range(3))
+    trace = run_with_input_costs({150: 0}, faults)
+    turns = [node for node, _ in itertools.groupby(list_authors(trace, 60, 120))]
+    assert set(turns) == {0, 1, 2}
+    assert len(turns) <= 20
+    assert set(list_authors(trace, 144, 149)) == {0}

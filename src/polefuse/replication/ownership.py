@@ -16,6 +16,8 @@ _MAX_BACKOFF_FRAMES: Final = 320 * FRAMES_PER_SECOND
 _INCIDENT_FRAMES: Final = 2 * FRAMES_PER_SECOND
 # A node that fails within this time after its back-off ends gets twice the back-off.
 _PROBATION_FRAMES: Final = 10 * FRAMES_PER_SECOND
+# While no member receives uploads, the members try in turn at this interval.
+_POLE_OUTAGE_PROBE_FRAMES: Final = 10 * FRAMES_PER_SECOND
 # A worker is busy if _BUSY_LAG_COUNT of its timers within _BUSY_FRAMES ran _BUSY_LAG_NS late.
 _BUSY_LAG_NS: Final = 10 * MILLISECOND_NS
 _BUSY_LAG_COUNT: Final = 4
@@ -99,7 +101,12 @@ class Ownership:
 
     def report_starvation(self, frame: int) -> None:
         """Penalize this replica, which received no granted upload for frame."""
-        self._starvation.add_failure(frame)
+        summaries = self._group.get_current_summaries().values()
+        if any(summary.health.starved_frame == NO_FRAME for summary in summaries):
+            self._starvation.add_failure(frame)
+        elif frame >= self._starvation.start_frame + _POLE_OUTAGE_PROBE_FRAMES:
+            # The poles are down, so a growing back-off would only delay the primary's return.
+            self._starvation = _Penalty(frame, 2 * _POLE_OUTAGE_PROBE_FRAMES)
 
     def report_overload(self, frame: int) -> None:
         """Penalize this replica, whose worker would have to shed load from frame on."""
