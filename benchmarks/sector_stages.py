@@ -20,8 +20,7 @@ from polefuse.pole import upload_builder
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.selection import TokenSelector
 from polefuse.replication.replica import Replica
-from polefuse.server.sector import pipeline
-from polefuse.server.sector.collection import FrameCollection
+from polefuse.server.sector import collection, pipeline
 from polefuse.server.sector.downlink import Downlink
 from polefuse.server.sector.ingest import Ingest
 from polefuse.server.sector.outcomes import DecidedOutcomes
@@ -39,8 +38,8 @@ from polefuse.wire.inspector import WireInspector
 STAGES = {
     "server: authenticate datagrams": (Ingest, "process_datagrams"),
     "server: add relayed uploads": (Ingest, "receive_relay"),
-    "server: parse bodies": (FrameCollection, "take_batch"),
-    "server: seal grants": (Downlink, "seal_grants queue_grants"),
+    "server: parse bodies": (collection, "parse_upload_log"),
+    "server: seal grants": (Downlink, "queue_grants"),
     "server: follow outcomes": (DecidedOutcomes, "add_outcome"),
     "server: build proposal": (FrameProposer, "handle_deadline"),
     "server: dispatch and relay": (
@@ -52,7 +51,10 @@ STAGES = {
     "server: fusion": (SectorFusion, "fuse_frame"),
     "server: planner": (SectorPlanner, "compute_coverage observe_frame observe_late plan_frame"),
     "server: pack outcome": (pipeline, "pack_outcome"),
-    "server: replication": (Replica, "receive_message complete_storage handle_timer propose"),
+    "server: replication": (
+        Replica,
+        "receive_message complete_storage handle_timer propose_outcome",
+    ),
     "poles: receive": (PoleAgent, "receive_datagram"),
     "poles: pack, seal and send": (PoleAgent, "submit_frame poll_datagrams"),
     "poles: select tokens": (TokenSelector, "select_tokens"),

@@ -31,6 +31,8 @@ THREAD_STAGE = "disk threads"
 STAGES = {
     "receive datagrams": ["server.pole_socket:PoleSocket.receive_datagrams"],
     "decrypt, check grants": ["server.sector.ingest:Ingest.process_datagrams"],
+    "hellos": ["server.sector.ingest:Ingest._receive_hello"],
+    "parse uploads": ["server.sector.collection:parse_upload_log"],
     "relay": ["server.sector.replica:SectorReplica._receive_relay"],
     "close rule": ["server.sector.pipeline:SectorPipeline.compute_close_offset_ns"],
     "dequantize, token head": ["server.sector.pipeline:decode_measurements"],
@@ -50,7 +52,7 @@ STAGES = {
         )
     ],
     "apply decision": ["server.sector.replica:SectorReplica._apply_decision"],
-    "seal grants": ["server.sector.downlink:Downlink.seal_grants"],
+    "seal grants": ["server.sector.downlink:Downlink.queue_grants"],
     "send datagrams": ["server.pole_socket:PoleSocket.send_datagrams"],
     "send to peers": ["server.peer_links:PeerLinks.flush_messages"],
     "render JSON": ["server.api.live_feed:render_decoded"],
