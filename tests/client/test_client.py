@@ -18,7 +18,8 @@ from polefuse.client.event_stream import iterate_result_events
 from polefuse.errors import InputError
 from polefuse.results.packing import pack_outcome
 from polefuse.results.rendering import render_result
-from polefuse.results.row_stream import ROW_STREAM_TYPE, split_rows
+from polefuse.results.row_records import ROW_STREAM_TYPE
+from polefuse.results.row_stream import split_rows
 from polefuse.results.rows import decode_rows
 from polefuse.results.schema import parse_result
 from tests.results.outcomes import build_outcome
@@ -99,12 +100,23 @@ def test_subscription_drops_duplicates_and_reports_gap_and_silence():
     assert events == [1, 2, Gap(3, 4), 5]
 
 
-def test_binary_stream_yields_the_same_result():
+@pytest.mark.parametrize("binary", [False, True])
+def test_both_streams_yield_the_same_result(binary):
     async def receive_result(client, urls):
-        async with aclosing(client.subscribe(0, binary=True)) as stream:
+        async with aclosing(client.subscribe(0, binary=binary)) as stream:
             return await anext(event async for event in stream if isinstance(event, Result))
 
     assert run_against_replicas([[1]], receive_result) == parse_result(render_line(1))
+
+
+def test_client_does_not_load_numba():
+    script = "import sys, polefuse.client; sys.exit('numba' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
+def test_plain_http_is_refused_except_on_loopback():
+    with pytest.raises(InputError, match="unencrypted"):
+        Client("http://alpha.invalid:7400", "secret")
 
 
 def test_wrong_token_ends_the_subscription():

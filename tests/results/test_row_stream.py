@@ -1,12 +1,17 @@
 import asyncio
 
+import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from polefuse.results.packing import pack_outcome
+from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.rendering import render_results
-from polefuse.results.row_stream import iterate_records, render_record, split_rows
+from polefuse.results.row_records import iterate_records, parse_record
+from polefuse.results.row_stream import render_record, split_rows
 from polefuse.results.rows import decode_rows
+from polefuse.results.schema import parse_result
+from polefuse.results.tables import AbstainReason
 from tests.results.outcomes import build_outcome
 
 FRAME = 17_993_760_123
@@ -33,8 +38,19 @@ def test_records_render_the_same_json_for_any_chunk_size(seed, chunk_size):
 def test_damaged_record_is_rendered_or_raises_value_error(start, length, insertion):
     (prefixed,) = split_rows(decode_rows(pack_outcome(build_outcome(0, 1, 3, 5))), FRAME).values()
     record = prefixed[4:]
+    damaged = record[:start] + insertion + record[start + length :]
     try:
-        result = render_record(record[:start] + insertion + record[start + length :])
+        parsed, rendered = parse_record(damaged), render_record(damaged)
     except ValueError:
         return
-    assert result.startswith(b'{"intersection":')
+    assert rendered.startswith(b'{"intersection":%d,' % parsed.intersection)
+
+
+@pytest.mark.parametrize("reason", AbstainReason)
+def test_parsed_record_equals_parsed_json(reason):
+    packed = (
+        pack_abstain("ab", 0, np.arange(2), reason) if reason else pack_outcome(build_outcome())
+    )
+    records = split_rows(decode_rows(packed), FRAME).values()
+    expected = list(map(parse_result, render_results(packed, FRAME).values()))
+    assert [parse_record(record[4:]) for record in records] == expected

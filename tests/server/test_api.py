@@ -9,7 +9,8 @@ import jsonschema
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from polefuse.results.row_stream import ROW_STREAM_TYPE, render_record
+from polefuse.results.row_records import ROW_STREAM_TYPE
+from polefuse.results.row_stream import render_record
 from tests.server.cluster import Cluster, read_events, wait_until
 
 pytestmark = pytest.mark.processes

@@ -11,7 +11,7 @@ from typing import Final, Self
 import msgspec
 
 from polefuse.client.connection import TRANSIENT_ERRORS, Connection, ServiceUnavailableError
-from polefuse.client.event_stream import iterate_result_events, load_stream_format
+from polefuse.client.event_stream import BINARY_FORMAT, EVENT_FORMAT, iterate_result_events
 from polefuse.client.subscription import Gap, Subscription, Unavailable
 from polefuse.config.topology import Topology
 from polefuse.results.schema import Result, parse_result
@@ -54,18 +54,18 @@ class Client:
         return parse_result(await self.get_result_json(intersection, frame))
 
     async def subscribe(
-        self, intersection: int, *, binary: bool = False
+        self, intersection: int, *, binary: bool = True
     ) -> AsyncGenerator[Result | Gap | Unavailable, None]:
         """Yield each new frame once, in order, from whichever replica delivers it first.
 
         Gap precedes a result that does not follow the previous one. Unavailable is yielded every
         350 ms while nothing arrives; the subscription resumes by itself.
 
-        binary yields the same results from a fifth of the bytes. It is off because it needs Numba
-        and compiles a kernel for seconds on first use. Turn it on where the servers' network
-        limits capacity; see journal/server-cpu.md.
+        Without binary, the same results arrive as Server-Sent Events, at six times the size. Use
+        that behind a proxy that buffers other media types.
         """
-        subscription = Subscription(self._connection, intersection, load_stream_format(binary))
+        stream_format = BINARY_FORMAT if binary else EVENT_FORMAT
+        subscription = Subscription(self._connection, intersection, stream_format)
         try:
             while True:
                 yield await subscription.receive_event()

@@ -1,16 +1,18 @@
 """HTTP requests to whichever node answers, and discovery of an intersection's replicas."""
 
 import asyncio
-import ssl
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from http import HTTPStatus
 from pathlib import Path
 from typing import Final
+from urllib.parse import urlsplit
 
 import aiohttp
 import msgspec
 
+from polefuse.config.files import load_client_tls
+from polefuse.config.site import is_loopback_host
 from polefuse.config.topology import SectorRoute
 from polefuse.errors import InputError
 
@@ -58,6 +60,15 @@ async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
     raise ServiceUnavailableError(f"{message} (HTTP {response.status})")
 
 
+def _require_encryption(url: str) -> None:
+    try:
+        parts = urlsplit(url)
+    except ValueError as error:
+        raise InputError(f"url {url!r}: {error}") from None
+    if parts.scheme == "http" and not is_loopback_host(parts.hostname or ""):
+        raise InputError(f"url {url!r} would send the token unencrypted; use https://")
+
+
 class Connection:
     """An authenticated HTTP session, and the node URLs known so far."""
 
@@ -66,10 +77,9 @@ class Connection:
             raise InputError(f"urls must start with http:// or https://, got {list(urls)}")
         if not (token.isascii() and token.isprintable()):
             raise InputError("token must be one line of ASCII text")
-        try:
-            context = ssl.create_default_context(cafile=ca_path) if ca_path else None
-        except OSError as error:
-            raise InputError(f"cannot load the CA certificate {ca_path}: {error}") from None
+        for url in urls:
+            _require_encryption(url)
+        context = load_client_tls(ca_path) if ca_path else None
         self.known_urls = [url.rstrip("/") for url in urls]
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=context or True),

@@ -1,16 +1,25 @@
 """Parsing of the result streams that a node sends."""
 
 from collections.abc import AsyncIterable, AsyncIterator, Callable
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from aiohttp import StreamReader
 
+from polefuse.results.row_records import (
+    RECORD_HEADER,
+    ROW_STREAM_TYPE,
+    iterate_records,
+    parse_record,
+)
+from polefuse.results.schema import Result, parse_result
+
 
 class StreamFormat(NamedTuple):
-    """A media type, and its parser, which yields each result's frame and JSON."""
+    """iterate_results yields each copy's frame and content; only the first copy is parsed."""
 
     media_type: str
     iterate_results: Callable[[StreamReader], AsyncIterator[tuple[int, bytes]]]
+    parse_result: Callable[[bytes], Result]
 
 
 async def iterate_result_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tuple[int, bytes]]:
@@ -28,13 +37,10 @@ async def iterate_result_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tu
         fields.clear()
 
 
-def load_stream_format(binary: bool) -> StreamFormat:
-    """Return the binary format, or Server-Sent Events."""
-    if not binary:
-        return StreamFormat("text/event-stream", iterate_result_events)
-    # Imported here because it loads Numba, which the default format does not need.
-    from polefuse.results.row_stream import ROW_STREAM_TYPE, iterate_rendered_records
+async def _iterate_result_records(content: StreamReader) -> AsyncIterator[tuple[int, bytes]]:
+    async for record in iterate_records(content.iter_any()):
+        yield RECORD_HEADER.unpack_from(record)[0], record
 
-    return StreamFormat(
-        ROW_STREAM_TYPE, lambda content: iterate_rendered_records(content.iter_any())
-    )
+
+EVENT_FORMAT: Final = StreamFormat("text/event-stream", iterate_result_events, parse_result)
+BINARY_FORMAT: Final = StreamFormat(ROW_STREAM_TYPE, _iterate_result_records, parse_record)

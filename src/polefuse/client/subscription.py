@@ -10,7 +10,7 @@ import msgspec
 from polefuse.client.connection import TRANSIENT_ERRORS, Connection, RequestError
 from polefuse.client.event_stream import StreamFormat
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, SECOND_NS
-from polefuse.results.schema import Result, parse_result
+from polefuse.results.schema import Result
 
 _DEADLINE_S: Final = DEADLINE_NS / SECOND_NS
 # Two consecutive on-time outcomes are never further apart.
@@ -121,7 +121,7 @@ class Subscription:
     def _add_outcome(self, frame: int, data: bytes) -> None:
         if frame in self._pending or frame < (self._next_frame or 0):
             return
-        self._pending[frame] = parse_result(data)
+        self._pending[frame] = self._format.parse_result(data)
         if len(self._pending) > _MAX_PENDING_COUNT:
             del self._pending[min(self._pending)]
         self._last_outcome_s = time.monotonic()

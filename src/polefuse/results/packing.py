@@ -7,13 +7,11 @@ from numpy.typing import NDArray
 
 from polefuse.jit import kernel
 from polefuse.results.rows import (
-    CORRELATION_STEP_COUNT,
     HAZARD_ROW,
     OBJECT_ROW,
     POLE_ROW,
     RESULT_ROW,
     ROW_DTYPES,
-    SIGMA_STEP_CM,
     TOKEN_ROW,
     OutcomeRows,
     Rows,
@@ -21,6 +19,8 @@ from polefuse.results.rows import (
     encode_rows,
 )
 from polefuse.results.tables import (
+    CORRELATION_STEP_COUNT,
+    SIGMA_STEP_CM,
     UNKNOWN_EVIDENCE_AGE_MS,
     AbstainReason,
     HazardTable,

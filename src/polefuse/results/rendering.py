@@ -16,13 +16,17 @@ from numpy.typing import NDArray
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.rows import (
-    CORRELATION_STEP_COUNT,
-    SIGMA_STEP_CM,
     OutcomeRows,
     Rows,
     decode_rows,
 )
-from polefuse.results.tables import UNKNOWN_EVIDENCE_AGE_MS, AbstainReason, HazardKind
+from polefuse.results.tables import (
+    CORRELATION_STEP_COUNT,
+    SIGMA_STEP_CM,
+    UNKNOWN_EVIDENCE_AGE_MS,
+    AbstainReason,
+    HazardKind,
+)
 
 Text = NDArray[np.uint8]
 

@@ -1,7 +1,4 @@
-"""A binary live stream that carries each result's fixed-point rows instead of their JSON.
-
-It is a fifth of the size, and the subscriber renders the same JSON bytes from it.
-"""
+"""Binary streams, which carry fixed-point rows instead of JSON and are a sixth of its size."""
 
 import io
 import struct
@@ -12,6 +9,7 @@ import numpy as np
 
 from polefuse.constants import CLASS_COUNT
 from polefuse.results.rendering import render_decoded
+from polefuse.results.row_records import RECORD_HEADER, RECORD_SIZE, iterate_records
 from polefuse.results.rows import (
     HAZARD_ROW,
     OBJECT_ROW,
@@ -23,19 +21,18 @@ from polefuse.results.rows import (
 )
 from polefuse.results.tables import AbstainReason, HazardKind
 
-ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v1"
 # A sector's history without rendering: each record is a frame and its stored outcome.
 OUTCOME_STREAM_TYPE: Final = "application/vnd.polefuse.outcomes.v1"
 
-_SIZE: Final = struct.Struct("<I")  # of the record that follows
-_HEADER: Final = struct.Struct("<qIB")  # frame, phase_ns, length of the model hash
 _FRAME: Final = struct.Struct("<q")
 _MAX_FRAME: Final = 2**36  # the capture time must fit in 64 bits
 
 
 def split_rows(rows: OutcomeRows, frame: int) -> dict[int, bytes]:
     """Return one size-prefixed record per intersection ID of the outcome of frame."""
-    header = _HEADER.pack(frame, rows.phase_ns, len(rows.model_hash)) + rows.model_hash.encode()
+    header = (
+        RECORD_HEADER.pack(frame, rows.phase_ns, len(rows.model_hash)) + rows.model_hash.encode()
+    )
     read_result, read_objects, read_hazards, read_poles, read_tokens = (
         io.BytesIO(table.tobytes()).read for table in rows[2:]
     )
@@ -52,26 +49,13 @@ def split_rows(rows: OutcomeRows, frame: int) -> dict[int, bytes]:
                 read_tokens(sum(read_token_counts(pole_count)) * TOKEN_ROW.itemsize),
             )
         )
-        records[intersection] = _SIZE.pack(len(record)) + record
+        records[intersection] = RECORD_SIZE.pack(len(record)) + record
     return records
-
-
-async def iterate_records(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
-    """Yield the records of a response body. Copies from different replicas are identical."""
-    buffer = b""
-    async for chunk in chunks:
-        buffer += chunk
-        while len(buffer) >= _SIZE.size:
-            end = _SIZE.size + _SIZE.unpack_from(buffer)[0]
-            if len(buffer) < end:
-                break
-            yield buffer[_SIZE.size : end]
-            buffer = buffer[end:]
 
 
 def format_outcome_record(frame: int, packed: bytes) -> bytes:
     """Return the size-prefixed record of the stored outcome of frame."""
-    return _SIZE.pack(_FRAME.size + len(packed)) + _FRAME.pack(frame) + packed
+    return RECORD_SIZE.pack(_FRAME.size + len(packed)) + _FRAME.pack(frame) + packed
 
 
 async def iterate_outcomes(chunks: AsyncIterable[bytes]) -> AsyncIterator[tuple[int, bytes]]:
@@ -82,12 +66,12 @@ async def iterate_outcomes(chunks: AsyncIterable[bytes]) -> AsyncIterator[tuple[
 
 def render_record(record: bytes) -> bytes:
     """Return the JSON of a record from iterate_records. Raise ValueError if it is malformed."""
-    if len(record) < _HEADER.size:
-        raise ValueError(f"record has {len(record)} bytes, expected at least {_HEADER.size}")
-    frame, phase_ns, hash_length = _HEADER.unpack_from(record)
+    if len(record) < RECORD_HEADER.size:
+        raise ValueError(f"record has {len(record)} bytes, expected at least {RECORD_HEADER.size}")
+    frame, phase_ns, hash_length = RECORD_HEADER.unpack_from(record)
     # Arrays over bytes are read-only, which Numba compiles as a separate type.
-    buffer, offset = bytearray(record), _HEADER.size + hash_length
-    model_hash = str(record[_HEADER.size : offset], "ascii")
+    buffer, offset = bytearray(record), RECORD_HEADER.size + hash_length
+    model_hash = str(record[RECORD_HEADER.size : offset], "ascii")
 
     def read_table(dtype: np.dtype[np.void], row_count: int) -> Rows:
         nonlocal offset
@@ -112,11 +96,3 @@ def render_record(record: bytes) -> bytes:
         raise ValueError(f"record of frame {frame} has an invalid length, frame or enumeration")
     rows = OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)
     return bytes(render_decoded(rows, frame, intersection)[intersection])
-
-
-async def iterate_rendered_records(
-    chunks: AsyncIterable[bytes],
-) -> AsyncIterator[tuple[int, bytes]]:
-    """Yield the frame and JSON of each record of a response body."""
-    async for record in iterate_records(chunks):
-        yield _HEADER.unpack_from(record)[0], render_record(record)

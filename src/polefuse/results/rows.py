@@ -46,8 +46,6 @@ OBJECT_ROW: Final = np.dtype(
         ("correlation_steps", "i1"),
     ]
 )
-SIGMA_STEP_CM: Final = 2
-CORRELATION_STEP_COUNT: Final = 16
 HAZARD_ROW: Final = np.dtype(
     [
         ("a_id", "<u4"),

@@ -34,6 +34,9 @@ class HazardKind(IntEnum):
 
 
 UNKNOWN_EVIDENCE_AGE_MS: Final = -1
+# The stored resolution of a position's covariance.
+SIGMA_STEP_CM: Final = 2
+CORRELATION_STEP_COUNT: Final = 16
 # A hazard with at least this score is an alarm.
 DEFAULT_ALARM_THRESHOLD: Final = 0.5
 

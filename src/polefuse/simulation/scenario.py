@@ -70,7 +70,7 @@ class RadioSettings(_Table, frozen=True):
 
 
 class SubscriberSettings(_Table, frozen=True):
-    stream: Literal["sse", "binary"] = "sse"  # the live stream's format under the real clock
+    stream: Literal["sse", "binary"] = "binary"  # the live stream under the real clock
 
 
 class BaseEvent(_Table, frozen=True, kw_only=True, tag_field="kind"):

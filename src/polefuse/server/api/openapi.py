@@ -7,7 +7,8 @@ import msgspec
 
 from polefuse.config.configuration import Configuration
 from polefuse.config.topology import ReplicaUrl, SectorRoute, Topology
-from polefuse.results.row_stream import ROW_STREAM_TYPE
+from polefuse.results.row_records import ROW_STREAM_TYPE
+from polefuse.results.row_stream import OUTCOME_STREAM_TYPE
 from polefuse.results.schema import Result
 from polefuse.server.status import NodeStatus
 
@@ -125,7 +126,8 @@ _OPERATIONS: Final = (
     _Operation(
         "getSectorHistory",
         "/v1/sectors/{sector}/history",
-        "The saved results of all of a sector's intersections, one Result per line.",
+        "The saved results of all of a sector's intersections, one Result per line. "
+        f"With Accept: {OUTCOME_STREAM_TYPE}, the frames are sent as stored.",
         str,
         _READ_STATUSES,
         ("sector", "first_frame", "last_frame"),

@@ -1,7 +1,6 @@
 """The endpoints that stream and reread results."""
 
 import asyncio
-import contextlib
 import socket
 from collections.abc import Mapping
 from http import HTTPStatus
@@ -13,7 +12,8 @@ from polefuse.config.topology import SectorRoute
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.results.rendering import render_result, render_results
-from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE, format_outcome_record
+from polefuse.results.row_records import ROW_STREAM_TYPE
+from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, format_outcome_record
 from polefuse.server.api.live_feed import LiveSubscriber, format_result_event
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
@@ -29,6 +29,8 @@ _LIVE_SEND_BUFFER_BYTES: Final = 64 << 10
 _MAX_INTEGER_DIGITS: Final = 30
 _READ_BATCH_FRAMES: Final = 64
 _REPLAY_RETRY_INTERVAL_S: Final = 1.0
+# Keeps clients and proxies from timing out while a replay waits.
+_KEEPALIVE_COMMENT: Final = b":\n\n"
 READ_ERRORS: Final = {
     ReadStatus.NOT_YET: (HTTPStatus.NOT_FOUND, "is in the future"),
     ReadStatus.BEFORE_START: (HTTPStatus.NOT_FOUND, "is before the start of service"),
@@ -210,6 +212,8 @@ class ResultEndpoints:
             if result := render_result(outcome, frame, intersection):
                 await response.write(format_result_event(frame, result))
         if not answer.outcomes:
-            with contextlib.suppress(TimeoutError):
+            try:
                 async with asyncio.timeout(_REPLAY_RETRY_INTERVAL_S):
                     await driver.feed.wait_for_publication()
+            except TimeoutError:
+                await response.write(_KEEPALIVE_COMMENT)

@@ -4,7 +4,8 @@ import functools
 from collections.abc import AsyncIterable, AsyncIterator, Callable
 from typing import NamedTuple
 
-from polefuse.results.row_stream import ROW_STREAM_TYPE, iterate_records, render_record
+from polefuse.results.row_records import ROW_STREAM_TYPE, iterate_records
+from polefuse.results.row_stream import render_record
 
 _DATA_PREFIX = b"\ndata: "
 
