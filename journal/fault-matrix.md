@@ -29,7 +29,7 @@ at a time, about two frames a second, and the scrubber made no other progress me
 | It votes only in its own rounds, which adopt a value and never create one | 4 of 12,000: it waited for a peer's round that could not finish |
 | It also starts that round without waiting (kept) | 0 of 100,000 fail, and both matrix cases pass |
 
-The model in `spec/` does not include this rule. The planted fault "history is not synced" now
+The [model](model-checking.md) got this rule later. The planted fault "history is not synced" now
 shows as frames that stay missing instead of as differing answers, so its test expects that checker.
 
 ## A restarted primary closed frames early (2 cases)

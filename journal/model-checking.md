@@ -46,3 +46,22 @@ Depth-first counterexamples were several hundred steps long and unreadable. Brea
 
 - The first epoch model never made its frame votable, and passed in 0.4 and 0.9 million states without casting one vote. Rereading the model caught it; the `reach_` checks now would.
 - At first a removal passed on any violation. Nearly all register removals then tripped the two-copy invariant, which is weaker evidence than two differing results. Each removal now names its property, and the search continues past the others.
+
+## Adding founding, commits and damaged frames
+
+Three rules had entered the code after the models. Writing down why "the first decision takes all three votes" is enough showed that it is not.
+
+**Two groups decide the same frames (P2, no lost disk).** C founds A, B, C and is cut off before A or B learns of it. The operator replaces C with D. D founds A, B, D and is cut off too. C returns, and A, B and C decide frames. Then A + C are partitioned from B + D; B adopts D's higher revision, and both pairs decide. It needs two faults within windows of 100 ms, so 100,000 random schedules had missed it. A scripted schedule (`tests/replication/test_founding.py`) reproduced it on the first try.
+
+| Fix considered | Outcome |
+|---|---|
+| An empty replica refuses revisions below its own site file | On paper: a replica that has founded the old revision blocks the new one for ever |
+| Replicas without a decision found again | On paper: both revisions can get a first decision, and one lost disk revives the old group |
+| A replica that has voted yields only to an epoch with a decision | Necessary, but Spin still finds two deciding groups: through a replica that has a fence and no vote, and through one that learns the other group's value |
+| Also pin on a fence, and learn the first value only from the same epochs (kept) | No violation in 4.9 million states |
+
+Pinning can deadlock if A and B vote in different revisions. The first round therefore waits until all three members report the same epoch, and a replica returns to a lower revision only for a pinned member of its own group.
+
+**The damaged-frame rule gives less than we had assumed.** With any number of corrupt records and no other loss, `one_result` holds. With a corrupt record and a lost disk together, the only remaining vote may be for a value that lost, and the round adopts it. That is outside the fault assumption, so the model checks only `no_new_result` there.
+
+The rule also hid the counterexample for `corrupt_frame_fence` at two ballots (764,178 states, no violation). As with the incarnation, the safeguard is needed from three ballots on.

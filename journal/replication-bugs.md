@@ -12,6 +12,7 @@
 | Review for the model | A member retired when the others had stored its frames, but before their lists of stored frames were durable | Heartbeats report the durable list |
 | Simulation, 1 in several thousand | An owner that had been deaf for 300 ms got no answer to its old proposals, stayed behind and named itself again: five blank frames | Answer every request for a decided frame; a replica that is behind waits longer |
 | Simulation, 1 in about 40,000 | Two members decided frames before the third had heard of the sector. One lost its disk, the other was replaced while down, and three empty replicas founded the sector again. We had seen this on paper and judged it too narrow to fix. | No fence before the first decision, which thus takes all three |
+| Review for the founding model | "The higher revision wins" assumed that a founder takes part in the other revision's first decision. A new member does not, and its late founding replaced an epoch that had decided frames. Two pairs then decided the same frames. | A vote or a fence pins the founding epoch ([model-checking.md](model-checking.md)) |
 | Real processes | Takeovers kept an overloaded group late indefinitely | See [takeover-timing.md](takeover-timing.md) |
 | Scripted test | The first takeover named the dead owner again | Penalize before choosing |
 | Scripted test | The scrubber followed the newest frames and never wrapped around | End a cycle short of the head |

@@ -43,3 +43,5 @@ votes, the two are equal within the noise. We chose segments.
   failed fsync leaves the pages in an unknown state. The next write is a checkpoint to a new file.
 - **A full disk deletes nothing.** Deleting expired segments would free space, but the watermark
   must be durable first, and that write fails. The operator frees the first bytes.
+
+The vote file was later changed to be overwritten in place: see [register-cpu.md](register-cpu.md).

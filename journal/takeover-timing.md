@@ -82,3 +82,32 @@ No round starts while the heartbeats' round trip exceeds 1 s, since it would tim
 On real processes (`python benchmarks/overload.py`), all 30,000 outcomes then arrived, with a median
 of 115 ms and a maximum of 688 ms. 15% were still late: abstaining on time needs a core that can
 run the normal path.
+
+## Needless takeovers on busy machines
+
+On three 2-core servers with one dead, all eight sectors ended up on one survivor, after about 200
+changes of primary in 70 s. Every takeover started a back-off, and the sector moved to a node that
+was just as late.
+
+We reproduced this with random pauses on every running node, and with the shared core of the
+previous section. Each cell is extra fusions / frames not served by the primary, of 3,540 frames in
+six runs. Each row adds to the rows above. Counts this small vary by about a third between seeds.
+
+| | Pauses of 20-60 ms, 3 a second | The same, one node dead | Pauses of 50-120 ms, one in 5 s | 4 ms per input |
+|---|---|---|---|---|
+| Start | 79 / 1,038 | 36 / 584 | 43 / 537 | 110 / 726 |
+| Wait 1 ms once a takeover is due | 42 / 781 | 24 / 638 | 36 / 727 | 31 / 199 |
+| No takeover that needs the late owner's vote, until 300 ms | 42 / 781 | 0 / 0 | 36 / 727 | 31 / 199 |
+| A back-off takes two consecutive takeovers | 52 / 52 | 0 / 0 | 25 / 26 | 31 / 4 |
+
+We had blamed slow owners, but about half of the takeovers came from a slow standby: the event loop
+runs timers before it reads sockets, and the decision was already waiting there. That change alone
+took the late frames of the last column from 128 to 47.
+
+Two further rules came from the real runs, and have scripted tests rather than a sweep.
+
+- **A slow owner yields only to a member with spare time.** A dead or deaf owner must still be
+  replaced by a busy member, and at the takeover it looks the same as a slow one. The difference is a
+  later heartbeat that lists the missed frame as known, which proves both directions of the link.
+- **No back-off while no member hears the poles.** During a radio outage the sector moved every
+  second, and each member's back-off grew to minutes and outlasted the outage.
