@@ -8,6 +8,7 @@ wake-ups: the voluntary context switches of the event loop's thread, and of the 
 """
 
 import functools
+import gc
 import json
 import os
 import pkgutil
@@ -54,11 +55,15 @@ STAGES = {
     "apply decision": ["server.sector.replica:SectorReplica._apply_decision"],
     "seal grants": ["server.sector.downlink:Downlink.queue_grants"],
     "send datagrams": ["server.pole_socket:PoleSocket.send_datagrams"],
-    "send to peers": ["server.peer_links:PeerLinks.flush_messages"],
+    "send to peers": ["server.peer_links:_Connection.flush_messages"],
     "render JSON": ["server.api.live_feed:render_decoded"],
     "decode outcome": ["server.api.live_feed:decode_rows"],
     "send events": ["server.api.live_feed:LiveFeed.publish_outcome"],
-    "dispatch, timers": ["server.sector_driver:SectorDriver._run_step"],
+    "dispatch": ["server.sector_driver:SectorDriver._run_step"],
+    "scheduler, start disk threads": [
+        "server.scheduler:Scheduler._run_timers",
+        "server.scheduler:Scheduler.finish_inputs",
+    ],
     "status": ["server.status_reporter:StatusReporter.publish_status"],
 }
 
@@ -94,6 +99,12 @@ def install_timers(directory):
 
         return call_timed
 
+    def time_collection(phase, _):
+        signed_ns = time.thread_time_ns() * (1 if phase == "stop" else -1)
+        totals.update({"garbage collector": signed_ns, "garbage collector:calls": phase == "stop"})
+        child_times_ns[-1] += signed_ns
+
+    gc.callbacks.append(time_collection)
     for stage, targets in STAGES.items():
         for target in targets:
             if found := resolve_target(target):

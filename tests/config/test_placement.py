@@ -39,14 +39,31 @@ def test_load_is_even_with_any_node_dead(sector_count, node_count):
     assert max(compute_peak_ratio(site, node.id) for node in site.nodes) < 1.4
 
 
-@pytest.mark.parametrize(("sector_count", "node_count", "gap_ms"), [(8, 3, 10), (200, 48, 3)])
-def test_phases_are_staggered_within_a_worker(sector_count, node_count, gap_ms):
-    phases = defaultdict(list)
-    for sector in build_test_site(sector_count, 1, build_nodes(node_count)).sectors:
-        for replica in sector.replicas:
-            phases[replica].append(sector.phase_ms)
-    for values in phases.values():
-        assert min((a - b) % 100 for a, b in itertools.permutations(values, 2)) >= gap_ms
+@pytest.mark.parametrize(
+    ("sector_count", "node_count", "workers", "max_primary_count", "gap_ms"),
+    [(8, 3, 2, 2, 40), (40, 3, 7, 3, 20), (200, 12, 7, 3, 20), (200, 48, 2, 3, 20)],
+)
+def test_fusions_are_balanced_and_staggered_with_any_node_dead(
+    sector_count, node_count, workers, max_primary_count, gap_ms
+):
+    site = build_test_site(sector_count, 1, build_nodes(node_count, workers))
+    for dead_node in (None, *range(node_count)):
+        phases = defaultdict(list)
+        for sector in site.sectors:
+            primary = next(replica for replica in sector.replicas if replica.node != dead_node)
+            phases[primary].append(sector.phase_ms)
+        assert max(map(len, phases.values())) <= max_primary_count
+        for values in phases.values():
+            assert all((a - b) % 100 >= gap_ms for a, b in itertools.permutations(values, 2))
+
+
+def test_eight_sectors_share_two_phases_and_two_peers_per_worker():
+    phases, peers = defaultdict(set), defaultdict(set)
+    for sector in build_test_site(8, 1, build_nodes(3)).sectors:
+        for replica, peer in itertools.permutations(sector.replicas, 2):
+            phases[replica].add(sector.phase_ms)
+            peers[replica].add(peer)
+    assert {len(values) for values in (*phases.values(), *peers.values())} == {2}
 
 
 def test_rebalance_unloads_the_worker_of_a_downtown_sector():

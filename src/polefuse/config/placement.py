@@ -2,8 +2,9 @@
 
 import itertools
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Sequence
+from operator import itemgetter
 from typing import Final
 
 from msgspec.structs import replace
@@ -24,18 +25,20 @@ STANDBY_COST: Final = 0.3
 # Moving a replica copies its history, so it must gain this much, in squared sector loads.
 _MOVE_COST: Final = 0.15
 _MAX_IMPROVEMENT_PASSES: Final = 12
+# Tolerances of choose_replica, in sector loads. The first that gives the most even load is used.
+_INDEX_TOLERANCES: Final = (1.0, 0.001)
 # The share of a new sector's budget that its hellos should not exceed.
 _HELLO_SHARE: Final = 0.025
-_PHASE_PASSES: Final = 3
-_PHASE_COUNT: Final = FRAME_PERIOD_NS // MILLISECOND_NS
-# By phase offset in ms: contention falls with the square of the circular distance.
-_CONTENTION_DIVISORS: Final = tuple(
-    (1.0 + min(offset, _PHASE_COUNT - offset)) ** 2 for offset in range(_PHASE_COUNT)
-)
-# By priority: the second replica counts for more than the third, as it is next to take over.
-_PHASE_WEIGHTS: Final = (1.0, 0.6, STANDBY_COST)
-# Two workers of one node compete for the disk and the network, but not for a core.
-_SAME_NODE_WEIGHT: Final = 0.1
+# Sectors with equal phases share a worker's wake-ups; other phases leave time for a slow fusion.
+# journal/phases.md compares the alternatives.
+PHASE_STEP_MS: Final = 20
+_PERIOD_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
+_PHASE_PASSES: Final = 8
+# Costs of two sectors whose phases are 0, 1 or 2 steps apart.
+_SAME_PRIMARY_COSTS: Final = (1000, 6, 0)
+_FAILOVER_PRIMARY_COSTS: Final = (100, 3, 0)  # one node's death gives them the same primary
+_SAME_WORKER_COSTS: Final = (-4, 0, 0)
+_SAME_NODE_COSTS: Final = (1, 0, 0)  # its workers share the disk and the network
 
 
 class _WorkerLoads:
@@ -45,6 +48,8 @@ class _WorkerLoads:
         self._worker_counts = {node.id: node.workers for node in nodes}
         self._loads = {Replica(node.id, w): 0.0 for node in nodes for w in range(node.workers)}
         self._node_loads = dict.fromkeys(self._worker_counts, 0.0)
+        self._index_loads = defaultdict[int, float](float)
+        self._primary_loads = dict(self._loads)
         # By worker, then by the node whose failure adds the load.
         self._failover_loads = {worker: defaultdict[int, float](float) for worker in self._loads}
 
@@ -53,7 +58,10 @@ class _WorkerLoads:
         cost = load * STANDBY_COST if group else load
         self._loads[replica] += cost
         self._node_loads[replica.node] += cost / self._worker_counts[replica.node]
-        if len(group) == 1:
+        self._index_loads[replica.worker] += cost
+        if not group:
+            self._primary_loads[replica] += load
+        elif len(group) == 1:
             self._failover_loads[replica][group[0].node] += load - cost
 
     def add_group(self, load: float, group: Sequence[Replica]) -> None:
@@ -61,17 +69,29 @@ class _WorkerLoads:
         for priority, replica in enumerate(group):
             self.add_replica(load, group[:priority], replica)
 
-    def choose_replica(self, group: Sequence[Replica]) -> Replica:
-        """Return the least loaded worker that may follow group."""
+    def choose_replica(
+        self, group: Sequence[Replica], tolerance: float = _INDEX_TOLERANCES[-1]
+    ) -> Replica:
+        """Return the least loaded worker that may follow group.
+
+        A worker with the primary's index may have tolerance more load: such groups need fewer
+        connections, and share more phases.
+        """
         used_nodes = {replica.node for replica in group}
 
-        def get_cost(worker: Replica) -> tuple[float, float]:
+        def get_cost(worker: Replica) -> tuple[float, ...]:
             failover_loads = self._failover_loads[worker]
             if len(group) == 1:
                 added_load = failover_loads.get(group[0].node, 0.0)
             else:
                 added_load = max(failover_loads.values(), default=0.0)
-            return round(self._loads[worker] + added_load, 6), self._node_loads[worker.node]
+            if group and worker.worker != group[0].worker:
+                added_load += tolerance
+            return (
+                round(self._loads[worker] + added_load, 6),
+                round(self._node_loads[worker.node], 6),
+                self._index_loads[worker.worker],
+            )
 
         return min((item for item in self._loads if item.node not in used_nodes), key=get_cost)
 
@@ -83,9 +103,25 @@ class _WorkerLoads:
         self.add_group(-load, group)
         return cost - previous_cost
 
+    def compute_peaks(self) -> tuple[float, float]:
+        """Return the highest fusion load and the highest cost of any worker."""
+        return (
+            round(max(map(self._compute_fusion_load, self._loads)), 3),
+            round(max(map(self._compute_worker_cost, self._loads)), 3),
+        )
+
+    def _get_failover_load(self, worker: Replica) -> float:
+        return max(self._failover_loads[worker].values(), default=0.0)
+
+    def _compute_fusion_load(self, worker: Replica) -> float:
+        """Return the load of the sectors that worker fuses after the worst node failure."""
+        return self._primary_loads[worker] + self._get_failover_load(worker) / (1 - STANDBY_COST)
+
     def _compute_worker_cost(self, worker: Replica) -> float:
         load = self._loads[worker]
-        return load**2 + (load + max(self._failover_loads[worker].values(), default=0.0)) ** 2
+        fusion_cost = self._primary_loads[worker] ** 2 + self._compute_fusion_load(worker) ** 2
+        # Fusions count once more, because they queue and STANDBY_COST is only an estimate.
+        return (load**2 + (load + self._get_failover_load(worker)) ** 2 + fusion_cost) / 2
 
 
 def compute_sector_load(sector: Sector) -> float:
@@ -106,27 +142,12 @@ def place_sectors(
         raise InputError(
             f"a site needs at least {REPLICA_COUNT} nodes in service, got {len(active_nodes)}"
         )
-    loads = _WorkerLoads(list(active_nodes.values()))
-    groups = {
-        sector.id: [replica for replica in sector.replicas if replica.node in active_nodes]
-        for sector in sectors
-    }
-    for sector in sectors:
-        loads.add_group(compute_sector_load(sector), groups[sector.id])
     by_load = sorted(sectors, key=compute_sector_load, reverse=True)
-    for priority in range(REPLICA_COUNT):
-        for sector in by_load:
-            group = groups[sector.id]
-            if len(group) == priority:
-                replica = loads.choose_replica(group)
-                loads.add_replica(compute_sector_load(sector), group, replica)
-                group.append(replica)
-    _improve_groups([item for item in by_load if rebalance or not item.replicas], groups, loads)
-    phases = {sector.id: sector.phase_ms for sector in sectors if sector.replicas}
-    for sector in by_load * _PHASE_PASSES:
-        if not sector.replicas:
-            phases.pop(sector.id, None)
-            phases[sector.id] = _choose_phase(groups[sector.id], groups, phases)
+    _, groups = min(
+        (_fill_groups(by_load, active_nodes, share, rebalance) for share in _INDEX_TOLERANCES),
+        key=itemgetter(0),
+    )
+    phases = _choose_phases(by_load, groups)
     return tuple(
         replace(
             sector,
@@ -136,6 +157,27 @@ def place_sectors(
         )
         for sector in sectors
     )
+
+
+def _fill_groups(
+    sectors: Sequence[Sector], nodes: dict[int, Node], tolerance_share: float, rebalance: bool
+) -> tuple[tuple[float, float], dict[int, list[Replica]]]:
+    """Return the peak loads and the groups, by sector ID, of one placement on nodes."""
+    loads = _WorkerLoads(list(nodes.values()))
+    groups = {
+        sector.id: [replica for replica in sector.replicas if replica.node in nodes]
+        for sector in sectors
+    }
+    for sector in sectors:
+        loads.add_group(compute_sector_load(sector), groups[sector.id])
+    for priority, sector in itertools.product(range(REPLICA_COUNT), sectors):
+        load, group = compute_sector_load(sector), groups[sector.id]
+        if len(group) == priority:
+            replica = loads.choose_replica(group, tolerance_share * load)
+            loads.add_replica(load, group, replica)
+            group.append(replica)
+    _improve_groups([item for item in sectors if rebalance or not item.replicas], groups, loads)
+    return loads.compute_peaks(), groups
 
 
 def _choose_hello_period(sector: Sector) -> int:
@@ -172,25 +214,44 @@ def _choose_group(sector: Sector, group: list[Replica], loads: _WorkerLoads) -> 
     return list(min(candidates, key=compute_cost))
 
 
-def _choose_phase(
-    group: Sequence[Replica], groups: dict[int, list[Replica]], phases: dict[int, int]
-) -> int:
-    """Return the phase farthest from those of the sectors that share workers with group."""
-    weights: defaultdict[int, float] = defaultdict(float)
-    nodes = {replica.node for replica in group}
-    for sector, phase_ms in phases.items():
-        if nodes.isdisjoint([other.node for other in groups[sector]]):
-            continue
-        for replica, weight in zip(group, _PHASE_WEIGHTS, strict=True):
-            for other, other_weight in zip(groups[sector], _PHASE_WEIGHTS, strict=True):
-                if other.node == replica.node:
-                    sharing = 1.0 if other == replica else _SAME_NODE_WEIGHT
-                    weights[phase_ms] += sharing * weight * other_weight
+def _choose_phases(sectors: Sequence[Sector], groups: dict[int, list[Replica]]) -> dict[int, int]:
+    """Return the phase in ms by sector ID. Sectors that have replicas keep theirs."""
+    phases = {sector.id: sector.phase_ms for sector in sectors if sector.replicas}
+    neighbours = {
+        sector.id: [
+            (other, costs)
+            for other, group in groups.items()
+            if other != sector.id and (costs := _compute_phase_costs(groups[sector.id], group))
+        ]
+        for sector in sectors
+        if not sector.replicas
+    }
+    candidates = deque(range(0, _PERIOD_MS, PHASE_STEP_MS))
+    for _ in range(_PHASE_PASSES):
+        for sector, others in neighbours.items():
+            totals = dict.fromkeys(candidates, 0)
+            for (other, costs), phase_ms in itertools.product(others, candidates):
+                if other in phases:
+                    distance_ms = abs(math.remainder(phase_ms - phases[other], _PERIOD_MS))
+                    totals[phase_ms] += costs[round(distance_ms / PHASE_STEP_MS)]
+            phases[sector] = min(totals, key=totals.__getitem__)
+        candidates.rotate()  # breaks ties differently, which leaves some local minima
+    return phases
 
-    def compute_contention(candidate_ms: int) -> float:
-        # A negative difference indexes from the end, which is the same offset modulo the period.
-        return sum(
-            weight / _CONTENTION_DIVISORS[candidate_ms - phase] for phase, weight in weights.items()
-        )
 
-    return min(range(_PHASE_COUNT), key=compute_contention)
+def _compute_phase_costs(group: Sequence[Replica], other: Sequence[Replica]) -> list[int]:
+    """Return the costs of two sectors by phase distance, or none if they share no node."""
+    terms: list[tuple[int, ...]] = [
+        _SAME_WORKER_COSTS if first == second else _SAME_NODE_COSTS
+        for first, second in itertools.product(group, other)
+        if first.node == second.node
+    ]
+    if group[0] == other[0]:
+        terms.append(_SAME_PRIMARY_COSTS)
+    elif (
+        group[0] == other[1]
+        or group[1] == other[0]
+        or (group[1] == other[1] and group[0].node == other[0].node)
+    ):
+        terms.append(_FAILOVER_PRIMARY_COSTS)
+    return list(map(sum, zip(*terms, strict=True)))
