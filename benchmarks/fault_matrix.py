@@ -14,9 +14,11 @@ import json
 import re
 import sys
 import tempfile
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow.dataset as ds
 import tomlkit
@@ -50,6 +52,8 @@ def build_document(
         "cluster": {"nodes": case.node_count},
         "model": {"bundle": bundle},
         "radio": {"loss": 0.15},
+        # The larger stream, which fills the buffers of a stalled subscriber within seconds.
+        "subscribers": {"stream": "sse"},
         "events": herds + case.events,
     }
 
@@ -119,6 +123,8 @@ def evaluate_case(case: FaultCase, directory: Path) -> dict[str, Any]:
         "blank_frames": blank_frames,
         "longest_gap_frames": report.longest_gap_frames,
         "abstain_counts": report.abstain_counts,
+        "generator_lag_ms": msgspec.to_builtins(report.generator_lag_ms),
+        "incidents": msgspec.to_builtins(report.incidents),
         "failures": failures,
     }
 
@@ -156,6 +162,26 @@ def print_result(path: Path) -> bool:
     return not result["failures"]
 
 
+def print_totals(paths: list[Path]) -> None:
+    """Print the worst figures of each clock, group of cases and bundle."""
+    groups = defaultdict(list)
+    for path in paths:
+        clock, group, *_, bundle = path.stem.split("-")
+        if "accuracy" in (result := json.loads(path.read_text())):
+            groups[clock, group, bundle].append(result)
+    print("\n| Clock | Group | Bundle | Faults | Misses | Blank frames | Longest gap | Max ms |")
+    print("|---" * 8 + "|")
+    for key, results in sorted(groups.items()):
+        cells = (
+            sum(len(result["blank_frames"]) for result in results),
+            sum(result["deadline_miss_count"] for result in results),
+            max(max(result["blank_frames"]) for result in results),
+            max(result["longest_gap_frames"] for result in results),
+            max(result["max_latency_ms"] or 0 for result in results),
+        )
+        print(f"| {' | '.join(map(str, key + cells))} |")
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -184,13 +210,16 @@ def main() -> None:
         for seed, (case, bundle) in enumerate(itertools.product(cases, BUNDLES), options.seed)
         if re.search(options.match, f"{case.name}-{bundle}")
     ]
+    # The longest come first, so that shards take about equally long.
+    runs.sort(key=lambda run: (run[0].duration_s, run[1]), reverse=True)
     shard_index, shard_count = map(int, options.shard.split("/"))
     paths = (run_case(*run, options) for run in runs[shard_index::shard_count])
-    if options.summary:
-        paths = iter(sorted(options.output.rglob("*-*.json"), key=lambda path: path.name))
+    saved_paths = sorted(options.output.rglob("*-*.json"), key=lambda path: path.name)
     print("| Case | Result | Faults | Misses | Blank frames | Longest gap | Max ms | Accuracy |")
     print("|---" * 8 + "|")
-    verdicts = list(map(print_result, paths))
+    verdicts = list(map(print_result, saved_paths if options.summary else paths))
+    if options.summary:
+        print_totals(saved_paths)
     print(f"{sum(verdicts)} of {len(verdicts)} cases passed")
     sys.exit(not (verdicts and all(verdicts)))
 

@@ -80,7 +80,7 @@ def test_bad_input_exits_with_one_line_and_no_output(tmp_path, override, key):
 @pytest.mark.processes
 def test_real_run_survives_a_power_loss(tmp_path):
     events = 'events=[{kind="kill_node", at_s=1.05, duration_s=1, disk="power_loss"}]'
-    arguments = [*SMALL_SITE, "--set=duration_s=6", "--set", events]
+    arguments = [*SMALL_SITE, "--set=duration_s=6", "--set=subscribers.stream=sse", "--set", events]
     with start_command("run", *arguments, "--output", tmp_path) as launcher:
         initial_nodes = wait_for_cluster(launcher, tmp_path)["nodes"]
         assert b"Deadline misses" in launcher.communicate()[0]

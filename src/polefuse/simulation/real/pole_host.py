@@ -9,6 +9,9 @@ from polefuse.simulation.recording.lag import LagRecorder
 from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.sector_context import SectorContext
 
+# A reply reaches a node two radio delays after the node sent, so an idle host may sleep longer.
+_MAX_IDLE_INTERVALS = 3
+
 
 def run_pole_host(
     context: SectorContext, ring: ViewRing, link: PoleLink, records: RecordBuffer
@@ -39,5 +42,5 @@ def run_pole_host(
         now_ns = context.read_time_ns()
         lag.record_lag(now_ns, now_ns - due_ns)
         if (min_sleep_ns := batch_end_ns + interval_ns - now_ns) > 0:
-            sleep_until_due(scheduler, now_ns, min_sleep_ns, 2 * interval_ns)
+            sleep_until_due(scheduler, now_ns, min_sleep_ns, _MAX_IDLE_INTERVALS * interval_ns)
     lag.flush()

@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterable, AsyncIterator
 from http import HTTPStatus
 from typing import NamedTuple
 
 import aiohttp
-import msgspec
 
 from polefuse.client.connection import TRANSIENT_ERRORS
 from polefuse.simulation.real.fault_board import FaultBoard
+from polefuse.simulation.real.result_formats import RESULT_FORMATS
 from polefuse.simulation.recording.results import NO_RESPONSE, RereadRecorder, compute_digest
 from polefuse.simulation.sector_context import SectorContext
 
@@ -23,26 +22,6 @@ class Endpoint(NamedTuple):
 
     node: int
     base_url: str
-
-
-class _ResultKey(msgspec.Struct):
-    intersection: int
-    frame: int
-
-
-_decode_key = msgspec.json.Decoder(_ResultKey).decode
-
-
-async def _iterate_line_digests(
-    chunks: AsyncIterable[bytes],
-) -> AsyncIterator[tuple[int, dict[int, str]]]:
-    """Yield frames with digests by intersection, from a history in JSON Lines."""
-    remainder = b""
-    async for chunk in chunks:
-        *lines, remainder = (remainder + chunk).split(b"\n")
-        for line in lines:
-            key = _decode_key(line)
-            yield key.frame, {key.intersection: compute_digest(line)}
 
 
 class Rereader:
@@ -59,6 +38,7 @@ class Rereader:
         self._session = session
         self._fault_board = fault_board
         self._recorder = recorder
+        self._format = RESULT_FORMATS[context.scenario.subscribers.stream]
 
     async def reread_result(self, endpoint: Endpoint, intersection: int, frame: int) -> None:
         url = f"{endpoint.base_url}/v1/intersections/{intersection}/results/{frame}"
@@ -87,15 +67,17 @@ class Rereader:
         """Request frames in bulk, and return how many of them need no further request."""
         url = f"{endpoint.base_url}/v1/sectors/{self._context.sector.id}/history"
         query = {"first_frame": frames[0], "last_frame": frames[-1]}
+        headers = {"Accept": self._format.history_media_type}
         requested_ns, finished_count = self._context.read_time_ns(), 0
         with contextlib.suppress(*TRANSIENT_ERRORS):
-            async with self._session.get(url, params=query) as response:
+            async with self._session.get(url, params=query, headers=headers) as response:
                 request = endpoint.node, requested_ns, response.status
                 if response.status != HTTPStatus.OK:
                     for intersection in self._context.layout.intersection_ids.tolist():
                         self._recorder.record_reread(intersection, frames[0], *request)
                     return int(response.status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE))
-                async for frame, digests in _iterate_line_digests(response.content.iter_any()):
+                chunks = response.content.iter_any()
+                async for frame, digests in self._format.iterate_history(chunks):
                     for intersection, digest in digests.items():
                         self._recorder.record_reread(intersection, frame, *request, digest)
                     finished_count = frame - frames.start

@@ -103,7 +103,7 @@ class _SectorSubscribers:
 
     async def _keep_subscribed(self, intersection: int, endpoint: Endpoint) -> None:
         url = f"{endpoint.base_url}/v1/intersections/{intersection}/results"
-        headers = {"Accept": self._format.media_type}
+        headers = {"Accept": self._format.live_media_type}
         while True:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 async with self._session.get(url, headers=headers) as response:
