@@ -77,7 +77,7 @@ def count_blank_frames(case: FaultCase, directory: Path) -> list[int]:
     start_frames = sorted({int(event["at_s"] * FRAMES_PER_SECOND) for event in case.events})
     window_starts = [0, *(frame - PLAN_LEAD_FRAMES for frame in start_frames[1:])]
     counts = []
-    for path in (directory / "summaries").iterdir():
+    for path in directory.glob("summaries/sector-*.npz"):
         sector = load_summary(path).statistics
         is_blank = np.array(sector.unusable_count_by_frame) > len(sector.intersection_ids) / 2
         counts.append(np.add.reduceat(is_blank.astype(int), window_starts))
