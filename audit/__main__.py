@@ -73,6 +73,7 @@ def main() -> int:
         )
         return report_verdict(*verdict, arguments.output / "verdict.json")
     if arguments.command == "check":
+        gc.disable()  # The recording is acyclic, and has millions of objects.
         history = load_history(arguments.recording)
         history.outages_s = arguments.outage
         verdict = audit_history(history, arguments.run)

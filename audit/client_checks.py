@@ -78,16 +78,16 @@ def check_client_sequence(history: History) -> Iterator[Violation]:
                     detail = f"{history.describe_key(*key)}: expected frame {next_frame}"
                     yield Violation("P2 client order", detail)
                 next_frame = (fields[1] if kind == "gap" else fields[0]) + 1
-                if kind == "yielded" and key in history.first_digest:
-                    body = history.parse_body(key)
-                    if fields[1] != [body["status"], [item["id"] for item in body["objects"]]]:
-                        yield Violation("P2 client content", history.describe_key(*key))
+                is_comparable = kind == "yielded" and key in history.first_digest
+                if is_comparable and fields[1] != history.parse_body(key):
+                    yield Violation("P2 client content", history.describe_key(*key))
 
 
 def check_client_silence(history: History) -> Iterator[Violation]:
     """The client yields an outcome or Unavailable at all times, also during an outage."""
     for intersection in history.watched:
-        start_ns = history.get_capture_ns(intersection, history.frames.start)
+        first_frame = history.first_frames.get(intersection, history.frames.start)
+        start_ns = history.get_capture_ns(intersection, first_frame)
         end_ns = history.get_capture_ns(intersection, history.frames.stop)
         times_ns = [event[1] for event in history.client_events[intersection]]
         times_ns = [time_ns for time_ns in times_ns if start_ns < time_ns < end_ns]

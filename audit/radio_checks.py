@@ -56,7 +56,8 @@ def find_budget_bytes(history: History, sector: int, frame: int) -> int:
     """Return the highest budget that may be in effect, according to the replicas' reports."""
     latest, recent = {}, []
     for time_ns, url, _, budgets in history.settings:
-        budget = dict(budgets).get(sector, 0)
+        if (budget := dict(budgets).get(sector)) is None:
+            continue
         if time_ns < frame * FRAME_NS - BUDGET_DELAY_NS or not latest:
             latest[url] = budget
         elif time_ns < frame * FRAME_NS + BUDGET_POLL_NS:

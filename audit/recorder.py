@@ -172,8 +172,7 @@ class Recorder:
         try:
             async for event in self.client.subscribe(intersection):
                 if isinstance(event, Result):
-                    summary = [event.status, [item.id for item in event.objects]]
-                    self.write_event("yielded", intersection, event.frame, summary)
+                    self.write_event("yielded", intersection, event.frame, event)
                 elif isinstance(event, Gap):
                     self.write_event("gap", intersection, event.first_frame, event.last_frame)
                 else:

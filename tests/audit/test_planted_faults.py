@@ -61,7 +61,7 @@ class Recording:
             received_ns = capture_ns + 90 * MILLISECOND_NS
             add_event("body", received_ns, str(frame), build_body(frame))
             add_event("copy", received_ns, 0, frame, 0, str(frame))
-            add_event("yielded", received_ns, 0, frame, ["result", [7]])
+            add_event("yielded", received_ns, 0, frame, json.loads(build_body(frame)))
             add_event("reread", received_ns, 0, frame, 1, 200, str(frame))
             add_event("history", received_ns, 0, 1, str(frame))
             add_event("ntcip", received_ns, 0, 0)
@@ -141,7 +141,7 @@ class Recording:
         self.history.adapter_events[kind, 0][count:] = [(LATE_NS, value) for value in values]
 
 
-YIELDED = ("yielded", CAPTURE_NS, KEY[1], ["result", [7]])
+YIELDED = ("yielded", CAPTURE_NS, KEY[1], json.loads(build_body(KEY[1])))
 HELLO = {"is_hello": True, "wire_bytes": 65}
 SWAPPED_AXES = build_sensor_message(KEY[1], 200, 20)
 PLANTED_FAULTS = [
@@ -160,6 +160,7 @@ PLANTED_FAULTS = [
     ("P2 client order", Recording.replace_client_events, 1, YIELDED, YIELDED),
     ("P2 client order", Recording.replace_client_events, 1),
     ("P2 client content", Recording.edit_body, {"objects": []}),
+    ("P2 client content", Recording.edit_body, {"objects": [CAR | {"score": 0.8}]}),
     ("client exception", Recording.add_event, "client_error", "RequestError()"),
     ("client silent", Recording.replace_client_events, 6),
     ("P3 reread differs", Recording.add_event, "reread", KEY[1], 1, 200, "other"),
