@@ -20,8 +20,8 @@ after 10 ms of idleness, on a 32-core AMD EPYC VM with a virtio disk and ext4 wi
 | The same through `io_submit` | 269 us | 3.21 ms |
 
 The floor for two votes is thus about 0.6 ms. `perf` puts a quarter of it in the exit to the
-hypervisor, and over a quarter in writing the inode, whose modification time has changed. A file
-system with a journal skips the inode on an overwrite, and pays a journal commit on an append.
+hypervisor, and over a quarter in writing the inode. We did not measure a file system with a
+journal, where an append also waits for a journal commit and the gain should be larger.
 
 ## Changes
 
@@ -36,9 +36,6 @@ frame, two runs each. Each row adds to the rows above.
 | Shorter path; heartbeats in existing wake-ups; larger flushes and scrubs | 1.07, 0.92 | 2.21, 1.78 | 12.1 |
 | Ask the third member after 35 ms instead of 15 | 0.86, 0.92 | 1.54, 1.62 | 9.7 |
 
-- **Part of the first gain is not the product's.** The fault-injecting file system of the simulator
-  created and removed a link for every append, and that was counted as server time. An overwrite
-  needs none. The table above it gives the product's share: 0.13 ms per vote.
 - **A held completion.** The owner's own vote completes no quorum before a peer's reply, so the disk
   thread leaves it in a queue that the loop reads before its next input. If that input comes first,
   the thread wakes the loop after all, so a slow disk delays nothing further.
@@ -48,7 +45,11 @@ frame, two runs each. Each row adds to the rows above.
   copy from the cache, and no longer start a round for a frame that is merely not flushed.
 - **The last row was a bug.** The 15 ms counted from the start of the input that fuses the frame, so
   they had often passed before the reply could arrive. A trace showed three votes in half of all
-  frames. It had hidden the gain of the larger flushes, and no virtual-time run could show it.
+  frames. The fault schedules read the clock after fusion, so they could not show it.
+
+After the other stages had been optimized, the same code took 0.72 ms
+in the register and 1.12 ms in the disk threads, and 0.80 and 1.40 in an earlier run. With one node
+dead it took 0.48 and 1.07. That is at or somewhat above the aim, and three times the floor.
 
 ## Rejected without building
 
@@ -58,4 +59,5 @@ frame, two runs each. Each row adds to the rows above.
 | `io_uring` | Container runtimes commonly forbid it, so the thread would remain as a second path, and the only one that fault injection can stall. |
 | `O_DIRECT` | 28 us per vote, for aligned buffers and a fallback for file systems without it |
 | The owner votes first and sends its vote with the Accept, so that no Commit is needed | The writes become serial. It is also unsafe: the voter could decide after the owner has lost its disk and learned a fence that misses the frame. |
-| One log per worker | Sectors are staggered on purpose, so their votes do not coincide and would share no write. |
+| One log per worker | A write takes under 1 ms, and votes follow fusions on different nodes, so they would rarely share one. A replica's directory could no longer move between workers. |
+| Encode votes on the event loop | It would move about 0.25 ms to the busier thread to save an estimated 0.15 ms. |

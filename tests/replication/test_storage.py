@@ -183,6 +183,14 @@ def test_history_reads_across_segments_outages_and_write_order(file_system):
     assert count_bytes(file_system) < 500
 
 
+def test_history_read_stops_once_it_holds_max_bytes(file_system):
+    storage, entries = Storage(file_system), build_entries(FRAME, FRAME + 9, bytes(1000))
+    storage.execute_requests([WriteHistory(entries)])
+    for max_bytes, entry_count in [(1, 1), (2500, 3), (10**6, 9)]:
+        request = ReadHistory(0, FRAME, FRAME + 9, max_bytes)
+        assert execute_request(storage, request).entries == entries[:entry_count]
+
+
 def test_only_wholly_expired_segments_are_deleted(file_system):
     storage = Storage(file_system)
     storage.execute_requests(

@@ -101,5 +101,7 @@ class Reader:
 
     def _answer_read(self, read: _Read, status: ReadStatus, outcomes: list[bytes]) -> None:
         del self._reads[read]
+        if not self._reads:
+            self.deadline_ns = NEVER_NS
         answer = ReadAnswer(read.request_id, read.start, status, outcomes)
         self._group.effects.read_answers.append(answer)
