@@ -1,9 +1,9 @@
 """Bytes or unquantized tokens to measurements."""
 
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.dequantizer import decode_components
@@ -21,6 +21,7 @@ from polefuse.codec.measurements import Measurements
 from polefuse.codec.readout import convert_float16_bits
 from polefuse.codec.tables import CodecTables, TablesReference, split_raw_tokens
 from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import prefetch_rows
 from polefuse.simd.vectors import LANE_COUNT
 
 _MIN_SQUARED_RANGE_M2 = 1e-4
@@ -68,6 +69,7 @@ def decode_payload(
         tables.quantizer.rates, raw_rate, np.arange(len(rates)), offsets, rates, len(payload)
     )
     head, measurements = tables.head, allocate_measurements(len(rates))
+    prefetch_rows(reference.dequantizer.segments, 0, len(reference.dequantizer.segments))
     chunk_size = max(_CHUNK_VALUE_COUNT // reference.dequantizer.component_count, LANE_COUNT)
     for start in range(0, len(quantized.rows), chunk_size):
         chunk = slice(start, start + chunk_size)
@@ -101,17 +103,21 @@ def measure_tokens(
     return build_measurements(head, read_fields(head, head.readout, tokens))
 
 
+def require_array(values: ArrayLike, dtype: DTypeLike) -> NDArray[Any]:
+    """Return values as a writable contiguous array. Any other would compile a kernel again."""
+    array = np.asarray(values, dtype)
+    return array if array.flags.carray else array.copy()
+
+
 def decode_measurements(
     bundle: ModelBundle, payload: NDArray[np.uint8], offsets: ArrayLike, rates: ArrayLike
 ) -> Measurements:
     """Decode the tokens payload[offsets[i] : offsets[i] + rates[i]]. Any bytes decode."""
-    # A read-only array is a separate Numba type, which would compile the decoder a second time.
-    requirements: Final = ("C", "W")
     return decode_payload(
         bundle.reference,
-        np.require(payload, np.uint8, requirements),
-        np.require(offsets, np.int64, requirements),
-        np.require(rates, np.int64, requirements),
+        require_array(payload, np.uint8),
+        require_array(offsets, np.int64),
+        require_array(rates, np.int64),
     )
 
 

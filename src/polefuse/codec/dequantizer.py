@@ -15,12 +15,13 @@ from polefuse.codec.quantizer import (
     Quantizer,
 )
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import load_vector, store_vector
+from polefuse.simd.arrays import load_vector, prefetch_rows, store_vector
 from polefuse.simd.blocks import load_rows
 from polefuse.simd.vectors import LANE_COUNT, Vector, get_lane_indices, select_lanes
 
 _WORD_BYTES: Final = 4
 _WORD_BITS: Final = 8 * _WORD_BYTES
+_PREFETCH_DISTANCE: Final = 8  # tokens
 _NODE_COUNT: Final = 2 * CELL_COUNT
 _ENTRY_COUNT: Final = _NODE_COUNT + CELL_COUNT
 
@@ -133,6 +134,7 @@ def decode_components(
     values = np.empty((count + LANE_COUNT, width), np.float32)
     variances = np.empty((count + LANE_COUNT, width), np.float32)
     for row in range(count):
+        prefetch_rows(payload, offsets[min(row + _PREFETCH_DISTANCE, count - 1)], padded_width)
         offset, rate_index = offsets[row], rate_indices[row]
         mode = modes[row] = mode_by_prefix[_read_word(payload, offset) & len(mode_by_prefix) - 1]
         for vector in range(segment_offsets.shape[1]):

@@ -4,6 +4,7 @@ import math
 from typing import Final, NamedTuple
 
 import numpy as np
+from numba import literal_unroll
 from numpy.typing import NDArray
 
 from polefuse.codec.measurements import Measurements
@@ -29,6 +30,7 @@ from polefuse.simd.arrays import (
     gather_vector,
     get_block_rows,
     load_vector,
+    prefetch_rows,
     scatter_vector,
     store_vector,
 )
@@ -247,11 +249,19 @@ def _store_values(out: Measurements, rows: Vector, groups: Vector, values: Block
 
 
 @internal_kernel
+def _prefetch_measurements(out: Measurements, start: int) -> None:
+    """Stores retire in order, so without this they would miss the cache one at a time."""
+    for column in literal_unroll(out):
+        prefetch_rows(column, start, LANE_COUNT)
+
+
+@internal_kernel
 def fill_measurements(
     head: TokenHead, fields: TokenFields, out_rows: NDArray[np.int64], out: Measurements
 ) -> None:
     """Write Cartesian measurements, whose variances are sensor noise plus quantization noise."""
     for start in range(0, len(out_rows), LANE_COUNT):
+        _prefetch_measurements(out, out_rows[start] + LANE_COUNT)
         sources = get_block_rows(start, len(out_rows))
         rows, groups = gather_vector(out_rows, sources), gather_vector(fields.groups, sources)
         values = load_rows(fields.values, sources, FIELD_COUNT)

@@ -7,9 +7,6 @@ Least squares on the associated tokens then removes the small errors of rotation
 import math
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
 from polefuse.fusion.geometry import (
     clip_magnitude,
     invert_covariance,
@@ -149,20 +146,13 @@ def _find_best_rotation(pole: Record) -> tuple[float, float]:
     return (best - _CENTRE_BIN) * _BIN_WIDTH_RAD, is_large * (most_votes - 1.3 * votes[_CENTRE_BIN])
 
 
-@kernel
-def weigh_poles(
-    table: SlotTable,
-    grid: SlotGrid,
-    poles: RecordArray,
-    tokens: RecordArray,
-    weights: NDArray[np.float32],
-) -> None:
-    """Set the weight of frozen poles, and of poles that appear turned, to 0, and of others to 1."""
-    for row, pole in enumerate(poles):
-        if not pole.is_frozen:
-            _collect_votes(table, grid, pole, tokens[pole.token_start : pole.token_end])
-        pole.best_rotation_rad, pole.rotation_lead = _find_best_rotation(pole)
-        pole.weight = weights[row] = not pole.is_frozen and pole.rotation_lead < _SUSPECT_LEAD
+@internal_kernel
+def weigh_pole(table: SlotTable, grid: SlotGrid, pole: Record, tokens: RecordArray) -> None:
+    """Set the weight of a pole that is frozen or appears turned to 0, and otherwise to 1."""
+    if not pole.is_frozen:
+        _collect_votes(table, grid, pole, tokens)
+    pole.best_rotation_rad, pole.rotation_lead = _find_best_rotation(pole)
+    pole.weight = not pole.is_frozen and pole.rotation_lead < _SUSPECT_LEAD
 
 
 @internal_kernel

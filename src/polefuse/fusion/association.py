@@ -11,7 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
+from polefuse.fusion.alignment import weigh_pole
 from polefuse.fusion.assignment import MIN_PAIR_ODDS, assign_tokens
+from polefuse.fusion.frozen_poles import detect_frozen_pole
 from polefuse.fusion.grid import SlotGrid, find_neighbours, insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot, start_frame
@@ -20,11 +22,11 @@ from polefuse.fusion.likelihoods import (
     compute_repeated_view_odds,
     is_unchanged_view,
 )
-from polefuse.fusion.links import add_link, find_link, get_link
+from polefuse.fusion.links import add_link, find_link, get_link, prefetch_links
 from polefuse.fusion.slots import CLASS_PRIOR, NO_LINK, Record, RecordArray, SlotTable, count_frames
 from polefuse.fusion.update import absorb_tokens, add_token_evidence
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import get_block_rows
+from polefuse.simd.arrays import get_block_rows, prefetch_rows
 from polefuse.simd.blocks import load_fields, store_block
 from polefuse.simd.vectors import LANE_COUNT
 
@@ -62,15 +64,25 @@ def _score_pairs(table: SlotTable, tokens: RecordArray, pairs: RecordArray, coun
         store_block(pairs, rows, pair)
 
 
-@kernel
-def score_shortcuts(
-    table: SlotTable, poles: RecordArray, tokens: RecordArray, pairs: RecordArray
+@internal_kernel
+def _prefetch_previous_slots(table: SlotTable, pole: Record, tokens: RecordArray) -> None:
+    """Overlap the cache misses on the slots that most of the pole's tokens will go to."""
+    prefetch_rows(tokens, pole.token_end, pole.token_end - pole.token_start)
+    for row in range(pole.token_start, pole.token_end):
+        slot_index = max(pole.slot_indices[tokens[row].index], 0)
+        prefetch_links(table.links, slot_index)
+        prefetch_rows(table.slots, slot_index, 1)
+
+
+@internal_kernel
+def _score_shortcuts(
+    table: SlotTable, pole: Record, tokens: RecordArray, pairs: RecordArray
 ) -> None:
     """Set the shortcut_odds of the tokens whose previous slot may take them without competition."""
     count = 0
-    for row in range(poles[-1].token_end):
+    for row in range(pole.token_start, pole.token_end):
         token = tokens[row]
-        slot_index = max(poles[token.pole_row].slot_indices[token.index], 0)
+        slot_index = max(pole.slot_indices[token.index], 0)
         slot = table.slots[slot_index]
         link_index = find_link(slot, token.pole_row)
         link = get_link(table.links, slot_index, max(link_index, 0))
@@ -178,27 +190,50 @@ def _fuse_rows(
         absorb_tokens(table, tokens, pair)
 
 
+@internal_kernel
+def _fuse_pole(
+    table: SlotTable,
+    grid: SlotGrid,
+    pole: Record,
+    tokens: RecordArray,
+    pairs: RecordArray,
+    scratch: NDArray[np.float64],
+) -> None:
+    _score_shortcuts(table, pole, tokens, pairs)
+    pair_count = _list_pairs(table, grid, pole, tokens, pairs)
+    assign_tokens(table, tokens, pairs[:pair_count], scratch)
+    _fuse_rows(table, tokens, pole.token_start, pole.token_end, pairs)
+    for row in range(pole.token_start, pole.token_end):
+        if tokens[row].slot_index == NO_SLOT:
+            _explain_token(table, grid, tokens[row])
+            _fuse_rows(table, tokens, row, row + 1, pairs)
+
+
 @kernel
 def fuse_tokens(
     table: SlotTable,
     grid: SlotGrid,
     poles: RecordArray,
     tokens: RecordArray,
+    history: RecordArray,
+    frame: int,
+    weights: NDArray[np.float32],
     pairs: RecordArray,
     scratch: NDArray[np.float64],
 ) -> None:
-    """Assign and fuse the tokens of every pole whose weight is not 0, and set their slot_index.
+    """Check each pole, write its weight to weights, and fuse its tokens unless that is 0.
 
-    pairs and scratch are scratch space.
+    One pass does all of this, so that each token and slot is fetched from memory once. pairs and
+    scratch are scratch space.
     """
-    for pole in poles:
+    for pole_row, pole in enumerate(poles):
+        _prefetch_previous_slots(table, pole, tokens)
+        prefetch_rows(history, pole_row + 1, 1)
+        own_tokens = tokens[pole.token_start : pole.token_end]
+        detect_frozen_pole(pole, own_tokens, history, frame)
+        weigh_pole(table, grid, pole, own_tokens)
+        weights[pole_row] = pole.weight
         if pole.weight > 0:
-            pair_count = _list_pairs(table, grid, pole, tokens, pairs)
-            assign_tokens(table, tokens, pairs[:pair_count], scratch)
-            _fuse_rows(table, tokens, pole.token_start, pole.token_end, pairs)
-        for row in range(pole.token_start, pole.token_end):
-            token = tokens[row]
-            if token.slot_index == NO_SLOT and pole.weight > 0:
-                _explain_token(table, grid, token)
-                _fuse_rows(table, tokens, row, row + 1, pairs)
+            _fuse_pole(table, grid, pole, tokens, pairs, scratch)
+        for token in own_tokens:
             pole.slot_indices[token.index] = token.slot_index

@@ -35,7 +35,7 @@ from polefuse.fusion.slots import (
     Y,
 )
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import gather_vector, get_block_rows
+from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
 from polefuse.simd.blocks import (
     Block,
     allocate_records,
@@ -137,6 +137,9 @@ def estimate_slots(
         for column in range(MEMORY_WIDTH):
             memory[column] = select_lanes(features.is_new > 0, 0.0, memory[column])
         estimate, output = slot.estimate, allocate_records(OUTPUT_DTYPE)
+        for index in slot_indices[start + LANE_COUNT : start + 2 * LANE_COUNT]:
+            prefetch_rows(table.slots, index, 1)
+            prefetch_rows(memories, index, 1)
         apply_slot_network(networks, view_columns(features), memory, view_columns(output))
         _estimate_motion(slot, baseline, output)
         log_odds = baseline.existence_log_odds + output.existence_log_odds

@@ -12,7 +12,7 @@ import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.slots import Record, RecordArray
-from polefuse.jit import internal_kernel, kernel
+from polefuse.jit import internal_kernel
 
 # Both tests are cumulative sums of approximate log-likelihood ratios.
 _MAX_EVIDENCE: Final = 36.0
@@ -69,27 +69,24 @@ def _add_evidence(total: float, evidence: float) -> float:
     return min(max(total + evidence, 0.0), _MAX_EVIDENCE)
 
 
-@kernel
-def detect_frozen_poles(
-    poles: RecordArray, tokens: RecordArray, history: RecordArray, frame: int
-) -> None:
-    """Update each pole's is_frozen from its tokens of this frame."""
-    for pole in poles:
-        for token in tokens[pole.token_start : pole.token_end]:
-            previous = history[token.pole_row, token.index]
-            if previous.frame >= frame:  # fused again after seed_slots
-                continue
-            evidence = _test_repetition(token, previous)
-            # A token that was last sent before the pole froze differs, although it is frozen now.
-            if not pole.is_frozen or previous.frame >= pole.live_frame:
-                pole.repetition_evidence = _add_evidence(pole.repetition_evidence, evidence)
-            evidence = _test_travel(token, previous, frame)
-            pole.standstill_evidence = _add_evidence(pole.standstill_evidence, evidence)
-            previous.frame, previous.signature = frame, token.signature
-            previous.range_m = token.range_m
-        if not pole.is_frozen:
-            pole.live_frame = frame
-        # The test of travel has no data in a scene without motion, so its evidence expires.
-        pole.standstill_evidence *= 0.99 if pole.token_end > pole.token_start else 1.0
-        threshold = _RECOVERED_EVIDENCE if pole.is_frozen else _FROZEN_EVIDENCE
-        pole.is_frozen = max(pole.repetition_evidence, pole.standstill_evidence) > threshold
+@internal_kernel
+def detect_frozen_pole(pole: Record, tokens: RecordArray, history: RecordArray, frame: int) -> None:
+    """Update the pole's is_frozen from its tokens of this frame."""
+    for token in tokens:
+        previous = history[token.pole_row, token.index]
+        if previous.frame >= frame:  # fused again after seed_slots
+            continue
+        evidence = _test_repetition(token, previous)
+        # A token that was last sent before the pole froze differs, although it is frozen now.
+        if not pole.is_frozen or previous.frame >= pole.live_frame:
+            pole.repetition_evidence = _add_evidence(pole.repetition_evidence, evidence)
+        evidence = _test_travel(token, previous, frame)
+        pole.standstill_evidence = _add_evidence(pole.standstill_evidence, evidence)
+        previous.frame, previous.signature = frame, token.signature
+        previous.range_m = token.range_m
+    if not pole.is_frozen:
+        pole.live_frame = frame
+    # The test of travel has no data in a scene without motion, so its evidence expires.
+    pole.standstill_evidence *= 0.99 if len(tokens) else 1.0
+    threshold = _RECOVERED_EVIDENCE if pole.is_frozen else _FROZEN_EVIDENCE
+    pole.is_frozen = max(pole.repetition_evidence, pole.standstill_evidence) > threshold

@@ -20,7 +20,7 @@ from polefuse.fusion.slots import (
     count_frames,
 )
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import gather_vector, get_block_rows
+from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
 from polefuse.simd.blocks import Block, clear_record, load_records, store_block
 from polefuse.simd.vectors import LANE_COUNT, Value, select_lanes
 
@@ -116,6 +116,7 @@ def _expire_slots(
     """Remove expired slots. List those that are not dormant, and return their count."""
     count = 0
     for index in range(counters.slot_limit):
+        prefetch_rows(slots, index + LANE_COUNT, 1)
         slot = slots[index]
         slot.is_active &= frame_count <= MAX_SILENT_FRAMES
         slot.is_active &= not _has_expired(slot, counters.frame)

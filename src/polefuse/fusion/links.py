@@ -6,7 +6,7 @@ import numpy as np
 
 from polefuse.fusion.slots import MAX_LINKS, NO_LINK, Record, RecordArray, count_frames
 from polefuse.jit import internal_kernel
-from polefuse.simd.arrays import load_vector
+from polefuse.simd.arrays import load_vector, prefetch_rows
 from polefuse.simd.blocks import clear_record
 from polefuse.simd.vectors import find_lowest_bit, pack_mask
 
@@ -25,6 +25,12 @@ def find_link(slot: Record, pole_row: int) -> int:
 def get_link(links: RecordArray, slot_index: int, link_index: int) -> Record:
     """Return one link of one slot."""
     return links[np.uint64(slot_index * MAX_LINKS + link_index)]
+
+
+@internal_kernel
+def prefetch_links(links: RecordArray, slot_index: int) -> None:
+    """Start loading a slot's links into the cache."""
+    prefetch_rows(links, slot_index * MAX_LINKS, MAX_LINKS)
 
 
 @internal_kernel

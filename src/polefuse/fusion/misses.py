@@ -8,13 +8,15 @@ from numpy.typing import NDArray
 
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE
-from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.links import find_link, get_link, prefetch_links
 from polefuse.fusion.poles import read_coverage
 from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y, count_frames
 from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import prefetch_rows
 from polefuse.simd.blocks import clear_record
 
 NO_POLE: Final = -1
+_PREFETCH_DISTANCE: Final = 8  # slots
 # A pole is assumed to give a candidate a new index after missing it for this many frames.
 _INDEX_RETENTION_FRAMES: Final = 6
 RECENT_FRAMES: Final = 10
@@ -89,6 +91,7 @@ def _select_awake_slots(
 ) -> int:
     counters, count = table.counters[0], 0
     for index in range(counters.slot_limit):
+        prefetch_links(table.links, index + _PREFETCH_DISTANCE)
         slot = table.slots[index]
         is_unseen = slot.is_active & (slot.update_frame != counters.frame)
         if is_unseen & (slot.estimate.existence < CLUTTER_EXISTENCE):
@@ -111,6 +114,8 @@ def describe_misses(
 
     own_pole_rows is [intersection, pole or NO_POLE].
     """
+    prefetch_rows(coverage.absent_tokens, 0, len(poles))
+    prefetch_rows(coverage.is_token_alive, 0, len(poles))
     frame, count = (
         table.counters[0].frame,
         _select_awake_slots(table, poles, coverage, slot_indices),

@@ -6,14 +6,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.decoding import require_array
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.alignment import MISALIGNED_RAD, align_poles, weigh_poles
+from polefuse.fusion.alignment import MISALIGNED_RAD, align_poles
 from polefuse.fusion.assignment import CANDIDATE_DTYPE
-from polefuse.fusion.association import fuse_tokens, score_shortcuts
+from polefuse.fusion.association import fuse_tokens
 from polefuse.fusion.estimates import SlotRecording, estimate_slots
-from polefuse.fusion.frozen_poles import TOKEN_HISTORY_DTYPE, detect_frozen_poles
+from polefuse.fusion.frozen_poles import TOKEN_HISTORY_DTYPE
 from polefuse.fusion.grid import MAX_NEIGHBOURS, allocate_grid
 from polefuse.fusion.hazards import PAIR_DTYPE, list_pairs, score_pairs
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
@@ -154,8 +155,8 @@ class SectorFusion:
         Frames may be skipped. Without coverage, each pole in the batch is assumed to have sent
         all of its candidates.
         """
-        pole_rows = np.array(pole_rows, np.int64)  # a read-only array is a separate Numba type
-        token_indices = np.array(token_indices, np.int64)
+        pole_rows = require_array(pole_rows, np.int64)
+        token_indices = require_array(token_indices, np.int64)
         self._validate_batch(frame, len(pole_rows), len(token_indices), measurements, coverage)
         slots, poles = self.table.slots, self._poles
         convert_tokens(poles, pole_rows, token_indices, measurements, self._indices, self._tokens)
@@ -225,10 +226,8 @@ class SectorFusion:
         """Fuse the converted tokens. Return the slots that have a new estimate."""
         table, grid, contexts = self.table, self._grid, self._contexts
         poles, tokens, indices = self._poles, self._tokens, self._indices
-        detect_frozen_poles(poles, tokens, self._token_history, frame)
-        weigh_poles(table, grid, poles, tokens, self.pole_weights)
-        score_shortcuts(table, poles, tokens, self._candidates)
-        fuse_tokens(table, grid, poles, tokens, self._candidates, self._values)
+        history, scratch = self._token_history, (self._candidates, self._values)
+        fuse_tokens(table, grid, poles, tokens, history, frame, self.pole_weights, *scratch)
         count = describe_misses(table, contexts, poles, self._own_pole_rows, coverage, indices)
         indices = indices[:count]
         relate_slots(table, contexts, grid, indices)

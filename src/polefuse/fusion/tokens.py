@@ -13,7 +13,7 @@ from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.poles import update_pose
 from polefuse.fusion.slots import CLASS_PRIOR, RecordArray
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import gather_vector, get_block_rows
+from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
 from polefuse.simd.blocks import Block, allocate_records, load_fields, load_rows, store_block
 from polefuse.simd.functions import compute_exp
 from polefuse.simd.vectors import (
@@ -176,9 +176,11 @@ def convert_tokens(
 
     A pole's tokens are out[pole.token_start:pole.token_end]. sorted_rows is scratch space.
     """
+    prefetch_rows(poles, 0, len(poles))
     _index_batch(poles, pole_rows, token_indices, measurements)
     count = _sort_batch(poles, measurements, sorted_rows)
     for start in range(0, count, LANE_COUNT):
+        prefetch_rows(out, start + LANE_COUNT, LANE_COUNT)
         token, token_rows = allocate_records(TOKEN_DTYPE), get_block_rows(start, count)
         rows = gather_vector(sorted_rows, token_rows)
         token.pole_row = gather_vector(pole_rows, rows)

@@ -15,6 +15,7 @@ from polefuse.simd.vectors import (
     LLVM_TYPES,
     Vector,
     define_intrinsic,
+    emit_call,
     get_lane_indices,
     promote_types,
 )
@@ -92,6 +93,26 @@ def scatter_vector(typing_context: Any, array: Any, indices: Any, vector: Any) -
             context.pack_value(builder, array.dtype, element, builder.gep(data, [index]))
 
     return types.none(array, INTEGER_TYPE, vector), generate_code
+
+
+@define_intrinsic
+def prefetch_rows(typing_context: Any, array: Any, start: Any, count: Any) -> Any:
+    """Start loading array[start : start + count] into the cache. Any start is safe."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        data = emit_data_pointer(context, builder, array, values[0])
+        row_bytes = cgutils.intp_t(context.get_abi_sizeof(context.get_data_type(array.dtype)))
+        if array.ndim > 1:
+            strides = context.make_array(array)(context, builder, values[0]).strides
+            row_bytes = builder.extract_value(strides, 0)
+        offset, size = (builder.mul(value, row_bytes) for value in values[1:])
+        first = builder.gep(builder.bitcast(data, cgutils.voidptr_t), [offset])
+        zero, step = cgutils.intp_t(0), cgutils.intp_t(_CACHE_LINE_BYTES)
+        with cgutils.for_range_slice(builder, zero, size, step) as (line, _):
+            options = map(cgutils.int32_t, (0, 3, 1))  # for reading, into every level, data
+            emit_call(builder, "llvm.prefetch", ir.VoidType(), builder.gep(first, [line]), *options)
+
+    return types.none(array, types.int64, types.int64), generate_code
 
 
 @internal_kernel
