@@ -56,7 +56,7 @@ STAGES = {
     "seal grants": ["server.sector.downlink:Downlink.queue_grants"],
     "send datagrams": ["server.pole_socket:PoleSocket.send_datagrams"],
     "send to peers": ["server.peer_links:_Connection.flush_messages"],
-    "render JSON": ["server.api.live_feed:render_decoded"],
+    "render events": ["server.api.live_feed:render_events", "server.api.live_feed:split_rows"],
     "decode outcome": ["server.api.live_feed:decode_rows"],
     "send events": ["server.api.live_feed:LiveFeed.publish_outcome"],
     "dispatch": ["server.sector_driver:SectorDriver._run_step"],

@@ -59,7 +59,7 @@ class ScriptedReplica:
         for frame in self.frames:
             if request.headers["Accept"] == ROW_STREAM_TYPE:
                 rows = decode_rows(pack_outcome(build_outcome(frame, 1)))
-                await response.write(split_rows(rows, frame)[0])
+                await response.write(split_rows(rows, frame).extract_contents()[0])
             elif (
                 int(request.headers.get("Last-Event-ID", 0))
                 < frame

@@ -21,7 +21,7 @@ FRAME = 17_993_760_123
 @given(st.integers(0, 100), st.integers(1, 3000))
 def test_records_render_the_same_json_for_any_chunk_size(seed, chunk_size):
     packed = pack_outcome(build_outcome(seed, intersection_count=4))
-    body = b"".join(split_rows(decode_rows(packed), FRAME).values())
+    body = b"".join(split_rows(decode_rows(packed), FRAME).extract_contents().values())
 
     async def iterate_chunks():
         for start in range(0, len(body), chunk_size):
@@ -36,7 +36,11 @@ def test_records_render_the_same_json_for_any_chunk_size(seed, chunk_size):
 @settings(derandomize=True, max_examples=300, deadline=None)
 @given(st.integers(0, 200), st.integers(0, 3), st.binary(max_size=3))
 def test_damaged_record_is_rendered_or_raises_value_error(start, length, insertion):
-    (prefixed,) = split_rows(decode_rows(pack_outcome(build_outcome(0, 1, 3, 5))), FRAME).values()
+    (prefixed,) = (
+        split_rows(decode_rows(pack_outcome(build_outcome(0, 1, 3, 5))), FRAME)
+        .extract_contents()
+        .values()
+    )
     record = prefixed[4:]
     damaged = record[:start] + insertion + record[start + length :]
     try:
@@ -51,6 +55,6 @@ def test_parsed_record_equals_parsed_json(reason):
     packed = (
         pack_abstain("ab", 0, np.arange(2), reason) if reason else pack_outcome(build_outcome())
     )
-    records = split_rows(decode_rows(packed), FRAME).values()
+    records = split_rows(decode_rows(packed), FRAME).extract_contents().values()
     expected = list(map(parse_result, render_results(packed, FRAME).values()))
     assert [parse_record(record[4:]) for record in records] == expected

@@ -1,4 +1,5 @@
 import numpy as np
+import pytest
 
 from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
@@ -49,6 +50,16 @@ def test_slow_subscriber_gets_a_gap_and_others_get_every_frame():
     assert slow.list_events() == [10, build_gap_event(11, 13), 14]
     assert fast.list_events() == [10, 11, 12, 13, 14]
     assert feed.skipped_event_count == 3
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_chunk_carries_the_unchunked_message(is_binary):
+    feed, plain, chunked = LiveFeed(), RecordingTransport(), RecordingTransport()
+    feed.add_subscriber(5, LiveSubscriber(plain, False, is_binary))
+    feed.add_subscriber(5, LiveSubscriber(chunked, True, is_binary))
+    feed.publish_outcome(10, OUTCOME)
+    assert plain.content
+    assert chunked.content == b"%08x\r\n%b\r\n" % (len(plain.content), plain.content)
 
 
 def test_frames_only_increase():

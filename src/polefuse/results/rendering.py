@@ -11,10 +11,18 @@ from collections.abc import Iterable
 from typing import Any, Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.jit import internal_kernel, kernel
+from polefuse.results.chunks import (
+    CHUNK_HEADER_BYTES,
+    Chunks,
+    Ranges,
+    Text,
+    close_chunk,
+    encode_text,
+    write_text,
+)
 from polefuse.results.rows import (
     OutcomeRows,
     Rows,
@@ -28,22 +36,18 @@ from polefuse.results.tables import (
     HazardKind,
 )
 
-Text = NDArray[np.uint8]
-
-
-def _encode_text(text: str) -> Text:
-    return np.frombuffer(text.encode("ascii"), np.uint8)
-
 
 def _build_text_table(texts: Iterable[str], row_bytes: int) -> Text:
     """Return [text, row_bytes]: each text, padded, with its length in the last byte."""
     rows = "".join(text.ljust(row_bytes - 1) + chr(len(text)) for text in texts)
-    return _encode_text(rows).reshape(-1, row_bytes)
+    return encode_text(rows).reshape(-1, row_bytes)
 
 
-_INTERSECTION: Final = _encode_text('{"intersection":')
-_FRAME: Final = _encode_text(',"frame":')
-_CAPTURE_TIME: Final = _encode_text(',"capture_time_ms":')
+_EVENT_START: Final = b"id: %d\ndata: "
+_EVENT_END: Final = b"\n\n"
+_INTERSECTION: Final = encode_text('{"intersection":')
+_FRAME: Final = encode_text(',"frame":')
+_CAPTURE_TIME: Final = encode_text(',"capture_time_ms":')
 _STATUS_BY_REASON: Final = _build_text_table(
     (
         f',"status":"abstain","abstain_reason":"{reason.name.lower()}"'
@@ -53,40 +57,38 @@ _STATUS_BY_REASON: Final = _build_text_table(
     ),
     row_bytes=64,
 )
-_EVIDENCE_AGE: Final = _encode_text(',"evidence_age_ms":')
-_NULL: Final = _encode_text("null")
-_OBJECTS: Final = _encode_text(',"objects":[')
-_OBJECT_ID: Final = _encode_text('{"id":')
+_EVIDENCE_AGE: Final = encode_text(',"evidence_age_ms":')
+_NULL: Final = encode_text("null")
+_OBJECTS: Final = encode_text(',"objects":[')
+_OBJECT_ID: Final = encode_text('{"id":')
 _CLASS_BY_INDEX: Final = _build_text_table(
     (f',"class":"{name}"' for name in CLASS_NAMES), row_bytes=32
 )
-_SCORE: Final = _encode_text(',"score":')
-_X: Final = _encode_text(',"x_m":')
-_Y: Final = _encode_text(',"y_m":')
-_VX: Final = _encode_text(',"vx_m_s":')
-_VY: Final = _encode_text(',"vy_m_s":')
-_HEADING: Final = _encode_text(',"heading_rad":')
-_LENGTH: Final = _encode_text(',"length_m":')
-_WIDTH: Final = _encode_text(',"width_m":')
-_COVARIANCE: Final = _encode_text(',"covariance_m2":[')
-_HAZARDS: Final = _encode_text('],"hazards":[')
-_A_ID: Final = _encode_text('{"a_id":')
-_B_ID: Final = _encode_text(',"b_id":')
+_SCORE: Final = encode_text(',"score":')
+_X: Final = encode_text(',"x_m":')
+_Y: Final = encode_text(',"y_m":')
+_VX: Final = encode_text(',"vx_m_s":')
+_VY: Final = encode_text(',"vy_m_s":')
+_HEADING: Final = encode_text(',"heading_rad":')
+_LENGTH: Final = encode_text(',"length_m":')
+_WIDTH: Final = encode_text(',"width_m":')
+_COVARIANCE: Final = encode_text(',"covariance_m2":[')
+_HAZARDS: Final = encode_text('],"hazards":[')
+_A_ID: Final = encode_text('{"a_id":')
+_B_ID: Final = encode_text(',"b_id":')
 _KIND_BY_INDEX: Final = _build_text_table(
     (f',"kind":"{kind.name.lower()}"' for kind in HazardKind), row_bytes=32
 )
-_TIME_TO_COLLISION: Final = _encode_text(',"time_to_collision_s":')
-_TOKENS: Final = _encode_text('],"tokens":[')
-_POLE: Final = _encode_text('{"pole":')
-_INDICES: Final = _encode_text(',"indices":[')
-_RATES: Final = _encode_text('],"rates":[')
-_MODEL_HASH: Final = _encode_text('],"model_hash":"')
-_RESULT_END: Final = _encode_text('"}')
-_COMMA: Final = _encode_text(",")
-_MINUS: Final = _encode_text("-")
-_POINT: Final = _encode_text(".")
-_OBJECT_END: Final = _encode_text("}")
-_ARRAY_AND_OBJECT_END: Final = _encode_text("]}")
+_TIME_TO_COLLISION: Final = encode_text(',"time_to_collision_s":')
+_TOKENS: Final = encode_text('],"tokens":[')
+_POLE: Final = encode_text('{"pole":')
+_INDICES: Final = encode_text(',"indices":[')
+_RATES: Final = encode_text('],"rates":[')
+_COMMA: Final = encode_text(",")
+_MINUS: Final = encode_text("-")
+_POINT: Final = encode_text(".")
+_OBJECT_END: Final = encode_text("}")
+_ARRAY_AND_OBJECT_END: Final = encode_text("]}")
 _SMALL_INTEGERS: Final = _build_text_table(map(str, range(256)), row_bytes=4)
 _ASCII_ZERO: Final = ord("0")
 
@@ -95,27 +97,20 @@ _TENTHS, _HUNDREDTHS, _THOUSANDTHS, _TEN_THOUSANDTHS = np.arange(1, 5)
 # Bounds on the text of one row, which include the padding that a table's last text writes.
 _MAX_ROW_BYTES: Final = 256
 _MAX_TOKEN_BYTES: Final = 12
-ALL_INTERSECTIONS: Final = -1
-
-
-@internal_kernel
-def _write_text(buffer: Text, end: int, text: Text) -> int:
-    for index in range(len(text)):
-        buffer[np.uint64(end + index)] = text[np.uint64(index)]
-    return end + len(text)
+_ALL_INTERSECTIONS: Final = -1
 
 
 @internal_kernel
 def _write_text_if(buffer: Text, end: int, text: Text, condition: bool) -> int:
     """Write text, and keep it only if condition holds. A branch would be mispredicted."""
-    _write_text(buffer, end, text)
+    write_text(buffer, end, text)
     return end + len(text) * condition
 
 
 @internal_kernel
 def _write_table_text(buffer: Text, end: int, table: Text, index: np.uint64) -> int:
     """Write a whole row, which has a constant length, and keep the text without its padding."""
-    _write_text(buffer, end, table[index])
+    write_text(buffer, end, table[index])
     return end + int(table[index, -1])
 
 
@@ -142,7 +137,7 @@ def _write_integer(buffer: Text, end: int, value: np.uint64) -> int:
 
 @internal_kernel
 def _write_integer_field(buffer: Text, end: int, name: Text, value: np.int64) -> int:
-    end = _write_text_if(buffer, _write_text(buffer, end, name), _MINUS, bool(value < 0))
+    end = _write_text_if(buffer, write_text(buffer, end, name), _MINUS, bool(value < 0))
     return _write_integer(buffer, end, np.uint64(abs(value)))
 
 
@@ -154,8 +149,8 @@ def _write_decimal_field(
     whole_part = magnitude = np.uint64(abs(value))
     for _ in range(places):
         whole_part //= np.uint64(10)
-    end = _write_text_if(buffer, _write_text(buffer, end, name), _MINUS, bool(value < 0))
-    end = _write_text(buffer, _write_integer(buffer, end, whole_part), _POINT)
+    end = _write_text_if(buffer, write_text(buffer, end, name), _MINUS, bool(value < 0))
+    end = write_text(buffer, _write_integer(buffer, end, whole_part), _POINT)
     return _write_digits(buffer, end, magnitude, int(places))
 
 
@@ -179,7 +174,7 @@ def _write_object(buffer: Text, end: int, row: Any) -> int:
     end = write(buffer, end, _COVARIANCE, sigma_x_cm * sigma_x_cm, _TEN_THOUSANDTHS)
     end = write(buffer, end, _COMMA, xy_cm2, _TEN_THOUSANDTHS)
     end = write(buffer, end, _COMMA, sigma_y_cm * sigma_y_cm, _TEN_THOUSANDTHS)
-    return _write_text(buffer, end, _ARRAY_AND_OBJECT_END)
+    return write_text(buffer, end, _ARRAY_AND_OBJECT_END)
 
 
 @internal_kernel
@@ -190,21 +185,21 @@ def _write_hazard(buffer: Text, end: int, row: Any) -> int:
     end = _write_decimal_field(buffer, end, _SCORE, np.int64(row["score_permille"]), _THOUSANDTHS)
     time_cs = np.int64(row["time_to_collision_cs"])
     end = _write_decimal_field(buffer, end, _TIME_TO_COLLISION, time_cs, _HUNDREDTHS)
-    return _write_text(buffer, end, _OBJECT_END)
+    return write_text(buffer, end, _OBJECT_END)
 
 
 @internal_kernel
 def _write_pole(buffer: Text, end: int, pole: np.int64, tokens: Rows) -> int:
-    end = _write_text(buffer, _write_integer_field(buffer, end, _POLE, pole), _INDICES)
+    end = write_text(buffer, _write_integer_field(buffer, end, _POLE, pole), _INDICES)
     index = np.uint64(0)
     for rank in range(len(tokens)):
         index += tokens[rank]["index_step"]
         end = _write_integer(buffer, _write_text_if(buffer, end, _COMMA, rank > 0), index)
-    end = _write_text(buffer, end, _RATES)
+    end = write_text(buffer, end, _RATES)
     for rank in range(len(tokens)):
         rate = np.uint64(tokens[rank]["rate"])
         end = _write_integer(buffer, _write_text_if(buffer, end, _COMMA, rank > 0), rate)
-    return _write_text(buffer, end, _ARRAY_AND_OBJECT_END)
+    return write_text(buffer, end, _ARRAY_AND_OBJECT_END)
 
 
 @internal_kernel
@@ -214,7 +209,7 @@ def _write_summary(buffer: Text, end: int, row: Any, frame: int, capture_time_ms
     end = _write_integer_field(buffer, end, _CAPTURE_TIME, np.int64(capture_time_ms))
     end = _write_table_text(buffer, end, _STATUS_BY_REASON, np.uint64(row["abstain_reason"]))
     if row["evidence_age_ms"] == UNKNOWN_EVIDENCE_AGE_MS:
-        return _write_text(buffer, _write_text(buffer, end, _EVIDENCE_AGE), _NULL)
+        return write_text(buffer, write_text(buffer, end, _EVIDENCE_AGE), _NULL)
     return _write_integer_field(buffer, end, _EVIDENCE_AGE, np.int64(row["evidence_age_ms"]))
 
 
@@ -223,13 +218,13 @@ def _write_arrays(
     buffer: Text, end: int, objects: Rows, hazards: Rows, poles: Rows, tokens: Rows
 ) -> int:
     """Write one result's rows, and leave the array of its tokens open."""
-    end = _write_text(buffer, end, _OBJECTS)
+    end = write_text(buffer, end, _OBJECTS)
     for index in range(len(objects)):
         end = _write_object(buffer, _write_text_if(buffer, end, _COMMA, index > 0), objects[index])
-    end = _write_text(buffer, end, _HAZARDS)
+    end = write_text(buffer, end, _HAZARDS)
     for index in range(len(hazards)):
         end = _write_hazard(buffer, _write_text_if(buffer, end, _COMMA, index > 0), hazards[index])
-    end = _write_text(buffer, end, _TOKENS)
+    end = write_text(buffer, end, _TOKENS)
     for index in range(len(poles)):
         pole, token_count = np.int64(poles[index]["pole"]), poles[index]["token_count"]
         end = _write_text_if(buffer, end, _COMMA, index > 0)
@@ -245,38 +240,35 @@ def _render_rows(
     hazards: Rows,
     poles: Rows,
     tokens: Rows,
-    model_hash: Text,
+    prefix: Text,
+    suffix: Text,
     frame: int,
     capture_time_ms: int,
     intersection: int,
     buffer: Text,
-    ranges: NDArray[np.int64],
+    ranges: Ranges,
 ) -> int:
-    """Write the selected results to buffer, and return their count.
-
-    Each fills one row of ranges with its intersection ID, and its start and end in buffer.
-    """
+    """Write one chunk per selected result, between prefix and suffix, and return their count."""
     end = count = 0
     for result in results:
         own_objects, objects = objects[: result["object_count"]], objects[result["object_count"] :]
         own_hazards, hazards = hazards[: result["hazard_count"]], hazards[result["hazard_count"] :]
         own_poles, poles = poles[: result["pole_count"]], poles[result["pole_count"] :]
-        if intersection == ALL_INTERSECTIONS or intersection == result["intersection"]:
+        if intersection == _ALL_INTERSECTIONS or intersection == result["intersection"]:
             start = end
+            end = write_text(buffer, start + CHUNK_HEADER_BYTES, prefix)
             end = _write_summary(buffer, end, result, frame, capture_time_ms)
             end = _write_arrays(buffer, end, own_objects, own_hazards, own_poles, tokens)
-            end = _write_text(buffer, _write_text(buffer, end, _MODEL_HASH), model_hash)
-            end = _write_text(buffer, end, _RESULT_END)
-            row = ranges[count]
-            row[0], row[1], row[2] = result["intersection"], start, end
+            end = write_text(buffer, end, suffix)
+            end = close_chunk(buffer, start, end, result["intersection"], ranges[count])
             count += 1
         for pole in own_poles:
             tokens = tokens[pole["token_count"] :]
     return count
 
 
-def render_decoded(rows: OutcomeRows, frame: int, intersection: int) -> dict[int, memoryview]:
-    """Return the JSON of intersection, or of ALL_INTERSECTIONS, by ID."""
+def render_events(rows: OutcomeRows, frame: int, intersection: int = _ALL_INTERSECTIONS) -> Chunks:
+    """Return the Server-Sent Event of each result, or of intersection's only."""
     model_hash, phase_ns, results, objects, hazards, poles, tokens = rows
     buffer = np.empty(
         len(results) * (2 * _MAX_ROW_BYTES + len(model_hash))
@@ -286,20 +278,30 @@ def render_decoded(rows: OutcomeRows, frame: int, intersection: int) -> dict[int
     )
     ranges = np.empty((len(results), 3), np.int64)
     capture_time_ms = (frame * FRAME_PERIOD_NS + phase_ns) // MILLISECOND_NS
+    prefix = np.frombuffer(_EVENT_START % frame, np.uint8)
+    suffix = np.frombuffer(b'],"model_hash":"%b"}%b' % (model_hash.encode(), _EVENT_END), np.uint8)
     count = _render_rows(
-        *rows[2:], _encode_text(model_hash), frame, capture_time_ms, intersection, buffer, ranges
+        *rows[2:], prefix, suffix, frame, capture_time_ms, intersection, buffer, ranges
     )
-    text = buffer.data
-    return {key: text[start:end] for key, start, end in ranges[:count].tolist()}
+    return Chunks(buffer.data, ranges[:count].tolist())
+
+
+def format_result_event(frame: int, result: bytes) -> bytes:
+    """Return the Server-Sent Event that carries one result's JSON."""
+    return _EVENT_START % frame + result + _EVENT_END
+
+
+def render_decoded(rows: OutcomeRows, frame: int, intersection: int) -> dict[int, bytes]:
+    """Return the JSON of intersection, or of all intersections if it is -1, by ID."""
+    events = render_events(rows, frame, intersection)
+    return events.extract_contents(len(_EVENT_START % frame), len(_EVENT_END))
 
 
 def render_results(packed: bytes, frame: int) -> dict[int, bytes]:
     """Return one line of JSON per intersection ID of the stored outcome of frame."""
-    results = render_decoded(decode_rows(packed), frame, ALL_INTERSECTIONS)
-    return {intersection: bytes(text) for intersection, text in results.items()}
+    return render_decoded(decode_rows(packed), frame, _ALL_INTERSECTIONS)
 
 
 def render_result(packed: bytes, frame: int, intersection: int) -> bytes | None:
     """Return one intersection's line of JSON, or None if the outcome does not cover it."""
-    text = render_decoded(decode_rows(packed), frame, intersection).get(intersection)
-    return None if text is None else bytes(text)
+    return render_decoded(decode_rows(packed), frame, intersection).get(intersection)

@@ -1,6 +1,5 @@
 """Binary streams, which carry fixed-point rows instead of JSON and are a sixth of its size."""
 
-import io
 import struct
 from collections.abc import AsyncIterable, AsyncIterator
 from typing import Final
@@ -8,6 +7,16 @@ from typing import Final
 import numpy as np
 
 from polefuse.constants import CLASS_COUNT
+from polefuse.jit import internal_kernel, kernel
+from polefuse.results.chunks import (
+    CHUNK_HEADER_BYTES,
+    CHUNK_TRAILER_BYTES,
+    Chunks,
+    Ranges,
+    Text,
+    close_chunk,
+    write_text,
+)
 from polefuse.results.rendering import render_decoded
 from polefuse.results.row_records import RECORD_HEADER, RECORD_SIZE, iterate_records
 from polefuse.results.rows import (
@@ -25,32 +34,54 @@ from polefuse.results.tables import AbstainReason, HazardKind
 OUTCOME_STREAM_TYPE: Final = "application/vnd.polefuse.outcomes.v1"
 
 _FRAME: Final = struct.Struct("<q")
+_SIZE_BYTES: Final = RECORD_SIZE.size
+_FRAMING_BYTES: Final = CHUNK_HEADER_BYTES + _SIZE_BYTES + CHUNK_TRAILER_BYTES
 _MAX_FRAME: Final = 2**36  # the capture time must fit in 64 bits
 
 
-def split_rows(rows: OutcomeRows, frame: int) -> dict[int, bytes]:
-    """Return one size-prefixed record per intersection ID of the outcome of frame."""
-    header = (
-        RECORD_HEADER.pack(frame, rows.phase_ns, len(rows.model_hash)) + rows.model_hash.encode()
-    )
-    read_result, read_objects, read_hazards, read_poles, read_tokens = (
-        io.BytesIO(table.tobytes()).read for table in rows[2:]
-    )
-    read_token_counts = io.BytesIO(rows.poles["token_count"].tobytes()).read
-    records = {}
-    for intersection, _, _, object_count, hazard_count, pole_count in rows.results.tolist():
-        record = b"".join(
-            (
-                header,
-                read_result(RESULT_ROW.itemsize),
-                read_objects(object_count * OBJECT_ROW.itemsize),
-                read_hazards(hazard_count * HAZARD_ROW.itemsize),
-                read_poles(pole_count * POLE_ROW.itemsize),
-                read_tokens(sum(read_token_counts(pole_count)) * TOKEN_ROW.itemsize),
-            )
-        )
-        records[intersection] = RECORD_SIZE.pack(len(record)) + record
-    return records
+@internal_kernel
+def _write_rows(buffer: Text, end: int, rows: Rows) -> int:
+    return write_text(buffer, end, rows.view(np.uint8))
+
+
+@kernel
+def _write_records(
+    results: Rows,
+    objects: Rows,
+    hazards: Rows,
+    poles: Rows,
+    tokens: Rows,
+    header: Text,
+    buffer: Text,
+    ranges: Ranges,
+) -> None:
+    end = 0
+    for index, result in enumerate(results):
+        object_count, hazard_count = result["object_count"], result["hazard_count"]
+        pole_count, token_count = result["pole_count"], 0
+        for pole in poles[:pole_count]:
+            token_count += pole["token_count"]
+        start, record_start = end, end + CHUNK_HEADER_BYTES + _SIZE_BYTES
+        end = write_text(buffer, record_start, header)
+        end = _write_rows(buffer, end, results[index : index + 1])
+        end, objects = _write_rows(buffer, end, objects[:object_count]), objects[object_count:]
+        end, hazards = _write_rows(buffer, end, hazards[:hazard_count]), hazards[hazard_count:]
+        end, poles = _write_rows(buffer, end, poles[:pole_count]), poles[pole_count:]
+        end, tokens = _write_rows(buffer, end, tokens[:token_count]), tokens[token_count:]
+        for byte in range(_SIZE_BYTES):
+            buffer[start + CHUNK_HEADER_BYTES + byte] = (end - record_start) >> 8 * byte
+        end = close_chunk(buffer, start, end, result["intersection"], ranges[index])
+
+
+def split_rows(rows: OutcomeRows, frame: int) -> Chunks:
+    """Return one size-prefixed record per intersection of the outcome of frame."""
+    model_hash, tables = rows.model_hash.encode(), rows[2:]
+    header = RECORD_HEADER.pack(frame, rows.phase_ns, len(model_hash)) + model_hash
+    byte_count = len(rows.results) * (_FRAMING_BYTES + len(header))
+    buffer = np.empty(byte_count + sum([table.nbytes for table in tables]), np.uint8)
+    ranges = np.empty((len(rows.results), 3), np.int64)
+    _write_records(*tables, np.frombuffer(header, np.uint8), buffer, ranges)
+    return Chunks(buffer.data, ranges.tolist())
 
 
 def format_outcome_record(frame: int, packed: bytes) -> bytes:
@@ -95,4 +126,4 @@ def render_record(record: bytes) -> bytes:
     ):
         raise ValueError(f"record of frame {frame} has an invalid length, frame or enumeration")
     rows = OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)
-    return bytes(render_decoded(rows, frame, intersection)[intersection])
+    return render_decoded(rows, frame, intersection)[intersection]

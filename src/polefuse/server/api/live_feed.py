@@ -1,10 +1,10 @@
 """Fan-out of a sector's newly decided results to its live subscribers."""
 
 import asyncio
-from collections.abc import Mapping
 from typing import Final
 
-from polefuse.results.rendering import ALL_INTERSECTIONS, render_decoded, render_results
+from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES, Chunks
+from polefuse.results.rendering import render_events, render_results
 from polefuse.results.row_stream import split_rows
 from polefuse.results.rows import decode_rows
 
@@ -12,21 +12,10 @@ from polefuse.results.rows import decode_rows
 _MAX_UNSENT_BYTES: Final = 32 << 10
 # A replay that has caught up reads from these frames instead of from the history.
 _RECENT_FRAME_COUNT: Final = 3
-_CONTENT: Final = b"%b"
-
-
-def format_result_event(frame: int, result: bytes) -> bytes:
-    """Return the event that carries one result's JSON."""
-    return b"id: %d\ndata: %b\n\n" % (frame, result)
 
 
 def _format_gap_event(first_frame: int, last_frame: int) -> bytes:
     return b'event: gap\ndata: {"first_frame":%d,"last_frame":%d}\n\n' % (first_frame, last_frame)
-
-
-def _build_chunk_template(event_template: bytes) -> bytes:
-    """Return the template of an HTTP chunk, whose first argument is the size of the event."""
-    return b"%x\r\n" + event_template + b"\r\n"
 
 
 class LiveSubscriber:
@@ -44,7 +33,7 @@ class LiveSubscriber:
         """Send the range of frames that this subscriber has missed before frame."""
         if self.next_frame is not None and not self.is_binary:
             gap = _format_gap_event(self.next_frame, frame - 1)
-            self.transport.write(_build_chunk_template(gap) % len(gap) if self.is_chunked else gap)
+            self.transport.write(b"%x\r\n%b\r\n" % (len(gap), gap) if self.is_chunked else gap)
 
 
 class LiveFeed:
@@ -92,36 +81,31 @@ class LiveFeed:
         if binary_subscribers or text_subscribers:
             rows = decode_rows(outcome)
             if binary_subscribers:
-                self._send_events(frame, _CONTENT, split_rows(rows, frame), binary_subscribers)
+                self._send_chunks(frame, split_rows(rows, frame), binary_subscribers)
             if text_subscribers:
-                results = render_decoded(rows, frame, ALL_INTERSECTIONS)
-                template = format_result_event(frame, _CONTENT)
-                self._send_events(frame, template, results, text_subscribers)
+                self._send_chunks(frame, render_events(rows, frame), text_subscribers)
         self._wake_replays()
 
-    def _send_events(
-        self,
-        frame: int,
-        template: bytes,
-        contents: Mapping[int, bytes | memoryview],
-        subscribers: Mapping[int, list[LiveSubscriber]],
+    def _send_chunks(
+        self, frame: int, chunks: Chunks, subscribers: dict[int, list[LiveSubscriber]]
     ) -> None:
-        """Send template % content to the subscribers of each intersection ID in contents."""
-        chunk_template, next_frame = _build_chunk_template(template), frame + 1
-        template_bytes = len(template) - len(_CONTENT)
-        for intersection, content in contents.items():
-            if intersection not in subscribers:
-                continue
-            chunk = chunk_template % (template_bytes + len(content), content)
-            for subscriber in subscribers[intersection]:
+        buffer, next_frame = chunks.buffer, frame + 1
+        for intersection, start, end in chunks.ranges:
+            for subscriber in subscribers.get(intersection, ()):
                 transport = subscriber.transport
-                if transport.is_closing() or transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:
+                if transport.is_closing():
+                    continue
+                if (unsent_bytes := transport.get_write_buffer_size()) > _MAX_UNSENT_BYTES:
                     self.skipped_event_count += 1
                     continue
                 if subscriber.next_frame != frame:
                     subscriber.report_gap(frame)
-                transport.write(chunk if subscriber.is_chunked else template % content)
                 subscriber.next_frame = next_frame
+                message = buffer[start:end]
+                if not subscriber.is_chunked:
+                    message = message[CHUNK_HEADER_BYTES:-CHUNK_TRAILER_BYTES]
+                # A queued view would keep the whole sector's buffer alive.
+                transport.write(bytes(message) if unsent_bytes else message)
 
     def _wake_replays(self) -> None:
         if self._published is not None:

@@ -11,10 +11,10 @@ from aiohttp import HttpVersion11, web
 from polefuse.config.topology import SectorRoute
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.limits import MAX_FRAME
-from polefuse.results.rendering import render_result, render_results
+from polefuse.results.rendering import format_result_event, render_result, render_results
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, format_outcome_record
-from polefuse.server.api.live_feed import LiveSubscriber, format_result_event
+from polefuse.server.api.live_feed import LiveSubscriber
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.sector_driver import SectorDriver

@@ -7,6 +7,8 @@ from polefuse.config.layout import SectorLayout
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.results.packing import pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
+from polefuse.results.row_stream import split_rows
+from polefuse.results.rows import decode_rows
 from polefuse.results.tables import AbstainReason, ObjectTable
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan
@@ -48,6 +50,7 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
         collection.log += pack_log_entry((1, 0, True, _EMPTY_BODY))
         outcomes.add_outcome(frame, outcome, is_own=False)
         render_results(outcome, frame)
+        split_rows(decode_rows(outcome), frame)
 
 
 def _add_object(packed: bytes) -> bytes:
