@@ -19,7 +19,7 @@ assert LATEST_CLOSE_NS < FIRST_TAKEOVER_NS < SECOND_TAKEOVER_NS < DEADLINE_NS
 # The register of frame f holds the plan and the owner of frame f + PLAN_LEAD_FRAMES.
 PLAN_LEAD_FRAMES: Final = 3
 # That plan may also grant some poles this many frames after it, up to f + PLAN_HORIZON_FRAMES.
-GRANT_WINDOW_FRAMES: Final = 4
+GRANT_WINDOW_FRAMES: Final = 5
 PLAN_HORIZON_FRAMES: Final = PLAN_LEAD_FRAMES + GRANT_WINDOW_FRAMES
 # An intersection abstains unless one of its own poles was fused within this many frames.
 EVIDENCE_WINDOW_FRAMES: Final = 3

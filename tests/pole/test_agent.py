@@ -49,6 +49,17 @@ def test_ungranted_pole_sends_only_hellos_and_keeps_all_paths_open(budget_mbit_s
     assert not list_overruns(cluster)
 
 
+@pytest.mark.parametrize("routing", ["pair", "spread", "owner"])
+def test_granted_pole_reaches_every_replica_and_samples_the_clock_every_six_seconds(routing):
+    cluster = start_cluster(routing=routing)
+    cluster.run_frames(60)
+    cluster.uplink.clear()
+    cluster.run_frames(60)
+    sent = [item for item in cluster.uplink if item.pole == 0]
+    assert {item.node for item in sent} == {0, 1, 2}
+    assert len(sent) - len(list_uploads(cluster, 0)) == (2 if routing == "owner" else 1)
+
+
 @pytest.mark.parametrize(("arrival_ms", "is_spent"), [(10, True), (110, True), (125, False)])
 def test_grant_that_arrives_after_capture_is_usable_until_the_latest_close(arrival_ms, is_spent):
     cluster, sealer = start_cluster(), DownlinkSealer(0)

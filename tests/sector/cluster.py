@@ -46,7 +46,7 @@ class Transmission(NamedTuple):
 class Cluster:
     """A pole's ID is its address. A filter returns a Transmission's delay, or None for loss."""
 
-    def __init__(self, bundle="compact", budget_mbit_s=1.6, routing="spread", spare_count=0):
+    def __init__(self, bundle="compact", budget_mbit_s=1.6, routing="pair", spare_count=0):
         """The sector starts with two intersections; the world has spare_count more."""
         self.bundle = get_bundle(bundle)
         self.world = SectorWorld(parse_scenario({"site": {"intersections": 2 + spare_count}}), 0)

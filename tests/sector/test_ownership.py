@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from polefuse.config.site import Replica
-from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
@@ -40,17 +40,35 @@ def test_standby_publishes_every_frame_with_its_own_tokens_and_object_ids(offset
     assert not list_overruns(cluster)
 
 
-def test_restarted_primary_receives_uploads_and_owns_the_sector_again():
-    cluster = start_cluster()
+@pytest.mark.parametrize(("routing", "receiver_count"), [("pair", 2), ("spread", 3)])
+def test_restarted_primary_receives_uploads_and_owns_the_sector_again(routing, receiver_count):
+    cluster = start_cluster(routing=routing)
     del cluster.replicas[primary := cluster.owner_node]
     cluster.run_frames(10)
     cluster.start_replica(primary)
     assert_fresh_results(cluster, cluster.run_frames(80))
     assert cluster.owner_node == primary
-    assert len(cluster.get_status().receivers) == 3
+    assert cluster.get_status().receivers == cluster.settings.members[:receiver_count]
 
 
-@pytest.mark.parametrize(("routing", "max_abstain_count"), [("spread", 0), ("owner", 6)])
+def test_pair_routing_uses_all_replicas_while_most_poles_skip_frames():
+    assert len(start_cluster(budget_mbit_s=0.03).get_status().receivers) == 3
+
+
+def test_restarted_primary_does_not_close_frames_early_after_its_own_takeovers():
+    """The frames of its previous run were decided late, which says nothing about its commits."""
+    cluster = start_cluster()
+    cluster.run_frames(20)
+    cluster.start_replica(primary := cluster.owner_node)
+    while cluster.get_status(primary).counters.proposed_frame_count == 0:
+        cluster.run_frames(1)
+    cluster.filter_uplink = lambda item: 100 * MILLISECOND_NS
+    assert_fresh_results(cluster, cluster.run_frames(5))
+
+
+@pytest.mark.parametrize(
+    ("routing", "max_abstain_count"), [("pair", 0), ("spread", 0), ("owner", 6)]
+)
 @pytest.mark.parametrize("filter_name", ["filter_uplink", "filter_downlink"])
 def test_sector_recovers_when_primary_loses_its_poles(routing, max_abstain_count, filter_name):
     cluster = start_cluster(routing=routing)
@@ -60,13 +78,13 @@ def test_sector_recovers_when_primary_loses_its_poles(routing, max_abstain_count
     outcomes = cluster.run_frames(25)
     assert sum(outcome.abstain_reasons.any() for outcome in outcomes) <= max_abstain_count
     assert len(list_fused_poles(outcomes[-1:])) == 8
-    assert routing == "spread" or cluster.owner_node != primary
+    assert routing != "owner" or cluster.owner_node != primary
 
 
 @pytest.mark.parametrize("kill_offset_frames", [1, 2, 5])
 def test_evidence_age_of_blind_intersection_continues_across_takeover(kill_offset_frames):
     cluster = start_cluster()
-    cluster.run_frames(0.95)
+    cluster.run_frames(0.95 + cluster.settings.layout.phase_ns / FRAME_PERIOD_NS)
     cluster.filter_uplink = lambda item: (
         None if item.pole < 4 and not parse_hello(item.datagram) else RADIO_DELAY_NS
     )

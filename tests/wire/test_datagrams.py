@@ -33,7 +33,7 @@ from polefuse.wire.upload import (
 seeded = settings(derandomize=True, deadline=None)
 KEY, BOOT_ID, FRAME, NODE = PoleKey(bytes(range(16))), 77, 18_000_000_005, 2
 UPLOAD = (2047, 62, True, b"tokens")
-HELLO = Hello(2**24 - 1, FRAME, BOOT_ID, b"hash", True)
+HELLO = Hello(2**24 - 1, FRAME, BOOT_ID, b"hash", True, False)
 
 
 def read_upload(datagram, key=KEY, boot_id=BOOT_ID, current_frame=FRAME, node=NODE):

@@ -39,7 +39,7 @@ Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+\Z", max_length=253)]
 Port = Annotated[int, Meta(ge=1, le=MAX_PORT)]
 PhaseMs = Annotated[int, Meta(ge=0, lt=100)]
 HelloPeriod = Annotated[int, Meta(gt=0, le=MAX_HELLO_PERIOD, multiple_of=HELLO_PERIOD_STEP)]
-Routing = Literal["spread", "owner"]
+Routing = Literal["pair", "spread", "owner"]
 
 
 def _parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
@@ -158,7 +158,7 @@ class Site(Record, frozen=True):
     sectors: Annotated[tuple[Sector, ...], Meta(min_length=1)]
     bundle: str = "compact"
     policy: str = "marginal"
-    routing: Routing = "spread"
+    routing: Routing = "pair"
     # Never reused, because a removed node's certificate stays valid for its ID.
     removed_node_ids: tuple[int, ...] = ()
     # The removed nodes whose disks are declared lost for good; epochs do not wait for their votes.

@@ -25,7 +25,7 @@ def build_site(
     retention_days: float,
     bundle: str = "compact",
     policy: str = "marginal",
-    routing: Routing = "spread",
+    routing: Routing = "pair",
     created_at: datetime | None = None,
 ) -> Site:
     """Return a validated site in which every sector has replicas and a phase."""

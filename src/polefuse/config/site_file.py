@@ -27,8 +27,11 @@ retention_days = {site.retention_days}
 bundle = {bundle}
 # How each sector's uplink budget is divided between its poles.
 policy = {policy}
-# "spread": poles upload through all three replicas, so a failover needs no abstain.
-# "owner": poles upload to the primary only, which saves traffic between the nodes.
+# "pair": poles upload through the primary and a standby, so a failover needs no abstain.
+# "spread": through all three replicas. A failover loses a third of the uploads, not half, but
+# every frame takes more CPU time. Use it if intersections have a single pole.
+# "owner": to the primary only, which saves traffic between the nodes, but a failover abstains.
+# journal/link-roofline.md compares them.
 routing = "{site.routing}"
 # IDs of removed nodes, which new nodes must not use.
 removed_node_ids = {removed_node_ids}

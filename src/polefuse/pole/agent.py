@@ -83,7 +83,6 @@ class PoleAgent:
         self._queue: list[tuple[int, int, int, bytes]] = []  # send time, expiry, node, datagram
         boot_frame = self._get_frame(self.clock.read_time_ns(now))
         self._hellos = HelloSchedule(self._pole, pole_file.hello_period, boot_frame)
-        self._hello_count = 0
         self._is_acknowledged = False  # the service has accepted a hello since the newest grant
         self._hello_deadline_ns = now[0]  # monotonic
 
@@ -211,11 +210,19 @@ class PoleAgent:
             and self._hellos.claim_slot(frame, monotonic_ns, is_verified, is_attached)
         ):
             return []
-        self._hello_count += 1
+        node = self._hellos.select_node(frame, self.replicas)
+        if node is None:
+            return []
         self._is_acknowledged = False
-        node = self.replicas[(self._pole + self._hello_count) % len(self.replicas)].node
         fingerprint = self._bundle.hash_bytes[:BUNDLE_FINGERPRINT_BYTES]
-        hello = Hello(self._pole, frame, self._boot_id, fingerprint, is_verified)
+        hello = Hello(
+            self._pole,
+            frame,
+            self._boot_id,
+            fingerprint,
+            is_verified,
+            self._hellos.is_uploading(frame),
+        )
         return [(node, seal_hello(self._key, hello, node))]
 
     def _queue_upload(
@@ -233,6 +240,7 @@ class PoleAgent:
         send_ns = max(time_ns, capture_ns + grant.send_offset_ns)
         for count, upload in enumerate(list_uploads(pole_row, bodies, grant.protection), 1):
             node = select_receiver(record.receivers, frame, pole_row, ordinal=upload[1])
+            self._hellos.upload_frames[node] = frame
             datagram = seal_upload(self._upload_cipher, frame, upload, node, needs_grant)
             heapq.heappush(self._queue, (send_ns, capture_ns + DEADLINE_NS, node, datagram))
             send_ns += grant.spacing_ns if count < len(bodies) else grant.protection_delay_ns

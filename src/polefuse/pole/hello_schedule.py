@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from polefuse.config.pole_file import ReplicaAddress
 from polefuse.constants import FRAMES_PER_SECOND
 
 # A pole that reboots with a slow clock revisits frames in which its previous boot may have sent a
@@ -12,13 +13,23 @@ _SHORTEST_PERIOD: Final = 5
 _KEEPALIVE_STRIDE: Final = 4
 _BOOT_QUIET_FRAMES: Final = 3 * FRAMES_PER_SECOND + 1
 _REMEMBERED_HELLOS: Final = 64
+# An upload this recent has kept the path to its replica open.
+_RECENT_UPLOAD_FRAMES: Final = 5
+# After this time, a hello is sent for its clock sample even on an open path.
+_CLOCK_SAMPLE_FRAMES: Final = 6 * FRAMES_PER_SECOND
 
 
 class HelloSchedule:
-    """A slot is a frame with (frame + pole) % period == 0. Each is used at most once."""
+    """A slot is a frame with (frame + pole) % period == 0. Each is used at most once.
+
+    Attributes:
+        upload_frames: By node, the newest frame that the pole has uploaded to it.
+    """
 
     def __init__(self, pole: int, period: int, boot_frame: int) -> None:
+        self.upload_frames: dict[int, int] = {}
         self._pole, self._period = pole, period
+        self._rotation, self._hello_frame = pole, 0
         self._has_spare_slots = period == _SHORTEST_PERIOD
         quiet_frame_count = 1 if self._has_spare_slots else _BOOT_QUIET_FRAMES
         self._quiet_frames = range(boot_frame, boot_frame + quiet_frame_count)
@@ -48,9 +59,27 @@ class HelloSchedule:
             del self._sent_ns[next(iter(self._sent_ns))]
         return True
 
+    def select_node(self, frame: int, replicas: tuple[ReplicaAddress, ...]) -> int | None:
+        """Return the destination for the claimed slot frame; None if it needs no hello."""
+        self._rotation += 1
+        node = replicas[self._rotation % len(replicas)].node
+        is_open = self._has_uploaded(node, frame)
+        if is_open and 0 <= frame - self._hello_frame < _CLOCK_SAMPLE_FRAMES:
+            return None
+        self._hello_frame = frame
+        return node
+
+    def is_uploading(self, frame: int) -> bool:
+        """Return whether the pole has uploaded shortly before frame."""
+        return any(self._has_uploaded(node, frame) for node in self.upload_frames)
+
     def take_sent_ns(self, frame: int) -> int | None:
         """Return when the hello of frame was sent; None if it was not, or is already answered."""
         sent_ns = self._sent_ns.get(frame)
         if sent_ns is not None:
             self._sent_ns[frame] = None
         return sent_ns
+
+    def _has_uploaded(self, node: int, frame: int) -> bool:
+        upload_frame = self.upload_frames.get(node)
+        return upload_frame is not None and abs(frame - upload_frame) < _RECENT_UPLOAD_FRAMES

@@ -77,6 +77,7 @@ class PoleSocket:
 
     def __init__(self, host: str, port: int) -> None:
         self._socket = bind_socket(host, port, socket.SOCK_DGRAM)
+        self.port: int = self._socket.getsockname()[1]
         self.send_error_count = 0
         for option in (socket.SO_RCVBUF, socket.SO_SNDBUF):
             with contextlib.suppress(OSError):

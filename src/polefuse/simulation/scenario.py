@@ -37,7 +37,7 @@ class SiteSettings(_Table, frozen=True):
 class ClusterSettings(_Table, frozen=True):
     nodes: Annotated[int, Meta(ge=REPLICA_COUNT, le=MAX_NODE_COUNT)] = 3
     workers_per_node: Annotated[int, Meta(ge=1, le=64)] = 2
-    routing: Literal["spread", "owner"] = "spread"
+    routing: Literal["pair", "spread", "owner"] = "pair"
 
 
 class ModelSettings(_Table, frozen=True):

@@ -12,12 +12,14 @@ from polefuse.wire.crypto import FULL_TAG_BYTES, PoleKey, decrypt_full_tag
 
 BUNDLE_FINGERPRINT_BYTES: Final = 4
 
-# The high bit is 0, unlike an upload's. The low bit is is_clock_verified.
+# The high bit is 0, unlike an upload's. The two low bits are flags.
 _TYPE: Final = 0x10
+_VERIFIED_FLAG, _UPLOADING_FLAG = 1, 2
+_TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG)
 _POLE_BYTES, _FRAME_BYTES = 3, 5
 _HEADER: Final = struct.Struct(f">B{_POLE_BYTES}s{_FRAME_BYTES}sq{BUNDLE_FINGERPRINT_BYTES}s")
 # The nonce holds every field that varies within a boot, so equal nonces mean equal datagrams.
-_NONCE: Final = struct.Struct(">qH?x")  # frame, destination node, is_clock_verified
+_NONCE: Final = struct.Struct(">qH??")  # frame, destination node, both flags
 
 assert (
     IP_UDP_HEADER_BYTES + _HEADER.size + FULL_TAG_BYTES == HELLO_WIRE_BYTES <= MAX_HELLO_WIRE_BYTES
@@ -32,6 +34,7 @@ class Hello(NamedTuple):
     boot_id: int
     bundle_fingerprint: bytes  # the first BUNDLE_FINGERPRINT_BYTES of the bundle's hash
     is_clock_verified: bool  # the pole has compared its clock with the service's since it booted
+    is_uploading: bool  # the pole is spending grants, so the hello only keeps a path open
 
 
 def compute_hello_bytes(
@@ -44,27 +47,28 @@ def compute_hello_bytes(
 def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
     """Return the datagram of hello, which is valid only at node."""
     header = _HEADER.pack(
-        _TYPE | hello.is_clock_verified,
+        _TYPE | hello.is_clock_verified * _VERIFIED_FLAG | hello.is_uploading * _UPLOADING_FLAG,
         hello.pole.to_bytes(_POLE_BYTES),
         hello.frame.to_bytes(_FRAME_BYTES, signed=True),
         hello.boot_id,
         hello.bundle_fingerprint,
     )
-    nonce = _NONCE.pack(hello.frame, node, hello.is_clock_verified)
+    nonce = _NONCE.pack(hello.frame, node, hello.is_clock_verified, hello.is_uploading)
     return header + key.get_hello_cipher(hello.boot_id).encrypt(nonce, b"", header)
 
 
 def parse_hello(datagram: bytes) -> Hello | None:
     """Return the unauthenticated content of datagram, or None if it is not a hello."""
-    if len(datagram) != _HEADER.size + FULL_TAG_BYTES or datagram[0] & ~1 != _TYPE:
+    if len(datagram) != _HEADER.size + FULL_TAG_BYTES or datagram[0] & _TYPE_MASK != _TYPE:
         return None
     first_byte, pole, frame, boot_id, fingerprint = _HEADER.unpack_from(datagram)
     frame = int.from_bytes(frame, signed=True)
-    return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, first_byte != _TYPE)
+    flags = first_byte & _VERIFIED_FLAG != 0, first_byte & _UPLOADING_FLAG != 0
+    return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, *flags)
 
 
 def verify_hello(key: PoleKey, datagram: bytes, hello: Hello, node: int) -> bool:
     """Return whether datagram, which parsed to hello, is authentic and was sent to node."""
-    nonce = _NONCE.pack(hello.frame, node, hello.is_clock_verified)
+    nonce = _NONCE.pack(hello.frame, node, hello.is_clock_verified, hello.is_uploading)
     header, tag = datagram[: _HEADER.size], datagram[_HEADER.size :]
     return decrypt_full_tag(key.get_hello_cipher(hello.boot_id), nonce, tag, header) is not None

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from polefuse.constants import LATEST_CLOSE_NS
+from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.values import NO_FRAME, Owner
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import PoleGrant
@@ -33,6 +33,13 @@ def _add_records(
     for row, grant in grants.items():
         record = GrantRecord(first_frame, frame_count, receivers_frame, receivers, grant.body)
         records.setdefault((row, grant.boot_id), []).append(record)
+
+
+def _select_new_boots(window: Window) -> dict[int, PoleGrant]:
+    """Return the grants that may be a boot's first, whose loss the pole cannot report."""
+    oldest_frame = window.frames.start - PLAN_HORIZON_FRAMES - GRANT_WINDOW_FRAMES
+    grants = window.grants.by_row.items()
+    return {row: grant for row, grant in grants if grant.boot_frame > oldest_frame}
 
 
 class Downlink:
@@ -83,6 +90,9 @@ class Downlink:
         for window in windows if frame <= self._rerouted_frame + 1 else windows[-1:]:
             frames = range(max(window.frames.start, frame), window.frames.stop)
             _add_records(records, frames, window.grants.by_row, collection)
+        for window in windows:
+            if window.frames.start == frame and window.is_changed:
+                _add_records(records, window.frames, _select_new_boots(window), collection)
         self._queue_records(records, collection.pole_ids)
 
     def repeat_window(self, pole_row: int, upload_frame: int) -> None:

@@ -38,10 +38,14 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     revision: int | None = None  # of the settings assumed for the window's last frame
     hello_bytes: int = 0  # reserved for the hellos of all poles
     frame_grants: GrantSet = NO_GRANTS
-    window_grants: GrantSet = NO_GRANTS
+    # A GrantSet from encode_grant_set. It rarely changes, and is decoded only when it has.
+    window_content: bytes = b""
+    excluded_nodes: tuple[int, ...] = ()  # from receivers, because uploads through them were lost
 
 
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode
+encode_grant_set: Final = msgspec.msgpack.Encoder().encode
+decode_grant_set: Final = msgspec.msgpack.Decoder(GrantSet).decode
 _DECODER: Final = msgspec.msgpack.Decoder(FramePlan)
 
 

@@ -8,20 +8,24 @@ windows leave; a window whose decision the proposer has not learned counts as fu
 """
 
 from collections.abc import Sequence
-from typing import Final, NamedTuple
+from typing import Final
+
+import msgspec
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
-from polefuse.server.sector.frame_plan import GrantSet
+from polefuse.server.sector.frame_plan import NO_GRANTS, GrantSet, decode_grant_set
 from polefuse.server.sector.settings import SectorSettings
 
 _COHORTS: Final = range(GRANT_WINDOW_FRAMES)
 
 
-class Window(NamedTuple):
+class Window(msgspec.Struct, frozen=True, gc=False):
     """The decided window grants of one cohort."""
 
     frames: range
     grants: GrantSet
+    content: bytes  # the encoded grants
+    is_changed: bool  # from the cohort's previous window
 
 
 def list_cohort_rows(frame: int, pole_count: int) -> range:
@@ -43,10 +47,15 @@ class GrantLedger:
     def __init__(self) -> None:
         self._windows: list[Window | None] = [None for _ in _COHORTS]
 
-    def add_window(self, frame: int, grants: GrantSet) -> Window:
-        """Record grants as the window grants in the decided plan of frame."""
-        window = Window(range(frame + 1, frame + 1 + GRANT_WINDOW_FRAMES), grants)
-        self._windows[frame % GRANT_WINDOW_FRAMES] = window
+    def add_window(self, frame: int, content: bytes) -> Window:
+        """Record content, the window_content of the decided plan of frame."""
+        frames, cohort = range(frame + 1, frame + 1 + GRANT_WINDOW_FRAMES), frame % len(_COHORTS)
+        if (previous := self._windows[cohort]) and previous.content == content:
+            window = Window(frames, previous.grants, content, is_changed=False)
+        else:
+            grants = decode_grant_set(content) if content else NO_GRANTS
+            window = Window(frames, grants, content, is_changed=True)
+        self._windows[cohort] = window
         return window
 
     def get_newest_window(self, pole_row: int) -> Window | None:

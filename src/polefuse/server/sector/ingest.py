@@ -28,6 +28,8 @@ class Ingest:
 
     Attributes:
         collections: By frame, for the newest decided plans.
+        open_collections: Those of collections whose frames are not decided, oldest first.
+        unrelayed_collections: Those whose direct entries have grown since the previous relay.
         direct_hellos: Accepted from poles and not yet relayed.
         relayed_batches_ns: By node, the time of its newest relayed batch.
     """
@@ -41,6 +43,8 @@ class Ingest:
         counters: SectorCounters,
     ) -> None:
         self.collections: dict[int, FrameCollection] = {}
+        self.open_collections: list[FrameCollection] = []
+        self.unrelayed_collections: dict[int, FrameCollection] = {}
         self.direct_hellos: list[Hello] = []
         self.relayed_batches_ns: dict[int, int] = {}
         self._queue: list[ReceivedDatagram] = []
@@ -50,11 +54,15 @@ class Ingest:
 
     def add_collection(self, collection: FrameCollection) -> None:
         """Start accepting uploads for the frame of collection."""
-        self._sessions.merge_boots(collection.pole_ids, collection.plan.frame_grants)
-        self._sessions.merge_boots(collection.pole_ids, collection.plan.window_grants)
         self.collections[collection.frame] = collection
+        self.open_collections.append(collection)
         while (oldest := next(iter(self.collections))) <= collection.frame - _RETAINED_FRAME_COUNT:
             del self.collections[oldest]
+
+    def close_frames(self, decided_frame: int) -> None:
+        """Close the collections up to decided_frame."""
+        while self.open_collections and self.open_collections[0].frame <= decided_frame:
+            self.open_collections.pop(0).is_closed = True
 
     def queue_datagrams(self, datagrams: Sequence[ReceivedDatagram]) -> None:
         """Keep untrusted datagrams until process_datagrams."""
@@ -67,6 +75,8 @@ class Ingest:
 
     def process_datagrams(self, time_ns: int, clock_offset_ns: int) -> None:
         """Authenticate and apply the queued datagrams, at time_ns on the group clock."""
+        if not self._queue:
+            return
         current_frame, drop_counts = self._get_frame(time_ns), self._counters.drop_counts
         collections, sessions = self.collections, self._sessions.by_pole
         request_frames: dict[int, int] = {}  # by the row of each pole that lacks its next grant
@@ -92,6 +102,7 @@ class Ingest:
                 entry = ENTRY_HEADER.pack(header, offset_ns, len(body)) + body
                 collection.direct_entries[header] = entry
                 collection.log += entry
+                self.unrelayed_collections[frame] = collection
                 session.address = address
                 if needs_grant:
                     request_frames[row] = frame

@@ -1,13 +1,16 @@
 """Builds the plan of a proposal: reserves hellos, runs the planner and selects its grants."""
 
+import operator
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.replication.values import NO_FRAME
 from polefuse.server.sector.batching import EARLIEST_BATCH_OFFSET_NS, ClosePredictor
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.frame_plan import FramePlan, GrantSet, PoleGrant
+from polefuse.server.sector.frame_plan import FramePlan, GrantSet, PoleGrant, encode_grant_set
 from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.receivers import ReceiverMonitor
@@ -18,20 +21,17 @@ from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.plan import Plan
 
 
-class _PackedPlan(NamedTuple):
-    """A planner's Plan, which it may return for many frames, as Python objects."""
+class _PackedPlan:
+    """What follows from a planner's Plan, which it may return for many frames."""
 
-    plan: Plan
-    bodies: dict[int, bytes]  # by pole row
-    granted_rows: set[int]
-    byte_limits: list[int]
-    repeatable_limits: list[int]  # 0 unless the row is repeatable
-
-
-def _pack_plan(plan: Plan) -> _PackedPlan:
-    bodies, limits = pack_grants(plan), plan.byte_limits
-    repeatable_limits = limits * plan.is_repeatable
-    return _PackedPlan(plan, bodies, set(bodies), limits.tolist(), repeatable_limits.tolist())
+    def __init__(self, plan: Plan, settings: SectorSettings, is_booted: NDArray[np.bool_]) -> None:
+        self.sources = plan, settings, is_booted
+        self.settings = settings
+        self.bodies = pack_grants(plan)
+        self.granted_rows = set(self.bodies)
+        self.byte_limits: list[int] = plan.byte_limits.tolist()
+        self.repeatable_limits: list[int] = (plan.byte_limits * plan.is_repeatable).tolist()
+        self.window_contents: dict[int, bytes] = {}  # by cohort
 
 
 class PlanBuilder:
@@ -50,13 +50,13 @@ class PlanBuilder:
 
     def build_empty_plan(self, settings: SectorSettings, owner_node: int) -> FramePlan:
         """Return a plan without grants. During an overload, its frame is not even fused."""
-        receivers = self._choose_receivers(settings, owner_node)
         return FramePlan(
             self._bundle_hash,
-            receivers,
+            self._choose_receivers(settings, owner_node),
             EARLIEST_BATCH_OFFSET_NS,
             self.shedder.level,
             is_shed=self.shedder.is_shedding,
+            excluded_nodes=self.receivers.excluded_nodes,
         )
 
     def build_plan(
@@ -71,28 +71,26 @@ class PlanBuilder:
         if not self.shedder.admit_frame():
             self._skipped_frame = frame
             return self.build_empty_plan(settings, owner_node)
-        receivers = self._choose_receivers(settings, owner_node)
         if pipeline.pole_ids != settings.pole_ids[: len(pipeline.pole_ids)]:
             # Poles were removed or reordered, so the pipeline's rows do not apply to frame.
-            return FramePlan(self._bundle_hash, receivers, EARLIEST_BATCH_OFFSET_NS)
+            return self.build_empty_plan(settings, owner_node)
         packed = self._run_planner(frame, settings, pipeline)
         frame_rows = self._ledger.select_frame_rows(
             frame, settings, packed.granted_rows, packed.byte_limits
         )
         # A window must not reach into another epoch, or cover frames that the shedder will skip.
         is_skipping = frame - self._skipped_frame <= GRANT_WINDOW_FRAMES
-        window_rows = []
-        if settings.revision == last_settings.revision and not is_skipping:
-            window_rows = select_window_rows(frame, settings, packed.repeatable_limits)
+        has_window = settings.revision == last_settings.revision and not is_skipping
         return FramePlan(
             bundle_hash=self._bundle_hash,
-            receivers=receivers,
+            receivers=self._choose_receivers(settings, owner_node),
             first_batch_offset_ns=self.close_predictor.choose_first_batch_offset_ns(frame),
             load_level=self.shedder.level,
             revision=last_settings.revision,
             hello_bytes=settings.get_hello_bytes(frame),
-            frame_grants=self._build_grant_set(packed, frame_rows, settings.pole_ids),
-            window_grants=self._build_grant_set(packed, window_rows, settings.pole_ids),
+            frame_grants=self._build_grant_set(packed, frame_rows),
+            window_content=self._build_window(frame, packed) if has_window else b"",
+            excluded_nodes=self.receivers.excluded_nodes,
         )
 
     def restore_plan(self, collection: FrameCollection, pole_count: int) -> Plan:
@@ -111,20 +109,26 @@ class PlanBuilder:
     def _run_planner(
         self, frame: int, settings: SectorSettings, pipeline: SectorPipeline
     ) -> _PackedPlan:
+        is_booted = self._sessions.find_booted_poles(pipeline.pole_ids)  # new after any new boot
+        budget_bytes = self.shedder.limit_budget(settings.compute_available_bytes(frame))
         plan = pipeline.plan_frame(
-            frame,
-            self.shedder.limit_budget(settings.compute_available_bytes(frame)),
-            self._sessions.find_booted_poles(pipeline.pole_ids),
-            self._sessions.take_hello_poles(),
+            frame, budget_bytes, is_booted, self._sessions.take_hello_poles()
         )
-        if self._packed is None or self._packed.plan is not plan:
-            self._packed = _pack_plan(plan)
+        sources = plan, settings, is_booted
+        if self._packed is None or any(map(operator.is_not, sources, self._packed.sources)):
+            self._packed = _PackedPlan(*sources)
         return self._packed
 
-    def _build_grant_set(
-        self, packed: _PackedPlan, rows: list[int], pole_ids: list[int]
-    ) -> GrantSet:
-        grants, total_bytes, sessions = {}, 0, self._sessions.by_pole
+    def _build_window(self, frame: int, packed: _PackedPlan) -> bytes:
+        cohort = frame % GRANT_WINDOW_FRAMES
+        if cohort not in packed.window_contents:
+            rows = select_window_rows(frame, packed.settings, packed.repeatable_limits)
+            packed.window_contents[cohort] = encode_grant_set(self._build_grant_set(packed, rows))
+        return packed.window_contents[cohort]
+
+    def _build_grant_set(self, packed: _PackedPlan, rows: list[int]) -> GrantSet:
+        pole_ids, sessions = packed.settings.pole_ids, self._sessions.by_pole
+        grants, total_bytes = {}, 0
         for row in rows:
             if (session := sessions.get(pole_ids[row])) and session.boot_id != NO_BOOT_ID:
                 grants[row] = PoleGrant(session.boot_id, session.boot_frame, packed.bodies[row])
@@ -132,5 +136,5 @@ class PlanBuilder:
         return GrantSet(grants, total_bytes)
 
     def _choose_receivers(self, settings: SectorSettings, owner_node: int) -> tuple[int, ...]:
-        is_spread = settings.routing == "spread"
-        return self.receivers.list_receivers(settings.members) if is_spread else (owner_node,)
+        granted_count = len(self._packed.bodies) if self._packed else 0
+        return self.receivers.choose_receivers(settings, owner_node, granted_count)

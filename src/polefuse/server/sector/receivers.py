@@ -4,13 +4,16 @@ from collections import Counter
 from itertools import chain
 from typing import Final
 
-from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.constants import FRAMES_PER_SECOND, REPLICA_COUNT
 from polefuse.server.sector.collection import FrameCollection
+from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.upload import select_receiver
 
 # A path has failed once this many consecutive uploads through it were lost.
 _FAILURE_LOSS_COUNT: Final = 6
 _EXCLUSION_FRAMES: Final = 2 * FRAMES_PER_SECOND
+# With fewer poles uploading, the loss of one of two receivers would leave intersections blind.
+_PAIR_GRANTED_FRACTION: Final = 0.7
 
 
 class ReceiverMonitor:
@@ -26,6 +29,11 @@ class ReceiverMonitor:
     def is_starved(self) -> bool:
         """Whether the newest granted uploads were lost through every receiver."""
         return self._starved_count >= _FAILURE_LOSS_COUNT
+
+    @property
+    def excluded_nodes(self) -> tuple[int, ...]:
+        """The nodes that get no uploads until they are readmitted."""
+        return tuple(self._excluded_frames)
 
     def observe_frame(self, collection: FrameCollection) -> None:
         """Count the uploads of a closing frame that went to a receiver that delivered none."""
@@ -53,13 +61,19 @@ class ReceiverMonitor:
         if frame >= self._excluded_frames.get(node, frame) + _EXCLUSION_FRAMES:
             del self._excluded_frames[node], self._loss_counts[node]
 
-    def adopt_receivers(
-        self, frame: int, members: tuple[int, ...], receivers: tuple[int, ...]
-    ) -> None:
+    def adopt_exclusions(self, frame: int, excluded_nodes: tuple[int, ...]) -> None:
         """Continue from the choice of the replica that planned frame."""
-        self._excluded_frames = {node: frame for node in members if node not in receivers}
+        self._excluded_frames = dict.fromkeys(excluded_nodes, frame)
         self._starved_count = 0
 
-    def list_receivers(self, members: tuple[int, ...]) -> tuple[int, ...]:
-        """Return the members that deliver, or all of them if none does."""
-        return tuple(node for node in members if node not in self._excluded_frames) or members
+    def choose_receivers(
+        self, settings: SectorSettings, owner_node: int, granted_count: int
+    ) -> tuple[int, ...]:
+        """Return the receivers of a frame in which granted_count poles upload."""
+        if settings.routing == "owner":
+            return (owner_node,)
+        nodes = tuple([node for node in settings.members if node not in self._excluded_frames])
+        is_redundant = granted_count >= _PAIR_GRANTED_FRACTION * len(settings.pole_ids)
+        if settings.routing == "pair" and is_redundant and len(nodes) == REPLICA_COUNT:
+            return nodes[:2] if owner_node != nodes[-1] else (nodes[0], owner_node)
+        return nodes or settings.members

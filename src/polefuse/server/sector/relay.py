@@ -1,19 +1,20 @@
 """Forwards what a replica received from poles to the replicas that may fuse it."""
 
-from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Sequence
 from itertools import islice
 from typing import Final
 
 import msgspec
 
-from polefuse.constants import FIRST_TAKEOVER_NS, MILLISECOND_NS
+from polefuse.constants import FIRST_TAKEOVER_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.replication.limits import NEVER_NS
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.wire.hello import Hello
 
 # Standbys exchange their uploads if the frame is still undecided at this offset from capture.
 EXCHANGE_OFFSET_NS: Final = FIRST_TAKEOVER_NS - 12 * MILLISECOND_NS
+# A replica without uploads shows the owner at this interval that it still hears poles.
+_KEEPALIVE_RELAY_INTERVAL_NS: Final = SECOND_NS
 
 
 class RelayMessage(msgspec.Struct, array_like=True, gc=False):
@@ -33,10 +34,16 @@ decode_relay: Final = msgspec.msgpack.Decoder(RelayMessage).decode
 class Relay:
     """Builds each batch's messages to owners, and the exchange between standbys."""
 
-    def __init__(self, node: int, collections: Mapping[int, FrameCollection]) -> None:
+    def __init__(
+        self,
+        node: int,
+        open_collections: Sequence[FrameCollection],
+        unrelayed_collections: dict[int, FrameCollection],
+    ) -> None:
         self.exchange_ns = NEVER_NS
-        self._node, self._collections = node, collections
+        self._node, self._open, self._unrelayed = node, open_collections, unrelayed_collections
         self._exchange_frame = 0
+        self._hello_batch_ns = 0  # of the newest message with hellos
 
     def build_batch(
         self, batch_ns: int, owner_node: int | None, hellos: list[Hello]
@@ -45,40 +52,54 @@ class Relay:
 
         The owner of an open frame waits for every receiver, so it gets a message even if empty.
         """
-        messages = defaultdict[int, RelayMessage](lambda: RelayMessage(batch_ns))
-        for frame, collection in self._collections.items():
-            entries = collection.direct_entries
-            is_awaited = (
-                not (collection.is_closed or collection.plan.is_shed)
-                and collection.batch_ns <= batch_ns
-                and self._node in collection.plan.receivers
-            )
+        for collection in self._open:
+            plan, is_due = collection.plan, collection.batch_ns <= batch_ns
             if (
-                is_awaited or collection.relayed_count < len(entries)
-            ) and collection.owner_node != self._node:
-                log = b"".join(islice(entries.values(), collection.relayed_count, None))
-                messages[collection.owner_node].logs[frame] = log
+                is_due
+                and self._node in plan.receivers
+                and not (collection.is_closed or plan.is_shed)
+            ):
+                self._unrelayed[collection.frame] = collection
+        messages: dict[int, RelayMessage] = {}
+        for frame, collection in self._unrelayed.items():
+            if collection.owner_node != self._node:
+                entries = collection.direct_entries
+                message = messages.setdefault(collection.owner_node, RelayMessage(batch_ns))
+                message.logs[frame] = b"".join(
+                    islice(entries.values(), collection.relayed_count, None)
+                )
                 collection.relayed_count = len(entries)
+        self._unrelayed.clear()
         if hellos and owner_node is not None and owner_node != self._node:
-            messages[owner_node].hellos = hellos
+            self._add_hellos(messages, batch_ns, owner_node, hellos)
         return messages
 
     def schedule_exchange(self, finished_frame: int) -> None:
         """Set exchange_ns for the first frame that is neither decided nor exchanged."""
         first_frame = max(self._exchange_frame, finished_frame + 1)
         self._exchange_frame, self.exchange_ns = first_frame, NEVER_NS
-        for frame, collection in self._collections.items():
-            if frame >= first_frame:
-                self._exchange_frame = frame
+        for collection in self._open:
+            if collection.frame >= first_frame:
+                self._exchange_frame = collection.frame
                 self.exchange_ns = collection.capture_ns + EXCHANGE_OFFSET_NS
                 break
 
     def build_exchange(self, members: tuple[int, ...]) -> dict[int, RelayMessage]:
         """Return, for the other standby, this replica's uploads of the frame at exchange_ns."""
-        collection = self._collections[self._exchange_frame]
+        collection = next(item for item in self._open if item.frame == self._exchange_frame)
         self.schedule_exchange(collection.frame)
         message = RelayMessage(
             logs={collection.frame: b"".join(collection.direct_entries.values())}
         )
         standbys = [node for node in members if node not in (self._node, collection.owner_node)]
         return dict.fromkeys(standbys, message) if collection.direct_entries else {}
+
+    def _add_hellos(
+        self, messages: dict[int, RelayMessage], batch_ns: int, owner_node: int, hellos: list[Hello]
+    ) -> None:
+        """Relay hellos, unless they only keep paths open and would need a message of their own."""
+        is_due = abs(batch_ns - self._hello_batch_ns) >= _KEEPALIVE_RELAY_INTERVAL_NS
+        is_urgent = not all(hello.is_uploading for hello in hellos)
+        if is_due or is_urgent or owner_node in messages:
+            messages.setdefault(owner_node, RelayMessage(batch_ns)).hellos = hellos
+            self._hello_batch_ns = batch_ns

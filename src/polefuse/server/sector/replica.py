@@ -1,10 +1,10 @@
 """The state machine of one sector on one node, which both runtimes drive."""
 
-import copy
 from collections.abc import Mapping, Sequence
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
@@ -16,7 +16,7 @@ from polefuse.replication.values import Owner
 from polefuse.server.sector.batching import find_next_batch_ns, get_newest_batch_ns
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.downlink import Datagrams, Downlink
-from polefuse.server.sector.frame_plan import NO_GRANTS, FramePlan, decode_frame_plan
+from polefuse.server.sector.frame_plan import FramePlan, decode_frame_plan
 from polefuse.server.sector.grant_ledger import GrantLedger
 from polefuse.server.sector.ingest import Ingest, ReceivedDatagram
 from polefuse.server.sector.plan_builder import PlanBuilder
@@ -59,10 +59,10 @@ class SectorReplica:
         self._ledger = ledger = GrantLedger()
         self._downlink = Downlink(identity, sessions, ledger, settings, bundle.hash)
         self._ingest = ingest = Ingest(identity.node, layout, sessions, self._downlink, counters)
-        self._relay = Relay(identity.node, ingest.collections)
+        self._relay = Relay(identity.node, ingest.open_collections, ingest.unrelayed_collections)
         self._plans = plans = PlanBuilder(identity.node, bundle.hash, sessions, ledger)
         self._proposer = FrameProposer(self._replica, settings, bundle, plans, ingest, counters)
-        self._effects = self._replica.take_effects()
+        self._effects: Effects | None = self._replica.take_effects()
         self._batch_ns = 0  # the newest, on the group clock
         self._batch_deadline_ns = now.monotonic_ns
         self.set_pole_keys(pole_keys)
@@ -70,7 +70,7 @@ class SectorReplica:
     def receive_datagrams(self, datagrams: Sequence[ReceivedDatagram]) -> None:
         """Queue datagrams until the next batch. There are no effects, and no new deadline."""
         # Before the first decision, the group clock may be this node's wrong one.
-        if self._ingest.collections:
+        if datagrams and self._ingest.collections:
             self._ingest.queue_datagrams(datagrams)
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
@@ -93,7 +93,9 @@ class SectorReplica:
         """
         time_ns = now.monotonic_ns + self.clock_offset_ns
         if now.monotonic_ns >= self._batch_deadline_ns:
-            self._plans.shedder.observe_lag(now.monotonic_ns - self._batch_deadline_ns)
+            lag_ns = now.monotonic_ns - self._batch_deadline_ns
+            self._plans.shedder.observe_lag(lag_ns)
+            self._replica.observe_lag(lag_ns)
             self._process_batch(time_ns)
         if time_ns >= self._relay.exchange_ns:
             self._ingest.process_datagrams(time_ns, self.clock_offset_ns)
@@ -120,11 +122,14 @@ class SectorReplica:
     def set_pole_keys(self, pole_keys: Mapping[int, bytes]) -> None:
         """Replace the valid keys, by pole ID, with immediate effect."""
         self._sessions.set_keys(pole_keys)
+        for newest in self._ingest.open_collections[-1:]:
+            for window in self._ledger.list_windows(newest.frame + 1):
+                self._sessions.merge_boots(newest.pole_ids, window.grants)
 
     def take_effects(self) -> Effects:
-        """Return the effects since the previous call; proposal_requests is always empty."""
-        effects, self._effects = self._effects, Effects()
-        return effects
+        """Return the effects since the previous call, whose proposal_requests are handled."""
+        effects, self._effects = self._effects, None
+        return effects or Effects()
 
     def take_datagrams(self) -> Datagrams:
         """Return the datagrams to send from the sector's UDP socket, each with its address."""
@@ -173,7 +178,8 @@ class SectorReplica:
             granted_bytes=newest.granted_bytes + newest.plan.hello_bytes if newest else 0,
             receivers=newest.plan.receivers if newest else (),
             decided_frame_count=outcomes.frame_count,
-            counters=copy.deepcopy(self._counters),
+            counters=replace(self._counters, drop_counts=dict(self._counters.drop_counts)),
+            refused_birth_count=int(pipeline.fusion.refused_birth_count),
             intersections=outcomes.list_intersections(),
             silent_poles=self._list_silent_poles(now) if is_owner else (),
             frozen_poles=tuple(pole_ids[health.is_frozen & is_owner].tolist()),
@@ -210,12 +216,15 @@ class SectorReplica:
     def _collect_effects(self, now: Instant) -> None:
         """Act on the Replica's decisions and proposal requests, and pass on its other effects."""
         new, effects = self._replica.take_effects(), self._effects
-        effects.messages += new.messages
-        effects.storage_requests += new.storage_requests
-        effects.read_answers += new.read_answers
+        if effects is None:
+            self._effects = new
+        else:
+            effects.messages += new.messages
+            effects.storage_requests += new.storage_requests
+            effects.read_answers += new.read_answers
+            effects.decisions += new.decisions
         if new.decisions or new.proposal_requests:
             time_ns = now.monotonic_ns + self.clock_offset_ns
-            effects.decisions += new.decisions
             for decision in new.decisions:
                 self._apply_decision(time_ns, decision)
             self._proposer.update_requests(time_ns, new.proposal_requests)
@@ -226,23 +235,25 @@ class SectorReplica:
         self._proposer.outcomes.add_outcome(decision.frame, decision.outcome, is_own)
         offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
         self._plans.shedder.observe_decision(offset_ns)
-        if decided := self._ingest.collections.get(decision.frame):
-            decided.is_closed = True
-            if decided.is_owned and not decided.plan.is_shed:
-                self._plans.close_predictor.observe_commit(time_ns - decided.batch_ns)
-        frame = decision.frame + PLAN_LEAD_FRAMES
-        self._settings = settings = self._proposer.get_settings(frame)
-        # Poles need a new member's address before it receives their uploads.
-        self._downlink.announce_addresses(self._proposer.get_settings(MAX_FRAME))
-        revision = self._proposer.get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
+        self._ingest.close_frames(decision.frame)
+        decided = self._ingest.collections.get(decision.frame)
+        if decided and decided.is_owned and not decided.plan.is_shed:
+            self._plans.close_predictor.observe_commit(time_ns - decided.batch_ns)
+        frame, revision = decision.frame + PLAN_LEAD_FRAMES, self._settings.revision
+        newest = self._proposer.get_settings(MAX_FRAME)
+        if newest is not self._settings or not self._ingest.collections:
+            self._settings = self._proposer.get_settings(frame)
+            revision = self._proposer.get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
+            # Poles need a new member's address before it receives their uploads.
+            self._downlink.announce_addresses(newest)
         plan = decode_frame_plan(decision.plan, self._bundle.hash, revision)
         if plan and decision.next_owner:
             self._apply_plan(time_ns, frame, plan, decision.next_owner)
             if not is_own:
                 self._plans.shedder.adopt_level(plan.load_level)
-                self._plans.receivers.adopt_receivers(frame, settings.members, plan.receivers)
+                self._plans.receivers.adopt_exclusions(frame, plan.excluded_nodes)
         elif decision.author is None:  # an outage; other plans may be valid at other replicas
-            self._ledger.add_window(frame, NO_GRANTS)
+            self._ledger.add_window(frame, b"")
         self._relay.schedule_exchange(decision.frame)
 
     def _apply_plan(self, time_ns: int, frame: int, plan: FramePlan, owner: Owner) -> None:
@@ -257,12 +268,15 @@ class SectorReplica:
             grant_sets=[plan.frame_grants, *[window.grants for window in windows]],
         )
         self._ingest.add_collection(collection)
-        windows.append(self._ledger.add_window(frame, plan.window_grants))
+        self._sessions.merge_boots(collection.pole_ids, plan.frame_grants)
+        windows.append(self._ledger.add_window(frame, plan.window_content))
+        if windows[-1].is_changed:
+            self._sessions.merge_boots(collection.pole_ids, windows[-1].grants)
         self._downlink.queue_grants(time_ns, collection, windows)
 
     def _schedule_batch(self, time_ns: int) -> None:
         previous_ns = min(self._batch_ns, time_ns)  # the group clock can step backwards
-        batch_ns = find_next_batch_ns(previous_ns, self._ingest.collections.values())
+        batch_ns = find_next_batch_ns(previous_ns, self._ingest.open_collections)
         # Lag is measured from the deadline, so a plan that is learned late cannot backdate it.
         earliest_ns = min(self._batch_deadline_ns, time_ns - self.clock_offset_ns)
         self._batch_deadline_ns = max(batch_ns - self.clock_offset_ns, earliest_ns)
@@ -282,4 +296,5 @@ class SectorReplica:
         for node, message in messages.items():
             payload = _RELAY_PREFIX + encode_relay(message)
             self._counters.relayed_bytes += len(payload)
+            self._effects = self._effects or Effects()
             self._effects.messages.append(PeerMessage(node, payload, is_bulk=False))

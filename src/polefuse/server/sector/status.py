@@ -53,3 +53,4 @@ class SectorStatus(msgspec.Struct, frozen=True):
     frozen_poles: tuple[int, ...]
     misaligned_poles: tuple[int, ...]
     wrong_bundle_poles: tuple[int, ...]
+    refused_birth_count: int = 0  # objects that found no free slot in this replica's fusion

@@ -1,0 +1,62 @@
+"""P4 for plans whose proposers know arbitrary subsets of the earlier decisions."""
+
+from collections import Counter, defaultdict
+from random import Random
+
+import pytest
+
+from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.server.sector.frame_plan import GrantSet, PoleGrant, encode_grant_set
+from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
+from tests.sector.cluster import Cluster
+
+
+def play_proposers(settings, known_probability, unknown_is_empty=False):
+    """Return each frame's grants, as rows and byte limits, if every plan has a new proposer."""
+    random, contents, grants = Random(1), {}, defaultdict(list)
+    for frame in range(300):
+        ledger = GrantLedger()
+        for decided_frame, content in list(contents.items())[-2 * GRANT_WINDOW_FRAMES :]:
+            if random.random() < known_probability:
+                ledger.add_window(decided_frame, content)
+            elif unknown_is_empty:
+                ledger.add_window(decided_frame, b"")
+        share_bytes = settings.pole_share_bytes
+        choices = [1, share_bytes, share_bytes, share_bytes + 1, 3 * share_bytes]
+        limits = random.choices(choices, k=len(settings.pole_ids))
+        frame_rows = ledger.select_frame_rows(frame, settings, set(range(len(limits))), limits)
+        grants[frame] += [(row, limits[row]) for row in frame_rows]
+        rows = select_window_rows(frame, settings, limits) if random.random() < 0.7 else []
+        by_row = dict.fromkeys(rows, PoleGrant(1, 1, b""))
+        contents[frame] = encode_grant_set(GrantSet(by_row, sum(limits[row] for row in rows)))
+        for covered_frame in ledger.add_window(frame, contents[frame]).frames:
+            grants[covered_frame] += [(row, limits[row]) for row in rows]
+    return grants
+
+
+def list_violations(settings, grants):
+    violations = set()
+    for frame, entries in grants.items():
+        total_bytes = sum(limit for _, limit in entries) + settings.get_hello_bytes(frame)
+        if total_bytes > settings.sector.budget_bytes:
+            violations.add("budget")
+        if max(Counter(row for row, _ in entries).values(), default=0) > 1:
+            violations.add("two grants")
+    return violations
+
+
+@pytest.fixture(scope="module")
+def settings():
+    return Cluster(budget_mbit_s=0.4).settings
+
+
+@pytest.mark.parametrize("known_probability", [0, 0.5, 0.9, 1])
+def test_grants_fit_the_budget_whatever_the_proposers_know(settings, known_probability):
+    grants = play_proposers(settings, known_probability)
+    assert sum(map(len, grants.values())) > 900
+    assert not list_violations(settings, grants)
+
+
+def test_proposers_that_take_unknown_windows_as_empty_are_detected(settings):
+    grants = play_proposers(settings, 0.9, unknown_is_empty=True)
+    assert list_violations(settings, grants) == {"budget", "two grants"}

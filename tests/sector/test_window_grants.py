@@ -1,0 +1,93 @@
+from collections import Counter
+
+import pytest
+
+from polefuse.constants import FRAMES_PER_SECOND, GRANT_WINDOW_FRAMES, PLAN_HORIZON_FRAMES
+from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
+from tests.sector.cluster import (
+    RADIO_DELAY_NS,
+    inspect_traffic,
+    list_fused_poles,
+    list_overruns,
+    start_cluster,
+)
+
+ALL_POLES = set(range(8))
+
+
+def sum_granted_bytes(cluster):
+    """Return the byte limits of distinct grants by frame, given one grant per pole and frame."""
+    grants, _ = inspect_traffic(cluster)
+    columns = (grants[name].tolist() for name in ("frame", "pole", "grant_id", "byte_limit"))
+    distinct, totals = set(zip(*columns, strict=True)), Counter()
+    assert len({(frame, pole) for frame, pole, _, _ in distinct}) == len(distinct)
+    for frame, _, _, byte_limit in distinct:
+        totals[frame] += byte_limit
+    return totals
+
+
+def assert_all_poles_fused(outcomes):
+    assert [list_fused_poles([outcome]) for outcome in outcomes] == [ALL_POLES] * len(outcomes)
+
+
+def test_pole_gets_one_datagram_per_window_if_the_budget_does_not_bind():
+    cluster = start_cluster()
+    cluster.downlink.clear()
+    assert_all_poles_fused(cluster.run_frames(4 * GRANT_WINDOW_FRAMES))
+    counts = Counter(item.pole for item in cluster.downlink if item.datagram[0] == GRANT_TYPE)
+    assert counts == dict.fromkeys(ALL_POLES, 4)
+
+
+@pytest.mark.parametrize("lost_count", [1, 2])
+def test_lost_window_grant_is_repeated_before_its_first_frame(lost_count):
+    cluster, counts = start_cluster(), Counter()
+
+    def lose_first_copies(item):
+        counts[item.pole] += item.datagram[0] == GRANT_TYPE
+        return None if counts[item.pole] % (lost_count + 1) else RADIO_DELAY_NS
+
+    cluster.filter_downlink = lose_first_copies
+    assert_all_poles_fused(cluster.run_frames(20))
+    assert not list_overruns(cluster)
+
+
+@pytest.mark.parametrize("boot_offset_frames", range(0, 20, 3))
+def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(boot_offset_frames):
+    cluster = start_cluster()
+    cluster.run_frames(boot_offset_frames)
+    granted_boots = {parse_downlink_header(item.datagram).boot_id for item in cluster.downlink}
+
+    def lose_first_grant(item):
+        header = parse_downlink_header(item.datagram)
+        if header.datagram_type != GRANT_TYPE or header.boot_id in granted_boots:
+            return RADIO_DELAY_NS
+        granted_boots.add(header.boot_id)
+        return None
+
+    cluster.filter_downlink = lose_first_grant
+    for pole in ALL_POLES:
+        cluster.boot_pole(pole)
+    assert_all_poles_fused(cluster.run_frames(2 * FRAMES_PER_SECOND)[-1:])
+    assert max(sum_granted_bytes(cluster).values()) <= cluster.settings.sector.budget_bytes
+
+
+def test_no_window_reaches_into_an_epoch_with_a_lower_budget():
+    cluster = start_cluster()
+    cluster.change_sector(budget_mbit_s=0.1)
+    while cluster.get_status().replica.is_reconfiguring:
+        cluster.run_frames(1)
+    first_frame = cluster.frame
+    cluster.run_frames(PLAN_HORIZON_FRAMES)
+    totals = sum_granted_bytes(cluster)
+    for frame in range(first_frame - PLAN_HORIZON_FRAMES, first_frame + PLAN_HORIZON_FRAMES):
+        assert totals[frame] > 0
+        assert (totals[frame] <= 1250) == (frame >= first_frame)
+
+
+def test_standby_continues_the_windows_of_a_dead_primary():
+    cluster = start_cluster()
+    del cluster.replicas[cluster.owner_node]
+    first_frame = cluster.frame
+    assert_all_poles_fused(cluster.run_frames(20)[6:])
+    totals = sum_granted_bytes(cluster)
+    assert min(totals[first_frame + age] for age in range(20)) > 0.9 * totals[first_frame]

@@ -1,0 +1,57 @@
+import contextlib
+import socket
+import time
+
+import pytest
+
+from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
+from polefuse.server.pole_socket import PoleSocket
+
+
+@pytest.fixture(params=[(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")], ids=["v4", "v6"])
+def sockets(request):
+    """Yield a PoleSocket, and two sockets that are connected to it."""
+    family, host = request.param
+    with contextlib.ExitStack() as stack:
+        try:
+            poles = [stack.enter_context(socket.socket(family, socket.SOCK_DGRAM)) for _ in "ab"]
+            poles[0].bind((host, 0))
+        except OSError:
+            pytest.skip(f"this machine has no address {host}")
+        server = stack.enter_context(contextlib.closing(PoleSocket(host, 0)))
+        for pole in poles:
+            pole.settimeout(30)
+            pole.connect((host, server.port))
+        yield server, poles
+
+
+def receive_datagrams(server, count):
+    received, deadline_s = [], time.monotonic() + 30
+    while len(received) < count:
+        assert time.monotonic() < deadline_s
+        received += server.receive_datagrams()
+    return received
+
+
+def test_datagrams_keep_their_content_and_arrival_time_across_calls(sockets):
+    server, (pole, _) = sockets
+    for count in (300, 3):
+        sent = [bytes([index % 256]) * (index % 40) for index in range(count)] + [bytes(2000)]
+        start_ns = time.monotonic_ns()
+        assert server.receive_datagrams() == []
+        time.sleep(0.1)  # the kernel enables timestamps asynchronously
+        for datagram in sent:
+            pole.send(datagram)
+        datagrams, _, arrivals_ns = zip(*receive_datagrams(server, len(sent)), strict=True)
+        assert list(datagrams) == [datagram[:MAX_DATAGRAM_WIRE_BYTES] for datagram in sent]
+        assert start_ns <= min(arrivals_ns) <= max(arrivals_ns) <= time.monotonic_ns()
+    assert len(set(arrivals_ns)) > 1
+
+
+def test_reply_reaches_the_source_of_each_datagram(sockets):
+    server, poles = sockets
+    for index, pole in enumerate(poles):
+        pole.send(bytes([index]))
+    server.send_datagrams(item[:2] for item in receive_datagrams(server, 2))
+    assert [pole.recv(10) for pole in poles] == [b"\0", b"\1"]
+    assert server.send_error_count == 0
