@@ -1,11 +1,15 @@
 """Print the workers' memory, descriptors and threads each minute, under reconnecting readers.
 
-python benchmarks/soak.py MINUTES [--set KEY=VALUE]...
+    python benchmarks/soak.py MINUTES [--set KEY=VALUE]...
+
+Every 15 s, one or two nodes are paused for up to 2 s, which causes takeovers and backlogs.
 """
 
 import asyncio
 import json
+import os
 import random
+import signal
 import subprocess
 import sys
 import tempfile
@@ -18,6 +22,7 @@ import psutil
 
 STREAM_BYTES = 1 << 20
 REREAD_INTERVAL_S = 0.02
+PAUSE_INTERVAL_S, MAX_PAUSE_S = 15, 2
 
 
 async def resubscribe_forever(session, url, intersection):
@@ -39,6 +44,19 @@ async def reread_forever(session, targets, statuses):
         await asyncio.sleep(REREAD_INTERVAL_S)
 
 
+async def pause_nodes_forever(nodes):
+    while True:
+        await asyncio.sleep(PAUSE_INTERVAL_S)
+        paused = random.sample(nodes, random.choice((1, 2)))
+        try:
+            for node in paused:
+                os.killpg(node["pid"], signal.SIGSTOP)
+            await asyncio.sleep(random.uniform(0, MAX_PAUSE_S))
+        finally:
+            for node in paused:
+                os.killpg(node["pid"], signal.SIGCONT)
+
+
 async def watch_cluster(cluster, minute_count):
     workers = [
         child for node in cluster["nodes"] for child in psutil.Process(node["pid"]).children()
@@ -58,11 +76,14 @@ async def watch_cluster(cluster, minute_count):
     async with session, asyncio.TaskGroup() as group:
         tasks = [group.create_task(resubscribe_forever(session, *target)) for target in targets]
         tasks.append(group.create_task(reread_forever(session, targets, statuses)))
+        tasks.append(group.create_task(pause_nodes_forever(cluster["nodes"])))
         for minute in range(1, minute_count + 1):
             await asyncio.sleep(60)
+            memories = [worker.memory_info() for worker in workers]
             print(
                 f"minute {minute}:",
-                f"RSS MiB {[round(worker.memory_info().rss / 2**20, 1) for worker in workers]},",
+                f"RSS MiB {[round(item.rss / 2**20, 1) for item in memories]},",
+                f"anonymous {[round((item.rss - item.shared) / 2**20, 1) for item in memories]},",
                 f"{sum(worker.num_fds() for worker in workers)} descriptors,",
                 f"{sum(worker.num_threads() for worker in workers)} threads,",
                 f"rereads by status {dict(statuses)}",
