@@ -64,4 +64,4 @@ Pinning can deadlock if A and B vote in different revisions. The first round the
 
 **The damaged-frame rule gives less than we had assumed.** With any number of corrupt records and no other loss, `one_result` holds. With a corrupt record and a lost disk together, the only remaining vote may be for a value that lost, and the round adopts it. That is outside the fault assumption, so the model checks only `no_new_result` there.
 
-The rule also hid the counterexample for `corrupt_frame_fence` at two ballots (764,178 states, no violation). As with the incarnation, the safeguard is needed from three ballots on.
+The rule also hid the counterexample for `corrupt_frame_fence` at two ballots (764,178 states, no violation). As with the incarnation, the safeguard is still needed: its counterexample now runs with three ballots and any number of corrupt records.
