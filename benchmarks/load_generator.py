@@ -33,7 +33,7 @@ def measure_cores(launcher: psutil.Popen, directory: Path) -> dict[str, float]:
         time.sleep(0.05)
     sector_count = len(json.loads((directory / "cluster.json").read_text())["sectors"])
     duration_s = json.loads((directory / "resolved-scenario.json").read_text())["duration_s"]
-    processes = launcher.children()
+    processes = [child for child in launcher.children() if child.name().startswith(COMPONENTS)]
     time.sleep(REMAINING_WARM_UP_S)
     # The world is ahead of the run, and exits up to 2 s before its end.
     interval_s = duration_s - 3
