@@ -47,7 +47,8 @@ Wrong guesses:
   The connections then needed over a second to recover, and 38 outcomes were skipped. Reverted.
 - Polling the sockets every 2 ms instead of 1 ms, with batched receives, took the radio from 23% to
   20% of a core. The profile is flat, and the load side was still at 0.66 cores per sector against a
-  target of 0.5: pole host 0.36, radio 0.18, subscribers 0.12.
+  target of 0.5: pole host 0.36, radio 0.18, subscribers 0.12. [load-generator.md](load-generator.md)
+  continues from there.
 
 ## Attachment looked like a dead link
 

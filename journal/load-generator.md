@@ -1,0 +1,65 @@
+# A load generator that does not disturb what it measures
+
+## Problem
+
+Three processes per sector took 0.71 cores, against a target of 0.5. Eight sectors on an 8-core VM
+were invalid even without the nodes, and the default run was sometimes invalid on two cores. Worse,
+the subscribers lagged by up to 47 ms, and their lag counts as the service's latency.
+
+Figures are ms of CPU per sector-frame (100 ms) for `compact`, one sector on five quiet cores of a
+32-core AMD EPYC VM. They are single 8 s samples, and repeats differ by about 15%.
+
+## What the profile showed
+
+- **A wake-up costs over 0.1 ms.** The launcher, which has almost no work, took 5.3 ms for polling 45
+  times a frame. Radio and pole host polled as often.
+- **Threads do not isolate.** The Parquet thread held the interpreter lock while it converted Python
+  lists, in the process that timestamps results. The world's thread contended with the poles.
+- **Work that is spread thinly runs on cold caches.** The radio drew each 10 ms slot when it was due,
+  for 2.0 ms a frame. The same code takes 0.55 ms when it draws 16 slots at once.
+
+## Changes
+
+The processes were redesigned together, so gains are known per process and from profiles.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| The launcher sleeps until its next timer | Launcher | 5.3 | 2.0 |
+| The world runs in a niced process, five frames at a time, into a shared ring | World and truth records | 13.7 | 10.0 |
+| Poles and radio exchange timestamped batches; 16 wake-ups a frame instead of 40 | Pole agents | 22.4 | 18.4 |
+| The same for the radio, with kernel timestamps and batched slots; 24 wake-ups instead of 44 | Radio without recording | 12.3 | 9.2 |
+| A niced recorder decodes datagrams and results, and writes Parquet in larger batches | Recording | 14.6 | 6.8 |
+| The same | Subscriber lag, max | 20 ms | 5 ms |
+| All of them | Total with the launcher | 77 | 53 |
+
+A virtual run gives the same report as before. Fewer grant datagrams and the binary stream, which
+were made for the servers, then brought the total to about 41.
+
+Batching is exact because the radio has a delay of its own. An upload that is scheduled for time t is
+due at a node at t + 20 ms, so the pole host may produce it 5 ms late, provided that it carries t.
+The radio keeps past slots, so that such a datagram still meets the channel of time t. Before, the
+host's lateness was added to every upload.
+
+## Options not taken
+
+| Option | Result |
+|---|---|
+| Hand all 100 views to the agents in one burst | 14.1 instead of 17.2 ms, but the poles' lag rose from 11 to 15 ms at p99, which is all of their slack |
+| Leave unused tokens unrotated, or draw the appearance directly in token space | Estimated at 0.9 and 2 ms. The distribution is the same but the frames are not, so it was not built. The matrix product already runs near the AVX2 peak. |
+| Write raw streams to disk and decode them after the run | Not built: 2 MB/s per sector on the disk that the nodes sync, and a long wait at the end |
+| Score sectors in threads | Six sectors took 1.7 to 3.0 s, and one took 0.5 s. Scoring now forks. |
+
+Compiling the world's helpers without Python wrappers and reference counts cut its compilation from
+27 to 20 s. We expected faster frames too, but the difference was within the noise. Hashes of 400
+frames of three scenarios are identical.
+
+## The final reread
+
+Rereading 5,000 intersections for 300 s from three replicas is about 320 GB of JSON. With the binary
+stream, the subscribers now fetch the stored outcomes and render equal copies once. The sampled
+rereads during the run still compare the servers' own JSON. The fault matrix keeps JSON throughout.
+
+## Test time
+
+The cluster tests mostly wait, and took five minutes in sequence. They now run one file per four
+cores. Every pytest worker used to compile the same kernels, so `make test` compiles them first.
