@@ -182,6 +182,11 @@ def test_malformed_datagrams_appear_in_the_metrics(cluster):
     assert wait_until(send_and_count_drops) >= 1
 
 
+def test_refused_births_are_exported(cluster):
+    metrics = cluster.fetch(cluster.site.nodes[0].get_api_url(), "/metrics")[1]
+    assert b'polefuse_refused_births_total{sector="0"} 0.0' in metrics
+
+
 def test_second_process_cannot_use_the_data_directory_or_the_ports(cluster):
     for data_name, message in (
         ("n0", "in use by another node process"),

@@ -103,6 +103,11 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
     ),
     ("fused_tokens_total", "Tokens fused.", lambda sector: sector.state.counters.fused_token_count),
     (
+        "refused_births_total",
+        "Unexplained tokens that found every slot of their intersection in use.",
+        lambda sector: sector.state.refused_birth_count,
+    ),
+    (
         "received_datagrams_total",
         "Datagrams received, dropped ones included.",
         lambda sector: sector.state.counters.datagram_count,
