@@ -50,9 +50,11 @@ def test_pull_discards_an_invalid_edit(cluster, old_copy):
     assert read_derived_files(old_copy) == read_derived_files(cluster.directory)
 
 
-def test_forcing_an_old_copy_never_shortens_retention(cluster, old_copy):
+def test_longer_retention_is_in_effect_and_an_old_copy_cannot_undo_it(cluster, old_copy):
     cluster.directory.save_site(replace(cluster.site, retention_days=30.0))
     cluster.run_command("site", "apply")
+    replicas = [sector["state"]["replica"] for sector in cluster.fetch_status("n0")["sectors"]]
+    assert {replica["revision"] for replica in replicas} == {cluster.site.revision}
     arguments = ("site", "apply", "--force", "--site", old_copy.path)
     assert "would delete results" in cluster.run_command(*arguments, expected_status=2).stderr
 

@@ -144,7 +144,7 @@ PLANTED_FAULTS = {
     "own clock instead of the median": PlantedFault(
         GroupClock.add_sample, "[:3])[1]", "[:1])[0]", "check_deadlines", FAST_CLOCK
     ),
-    "deaf owner keeps the sector": PlantedFault(
+    "owner without uploads keeps the sector": PlantedFault(
         Ownership.report_starvation,
         ".add_failure(frame)",
         "",

@@ -163,7 +163,7 @@ class Ownership:
         self._missed_frames[node] = max(previous_frame, frame)
 
     def _get_open_miss(self, node: int, frame: int) -> int:
-        """Return the missed frame since which the peer node may be down or deaf, or NO_FRAME."""
+        """Return the missed frame since which the peer node may receive nothing, or NO_FRAME."""
         missed_frame = self._missed_frames.get(node, NO_FRAME)
         known_stop = max(self._group.peers[node].summary.known_bounds, default=0)
         is_suspect = frame == missed_frame or self._slowness[node].is_active(frame)

@@ -116,6 +116,8 @@ class Administrator:
         while (step := plan_next_step(self.site, target)) is not None:
             previous = {sector.id: sector for sector in self.site.sectors}
             changed = [sector for sector in step.sectors if sector != previous.get(sector.id)]
+            if step.retention_days != self.site.retention_days:
+                changed = list(step.sectors)  # Each sector decides it as a new epoch.
             view = self._fetch_view(step)
             for sector in changed:
                 _check_move(step, previous.get(sector.id), sector, view)
