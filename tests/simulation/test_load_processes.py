@@ -13,7 +13,7 @@ from polefuse.simulation.scenario_file import parse_scenario
 
 
 def test_views_arrive_in_order_and_stay_intact_until_their_frame_closes():
-    ring, frame_count = ViewRing(pole_count=2, token_width=4), 2_000
+    ring, frame_count = ViewRing(pole_count=2, token_width=4, sector=3), 2_000
 
     def write_frames():
         for step in range(frame_count):

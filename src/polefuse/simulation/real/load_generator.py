@@ -52,7 +52,7 @@ class LoadGenerator:
 
     def start_sector(self, context: SectorContext, world: SectorWorld) -> None:
         sector, api, board = context.sector.id, self._api, self._fault_board
-        ring = ViewRing(context.layout.pole_count, context.bundle.token_width)
+        ring = ViewRing(context.layout.pole_count, context.bundle.token_width, sector)
         queue = RecorderQueue()
         start = self.start_process
         start(f"world-{sector}", partial(run_world, context, world, ring), _WORLD_NICENESS)

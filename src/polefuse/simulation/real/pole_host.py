@@ -19,7 +19,7 @@ def run_pole_host(
     """Run the poles until the run ends.
 
     Real poles do not wait for each other, so each agent sees the scheduled time of its event. That
-    time trails the wall clock, and the difference is recorded as lag.
+    time trails the wall clock, and the difference at captures and sends is recorded as lag.
     """
     scheduler = Scheduler(context.read_time_ns())
     uplink: list[TimedDatagram] = []
@@ -28,15 +28,18 @@ def run_pole_host(
         uplink.append((row, node, scheduler.now_ns, payload))
 
     fleet = PoleFleet(context, scheduler, ring.read_views, send_uplink)
+    layout = context.layout
     lag = LagRecorder(context, records, "poles")
     interval_ns, end_ns = compute_batch_interval_ns(context.scenario), context.end_ns
     while scheduler.now_ns < end_ns:
         batch_end_ns = min(context.read_time_ns(), end_ns)
         for row, _, delivered_ns, payload in link.receive_datagrams():
             scheduler.call_at(delivered_ns, fleet.receive_datagram, row, payload)
-        due_ns = min(scheduler.get_next_time_ns(), batch_end_ns)
+        due_ns = layout.get_capture_ns(layout.get_frame(scheduler.now_ns) + 1)
         scheduler.run_until(batch_end_ns)
         if uplink:
+            _, _, first_sent_ns, _ = uplink[0]
+            due_ns = min(due_ns, first_sent_ns)
             link.send_datagrams(uplink)
             uplink.clear()
         now_ns = context.read_time_ns()

@@ -23,7 +23,7 @@ _BATCH_SLOT_COUNT = 5
 class ViewRing:
     """A ring buffer of frames for one writer and one reader, both forked after its creation."""
 
-    def __init__(self, pole_count: int, token_width: int) -> None:
+    def __init__(self, pole_count: int, token_width: int, sector: int) -> None:
         dtype = np.dtype(
             [
                 ("tokens", np.float16, (pole_count, TOKENS_PER_POLE, token_width)),
@@ -39,7 +39,8 @@ class ViewRing:
         context = multiprocessing.get_context("fork")
         self._free_slots = context.Semaphore(_SLOT_COUNT - _RETAINED_SLOT_COUNT)
         self._filled_slots = context.Semaphore(0)
-        self._read_count = 0
+        self._read_count = self._freed_count = 0
+        self._sector = sector
 
     def write_frame(self, frame: WorldFrame) -> None:
         """Copy frame into the ring, waiting for a free slot."""
@@ -52,9 +53,11 @@ class ViewRing:
         self._filled_slots.acquire()
         views = self._views[self._read_count % _SLOT_COUNT]
         self._read_count += 1
-        if self._read_count % _BATCH_SLOT_COUNT == 0:
-            for _ in range(_BATCH_SLOT_COUNT):
+        # Sectors take turns, since their worlds would otherwise occupy every core at once.
+        if (self._read_count + self._sector) % _BATCH_SLOT_COUNT == 0:
+            for _ in range(self._freed_count, self._read_count):
                 self._free_slots.release()
+            self._freed_count = self._read_count
         return views
 
 
