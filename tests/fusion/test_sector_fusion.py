@@ -1,5 +1,7 @@
 """Fusion of a simulated sector: accuracy, determinism, owner changes and degraded poles."""
 
+import dataclasses
+
 import numpy as np
 import pytest
 
@@ -160,3 +162,32 @@ def test_hazard_forecast_ranks_future_members_above_other_slots(sector):
             member_forecasts.append(slots.hazard_forecast[is_confirmed][nearest])
     assert np.mean(member_forecasts) > 0.4
     assert np.mean(mean_forecasts) < 0.05
+
+
+@pytest.mark.parametrize("wrap_frame", [2**31, 2**32])
+def test_results_do_not_change_when_the_stored_frame_wraps_around(sector, wrap_frame):
+    layout, batches, frames = sector
+    expected = fuse_batches(SectorFusion(layout, BUNDLE), batches[:60])
+    shifted = [(wrap_frame - 40 + step, *batch[1:]) for step, batch in enumerate(batches[:60])]
+    actual = fuse_batches(SectorFusion(layout, BUNDLE), shifted)
+    before, after = actual[39].objects, actual[41].objects
+    assert np.isin(before.object_ids[before.scores > 0.9], after.object_ids).mean() > 0.95
+    actual_ap, expected_ap = (
+        score_frames(results[38:], frames[38:60]).mean_ap for results in (actual, expected)
+    )
+    assert actual_ap == pytest.approx(expected_ap, abs=0.2)
+
+
+def test_projected_coordinates_lose_no_precision(sector):
+    layout, batches, _ = sector
+    offset_m = np.array([500_000, 4_200_000])
+    distant_layout = dataclasses.replace(
+        layout,
+        intersection_xy_m=layout.intersection_xy_m + offset_m,
+        pole_xy_m=layout.pole_xy_m + offset_m,
+    )
+    expected, actual = (
+        fuse_batches(SectorFusion(item, BUNDLE), batches[:20])[-1].objects
+        for item in (layout, distant_layout)
+    )
+    np.testing.assert_allclose(actual.position_xy_m, expected.position_xy_m, atol=1e-3)

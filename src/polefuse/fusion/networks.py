@@ -20,7 +20,7 @@ from polefuse.fusion.pair_features import (
 from polefuse.fusion.slots import FEATURE_DTYPE, OUTPUT_DTYPE
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block, allocate_rows, view_columns
-from polefuse.simd.vectors import Vector
+from polefuse.simd.vectors import IS_VECTOR_ONE_REGISTER, Vector
 
 Matrix = NDArray[np.float32]
 
@@ -30,7 +30,7 @@ PAIR_FEATURE_COUNT: Final = PAIR_FEATURE_DTYPE.itemsize // 4
 HIDDEN_WIDTH: Final = 64
 MEMORY_WIDTH: Final = 32
 # This many independent sums hide the latency of a multiply-add, and fit in registers.
-_TILE_WIDTH: Final = 8
+_TILE_WIDTH: Final = 8 if IS_VECTOR_ONE_REGISTER else 4
 _JOINED_WIDTH: Final = HIDDEN_WIDTH + MEMORY_WIDTH
 _ACTIVATION_WIDTH: Final = max(HIDDEN_WIDTH, 2 * MEMORY_WIDTH)
 

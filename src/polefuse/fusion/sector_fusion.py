@@ -192,7 +192,9 @@ class SectorFusion:
         used_slots["is_active"] &= is_recent & np.isin(used_slots["object_id"], objects.object_ids)
         self._advance_slots(frame)
         retained = np.flatnonzero(used_slots["is_active"])
-        self._memories[~slots["is_active"]] = 0
+        # New slots take the lowest free indices.
+        limit = len(used_slots) + len(objects.object_ids)
+        self._memories[:limit][~slots["is_active"][:limit]] = 0
         is_selected = np.zeros(len(objects.object_ids), np.bool_)
         is_selected[np.unique(objects.object_ids, return_index=True)[1]] = True
         is_selected &= ~np.isin(objects.object_ids, slots["object_id"][retained])

@@ -9,6 +9,8 @@ from polefuse.simd.vectors import INTEGER_TYPE, LANE_COUNT, LLVM_TYPES, emit_shu
 
 WORD_BYTES: Final = 4
 WORDS_TYPE: Final = LLVM_TYPES[INTEGER_TYPE]
+# A call spills every vector register, which costs more than transposing this many columns.
+_MAX_INLINED_WIDTH: Final = 3
 
 
 def _transpose_tile(builder: Any, vectors: list[Any]) -> list[Any]:
@@ -46,7 +48,7 @@ def _transfer_tile(builder: Any, rows: list[Any], block: Any, width: int, is_sto
 
 def _define_function(function: Any, width: int, is_store: bool) -> None:
     function.linkage = "linkonce_odr"
-    function.attributes.add("noinline")
+    function.attributes.add("alwaysinline" if width <= _MAX_INLINED_WIDTH else "noinline")
     data, row_bytes, rows, block, word_count = function.args
     builder = ir.IRBuilder(function.append_basic_block())
     offsets = [

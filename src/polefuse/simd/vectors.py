@@ -14,9 +14,11 @@ import numba.extending
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
+from numba.core.codegen import get_host_cpu_features
 from numba.core.typing.templates import AbstractTemplate, infer_global
 
 LANE_COUNT: Final = 16
+IS_VECTOR_ONE_REGISTER: Final = "+avx512f" in get_host_cpu_features()
 
 # A vector exists inside kernels only. Mask is a vector of bool.
 Vector: TypeAlias = Any
