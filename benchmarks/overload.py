@@ -43,6 +43,10 @@ def print_timeline(records_directory):
         percentages = "".join(f"{100 * mask[rows].mean():10.0f}" for mask in masks)
         median_ms, max_ms = np.nanquantile(latencies_ns[rows], [0.5, 1]) / 1e6
         print(f"{second:6}{percentages}{median_ms:9.0f}{max_ms:8.0f}")
+    seconds = (frames - frames.min()) // FRAMES_PER_SECOND
+    rows = (seconds >= OVERLOAD_START_S) & (seconds < OVERLOAD_S)
+    print("steady" + "".join(f"{100 * mask[rows].mean():10.1f}" for mask in masks))
+    print("   all" + "".join(f"{100 * mask.mean():10.1f}" for mask in masks))
 
 
 def main():

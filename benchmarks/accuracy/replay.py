@@ -257,6 +257,7 @@ class Replay:
         self._record_predictions(frame, fused.objects, fused.hazards)
         self.totals.update(
             frame_count=1,
+            hint_bytes=int(plan.hint_lengths.sum()),
             token_count=len(poles),
             token_bytes=int(rates.sum()),
             delivered_bytes=sum(datagram.wire_bytes for datagram in delivered),

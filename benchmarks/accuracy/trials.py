@@ -75,6 +75,7 @@ def summarize_results(results: list[ReplayResult]) -> dict[str, Any]:
         "sent_mbit_s": totals["sent_bytes"] * 8e-6 * FRAMES_PER_SECOND / frame_count,
         "datagrams_per_frame": totals["datagram_count"] / frame_count,
         "tokens_per_frame": totals["token_count"] / frame_count,
+        "hint_bytes_per_frame": totals["hint_bytes"] / frame_count,
         "mean_rate": totals["token_bytes"] / max(totals["token_count"], 1),
         "late_percent": 100 * totals["late_bytes"] / delivered_bytes,
         "abstain_percent": 100 * totals["abstain_count"] / totals["outcome_count"],

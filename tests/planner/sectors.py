@@ -26,7 +26,7 @@ class StaticSector:
         self.layout, self.bundle = build_sector_layout(scenario, 0), load_cached_bundle(bundle)
         fusion = SectorFusion(self.layout, self.bundle)
         self.fusion = SimpleNamespace(
-            slots=fusion.slots, pole_health=fusion.pole_health, newest_frame=FIRST_FRAME
+            slots=fusion.slots, pole_weights=fusion.pole_weights, newest_frame=FIRST_FRAME
         )
         self.planner = SectorPlanner(self.layout, self.bundle, policy, self.fusion)
         self.is_reachable = np.ones(self.layout.pole_count, np.bool_)
@@ -44,10 +44,10 @@ class StaticSector:
         for angle in np.linspace(0, 2 * np.pi, count, endpoint=False):
             self.add_slot(row, 20 * np.array([np.cos(angle), np.sin(angle)]), variance_m2, **fields)
 
-    def plan_next_frame(self, budget_bytes):
+    def plan_next_frame(self, budget_bytes, upload_fraction=1.0):
         self.fusion.newest_frame += 1
         frame = self.fusion.newest_frame + PLAN_LEAD_FRAMES
-        return self.planner.plan_frame(frame, budget_bytes, self.is_reachable)
+        return self.planner.plan_frame(frame, budget_bytes, self.is_reachable, upload_fraction)
 
     def sum_by_intersection(self, pole_values):
         return np.bincount(self.layout.pole_intersection_rows, pole_values)

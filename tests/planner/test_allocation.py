@@ -12,8 +12,9 @@ from polefuse.constants import (
     PEDESTRIAN,
 )
 from polefuse.errors import InputError
-from polefuse.planner.hints import HINT_HEADER_BYTES, PREDICTION, PREDICTION_BYTES
+from polefuse.planner.hints import HINT_HEADER_BYTES
 from polefuse.planner.parameters import LossWeights, read_parameters
+from polefuse.planner.predictions import decode_predictions
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.planner.senders import FLOOR_UPLOAD_COUNT
 from polefuse.planner.value import CANDIDATE, NOT_GRANTED, TARGET, evaluate_next_rate
@@ -92,9 +93,11 @@ def test_pedestrian_has_a_higher_priority_than_a_car():
     for class_index in (CAR, PEDESTRIAN):
         sector = StaticSector(1, "dense")
         sector.add_slot(0, (0, 0), 0.2, class_index)
-        hints = sector.plan_next_frame(10_000).hints
-        priorities.append(hints[:, HINT_HEADER_BYTES:][:, :PREDICTION_BYTES].view(PREDICTION))
-    assert priorities[0]["priority"].max() < priorities[1]["priority"].max()
+        plan = sector.plan_next_frame(10_000)
+        hints = zip(plan.hints, plan.hint_lengths, strict=True)
+        content = np.concatenate([hint[HINT_HEADER_BYTES:length] for hint, length in hints])
+        priorities.append(decode_predictions(content)["priority"].max())
+    assert priorities[0] < priorities[1]
 
 
 def test_rates_rise_with_the_budget():
@@ -123,9 +126,37 @@ def test_first_plan_without_slots_grants_wildcards_to_every_intersection():
 
 def test_distrusted_pole_does_not_count_toward_the_floor():
     sector = StaticSector(1)
-    sector.fusion.pole_health.weights[:3] = 0
+    sector.fusion.pole_weights[:3] = 0
     is_granted = [sector.plan_next_frame(60).byte_limits[3] > 0 for _ in range(30)]
     assert np.convolve(is_granted, np.ones(3), "valid").min() >= FLOOR_UPLOAD_COUNT
+
+
+def test_every_intersection_sends_early_once_per_evidence_window():
+    sector = StaticSector(25, "dense")
+    for row in range(25):
+        sector.add_ring(row, 40 - row, 0.5)
+    plans = [sector.plan_next_frame(25_000) for _ in range(15)][3:]
+    is_early = [(plan.byte_limits > 0) & (plan.send_offsets_ns < 12_000_000) for plan in plans]
+    counts = np.array([sector.sum_by_intersection(frame) for frame in is_early])
+    windows = np.lib.stride_tricks.sliding_window_view(counts, EVIDENCE_WINDOW_FRAMES, axis=0)
+    assert np.count_nonzero(windows.sum(axis=2), axis=1).min() >= 20
+
+
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
+@pytest.mark.parametrize(("upload_fraction", "pole_count"), [(0.7, 3), (0.5, 2)])
+def test_thinned_plans_rotate_through_the_poles(bundle, upload_fraction, pole_count):
+    sector = StaticSector(1, bundle)
+    sector.add_ring(0, 30, 0.3)
+    limits = [sector.plan_next_frame(10_000, upload_fraction).byte_limits for _ in range(40)]
+    is_granted = np.array(limits) > 0
+    assert is_granted.sum(axis=1).max() == pole_count and is_granted.any(axis=0).all()
+    assert is_granted.any(axis=1).all()
+
+
+def test_thinning_counts_only_healthy_poles():
+    sector = StaticSector(1)
+    sector.is_reachable[0], sector.fusion.pole_weights[1] = False, 0
+    assert all(sector.plan_next_frame(10_000, 0.5).byte_limits[2:].all() for _ in range(40))
 
 
 def test_unknown_policy_is_named():

@@ -1,11 +1,20 @@
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.accuracy.replay import tabulate_summaries
 from polefuse.codec.decoding import read_measurements
-from polefuse.planner.hints import DISTANCE_UNIT_M, HINT_HEADER, PREDICTION, encode_priority
+from polefuse.planner.hints import HINT_HEADER, encode_priority
 from polefuse.planner.observations import FrameBatch
+from polefuse.planner.parameters import RankingWeights
+from polefuse.planner.predictions import (
+    PREDICTION,
+    PREDICTION_BYTES,
+    Prediction,
+    decode_predictions,
+    encode_prediction,
+)
 from polefuse.planner.token_history import decode_summaries
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
@@ -38,9 +47,14 @@ def predict_tokens(encoded):
     has_position = np.isfinite(measurements.position_covariance_m2[:, 0])
     indices = np.flatnonzero(has_position & (encoded.salience > 0))
     predictions = np.zeros(len(indices), PREDICTION)
-    predictions["x"], predictions["y"] = measurements.position_xy_m[indices].T / DISTANCE_UNIT_M
+    predictions["x_m"], predictions["y_m"] = measurements.position_xy_m[indices].T
     predictions["priority"] = predictions["camera_priority"] = encode_priority(1e-5)
     return indices, predictions
+
+
+def encode_predictions(rows):
+    codes = (encode_prediction(Prediction(*row)) for row in rows)
+    return b"".join(code.to_bytes(PREDICTION_BYTES, "little") for code in codes)
 
 
 def select_once(encoded, grant):
@@ -57,16 +71,40 @@ def test_wildcard_goes_to_the_most_valuable_prediction():
     encoded = get_busiest_view()
     indices, predictions = predict_tokens(encoded)
     predictions["priority"][7] = predictions["camera_priority"][7] = encode_priority(1.0)
-    assert select_once(encoded, build_grant(1, predictions.tobytes())).indices == [indices[7]]
+    assert select_once(
+        encoded, build_grant(1, encode_predictions(predictions.tolist()))
+    ).indices == [indices[7]]
 
 
 def test_wildcard_goes_to_a_token_without_a_prediction():
     encoded = get_busiest_view()
     indices, predictions = predict_tokens(encoded)
-    points = predictions["x"] + 1j * predictions["y"]
-    most_isolated = np.sort(abs(points[:, None] - points))[:, 1].argmax()
-    grant = build_grant(1, np.delete(predictions, most_isolated).tobytes())
+    points = predictions["x_m"] + 1j * predictions["y_m"]
+    is_near = abs(points) < RankingWeights().novelty_range_m
+    most_isolated = (is_near * np.sort(abs(points[:, None] - points))[:, 1]).argmax()
+    grant = build_grant(1, encode_predictions(np.delete(predictions, most_isolated).tolist()))
     assert select_once(encoded, grant).indices == [indices[most_isolated]]
+
+
+@settings(derandomize=True, deadline=None)
+@given(
+    position_m=st.tuples(st.floats(-600, 600), st.floats(-600, 600)),
+    speed_m_s=st.floats(-31, 31),
+    variance_m2=st.floats(0.01, 6),
+    priority=st.integers(60, 200),
+    excess=st.integers(0, 25),
+)
+def test_prediction_is_decoded_within_its_precision(
+    position_m, speed_m_s, variance_m2, priority, excess
+):
+    row = *position_m, speed_m_s, variance_m2, priority, priority + excess
+    [decoded] = decode_predictions(np.array(bytearray(encode_predictions([row]))))
+    tolerance_m = max(*np.abs(position_m), 5.2) / 250
+    assert (decoded["x_m"], decoded["y_m"]) == pytest.approx(position_m, abs=tolerance_m)
+    assert decoded["radial_speed_m_s"] == pytest.approx(speed_m_s, abs=0.26)
+    assert 0.6 < decoded["variance_m2"] / variance_m2 < 1.6
+    assert abs(decoded["camera_priority"] - priority - excess) <= 1
+    assert abs(decoded["priority"] - priority) <= 5
 
 
 def test_summary_reports_ended_and_replaced_candidates():

@@ -32,10 +32,21 @@ def test_incompressible_tables_grow_only_by_their_headers(row_count):
     assert len(assert_round_trip(tables)) < sum(table.nbytes for table in tables) + 200
 
 
-def test_any_changed_byte_is_refused():
+def test_proposer_reads_the_same_rows_as_other_replicas():
+    packed = pack_outcome(build_outcome())
+    cached = decode_rows(packed)
+    pack_outcome(build_outcome(seed=1))
+    decoded = decode_rows(packed)
+    assert decoded is not cached and decoded[:2] == cached[:2]
+    assert [table.tobytes() for table in decoded[2:]] == [table.tobytes() for table in cached[2:]]
+
+
+def test_any_changed_byte_or_truncation_is_refused():
     packed = pack_outcome(build_outcome(intersection_count=1))
     for position in range(len(packed)):
         damaged = bytearray(packed)
         damaged[position] ^= 0x10
         with pytest.raises(ValueError, match=r"checksum|version"):
             decode_rows(bytes(damaged))
+        with pytest.raises(ValueError, match="bytes"):
+            decode_rows(packed[:position])

@@ -49,10 +49,22 @@ def test_sustained_overload_settles_below_capacity_and_ends_with_its_cause():
     assert not shedder.is_shedding
 
 
-def test_busy_worker_that_meets_its_deadlines_sheds_nothing():
+@pytest.mark.parametrize(("decision_ms", "upload_fraction"), [(140, 1), (220, 0.5)])
+def test_busy_worker_that_meets_its_deadlines_skips_no_frame(decision_ms, upload_fraction):
     shedder = LoadShedder()
-    for frame in range(1000, 1020):
+    for frame in range(1000, 1100):
         shedder.observe_lag(50 * MILLISECOND_NS)
-        shedder.observe_decision(220 * MILLISECOND_NS)
+        shedder.observe_decision(decision_ms * MILLISECOND_NS)
         shedder.update_level(frame)
-    assert not shedder.is_shedding
+        assert shedder.admit_frame() and shedder.can_fuse(decision_ms * MILLISECOND_NS)
+    assert shedder.upload_fraction == upload_fraction
+
+
+def test_busy_worker_stops_skipping_frames_after_a_short_overload():
+    shedder, is_admitted = LoadShedder(), []
+    for frame, decision_ms in enumerate([160] * 10 + [260, 280, 270] + [160] * 100, 1000):
+        shedder.observe_lag(25 * MILLISECOND_NS)
+        shedder.observe_decision(decision_ms * MILLISECOND_NS)
+        shedder.update_level(frame)
+        is_admitted.append(shedder.admit_frame())
+    assert not all(is_admitted) and all(is_admitted[-15:])

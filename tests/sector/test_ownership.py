@@ -98,16 +98,29 @@ def test_evidence_age_of_blind_intersection_continues_across_takeover(kill_offse
     assert (blind.abstain_reason, blind.evidence_age_ms) == ("no_evidence", 100 * len(outcomes))
 
 
-def test_overloaded_workers_abstain_on_time_and_recover():
-    cluster, outcomes = start_cluster(bundle="dense"), []
-    normal_bytes, loads = cluster.get_status().granted_bytes, [1.0] * 5
+def run_overload(cluster, upload_lag_ms, frame_lag_ms):
+    """Delay every timer by the load of other sectors, which shed like this one, for 60 frames."""
+    normal_bytes, outcomes = cluster.get_status().granted_bytes, []
+    lags_ms = [upload_lag_ms + frame_lag_ms] * 5
     for _ in range(60):
-        # Other sectors, which shed like this one, delay every timer in proportion to their load.
-        cluster.timer_lags_ns = dict.fromkeys(
-            range(3), int(np.mean(loads[-5:]) * 130 * MILLISECOND_NS)
-        )
+        cluster.timer_lags_ns = dict.fromkeys(range(3), int(np.mean(lags_ms[-5:]) * MILLISECOND_NS))
         outcomes += cluster.run_frames(1)
-        loads.append(cluster.get_status(0).granted_bytes / normal_bytes)
+        load = cluster.get_status(0).granted_bytes / normal_bytes
+        lags_ms.append(load * upload_lag_ms + (load > 0) * frame_lag_ms)
+    return normal_bytes, outcomes
+
+
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
+def test_workers_that_thinning_relieves_stop_abstaining(bundle):
+    cluster = start_cluster(bundle=bundle)
+    _, outcomes = run_overload(cluster, upload_lag_ms=130, frame_lag_ms=0)
+    assert not any(item.abstain_reasons.any() for item in outcomes[15:45])
+    assert max(list(cluster.latencies_ns.values())[5:]) < DEADLINE_NS
+
+
+def test_overloaded_workers_abstain_on_time_and_recover():
+    cluster = start_cluster(bundle="dense")
+    normal_bytes, outcomes = run_overload(cluster, upload_lag_ms=30, frame_lag_ms=130)
     assert {item.abstain_reasons[0] for item in outcomes[-30:]} == {
         AbstainReason.NONE,
         AbstainReason.OVERLOAD,
@@ -117,8 +130,14 @@ def test_overloaded_workers_abstain_on_time_and_recover():
     onset_frame_count = 5
     assert max(list(cluster.latencies_ns.values())[onset_frame_count:]) < DEADLINE_NS
     cluster.timer_lags_ns = dict.fromkeys(range(3), 0)
-    assert not any(item.abstain_reasons.any() for item in cluster.run_frames(60)[-20:])
-    assert cluster.get_status().granted_bytes > 0.8 * normal_bytes
+    recovered = cluster.run_frames(60)[-20:]
+    assert not any(item.abstain_reasons.any() for item in recovered)
+    # Grants follow the traffic, so the reference is the same frames without an overload.
+    expected = start_cluster(bundle="dense").run_frames(120)[-20:]
+    token_bytes = [
+        sum(item.tokens.rates.sum() for item in items) for items in (recovered, expected)
+    ]
+    assert token_bytes[0] > 0.8 * token_bytes[1]
 
 
 @pytest.mark.parametrize("lag_ms", [30, 60, 100])
@@ -183,3 +202,10 @@ def test_every_frame_is_on_time_while_all_nodes_lag_by_30_ms():
     cluster.timer_lags_ns = dict.fromkeys(range(3), 30 * MILLISECOND_NS)
     assert len(cluster.run_frames(30)) >= 29
     assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+
+
+def test_owner_with_slow_commits_still_waits_for_a_sector_wide_delay_spike(monkeypatch):
+    monkeypatch.setattr("tests.sector.cluster.DISK_DELAY_NS", 42 * MILLISECOND_NS)
+    cluster = start_cluster()
+    cluster.filter_uplink = lambda item: 100 * MILLISECOND_NS
+    assert_fresh_results(cluster, cluster.run_frames(8))

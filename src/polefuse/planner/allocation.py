@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import NOT_GRANTED, Record, Records, evaluate_next_rate
 
 MAX_GAIN_PER_BYTE: Final = 2.0
@@ -59,7 +59,7 @@ class Prices(NamedTuple):
     identity_fraction: float
 
 
-@kernel
+@internal_kernel
 def _evaluate_step(
     target: Record,
     candidate: Record,
@@ -76,7 +76,7 @@ def _evaluate_step(
     )
 
 
-@kernel
+@internal_kernel
 def _compute_surplus(
     sender: Record,
     targets: Records,
@@ -105,12 +105,12 @@ def _compute_surplus(
     return float(surplus)
 
 
-@kernel
+@internal_kernel
 def _get_evidence_probability(sender: Record) -> float:
     return float(sender["arrival_probability"] * sender["is_trusted"])
 
 
-@kernel
+@internal_kernel
 def _open_sender(sender: Record, demand: Record, wire_bytes: int) -> None:
     sender["is_open"], sender["wire_bytes"] = True, wire_bytes
     presence_value = demand["presence_value"] * _get_evidence_probability(sender)
@@ -118,14 +118,14 @@ def _open_sender(sender: Record, demand: Record, wire_bytes: int) -> None:
     demand["presence_value"] -= presence_value
 
 
-@kernel
+@internal_kernel
 def _compute_charge(sender: Record, expected_bytes: float, unit_bytes: int, header: int) -> int:
     """Return the bytes, in whole unit_bytes, that the sender lacks for expected_bytes more."""
     shortfall = header + sender["expected_bytes"] + expected_bytes - sender["wire_bytes"]
     return max(math.ceil(shortfall / unit_bytes - 0.25), 0) * unit_bytes
 
 
-@kernel
+@internal_kernel
 def _grant_tokens(
     sender: Record,
     targets: Records,

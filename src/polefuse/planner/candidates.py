@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.parameters import SensorPrior
 from polefuse.planner.value import CANDIDATE, NOT_GRANTED, Record, Records
 
@@ -15,6 +15,8 @@ from polefuse.planner.value import CANDIDATE, NOT_GRANTED, Record, Records
 _SLOT_RADIUS_M: Final = 40.0
 _MIN_DETECTION_PROBABILITY: Final = 0.02
 _MAX_DETECTION_PROBABILITY: Final = 0.97
+_MAX_AGE_FRAMES: Final = 255
+_MEMORY, _INDEPENDENCE = range(2)
 
 POSE: Final = np.dtype([("x_m", "f8"), ("y_m", "f8"), ("cosine", "f8"), ("sine", "f8")])
 NO_COLUMN: Final = -1
@@ -26,6 +28,8 @@ class Geometry(NamedTuple):
     poses: Records  # [pole], POSE
     # [pole, intersection]: the pole's column in the sighting table of that intersection's slots.
     columns: NDArray[np.int64]
+    # [age in frames, 2]: the weight of a sighting, and a token's independence of an earlier grant.
+    decays: NDArray[np.float64]
 
 
 def build_geometry(layout: SectorLayout, prior: SensorPrior) -> Geometry:
@@ -39,18 +43,45 @@ def build_geometry(layout: SectorLayout, prior: SensorPrior) -> Geometry:
     distances_m = np.linalg.norm(layout.pole_xy_m[:, None] - layout.intersection_xy_m, axis=2)
     is_near = distances_m < max(prior.camera_range_m, prior.radar_range_m) + _SLOT_RADIUS_M
     is_near[np.arange(layout.pole_count), layout.pole_intersection_rows] = True
-    return Geometry(poses, np.where(is_near, is_near.cumsum(axis=0) - 1, NO_COLUMN))
+    ages = np.arange(_MAX_AGE_FRAMES + 1)
+    correlations = (1 - prior.repeat_independence) * np.exp(-ages / prior.error_memory_frames)
+    decays = np.column_stack([np.exp(-ages / prior.sighting_memory_frames), 1 - correlations])
+    return Geometry(poses, np.where(is_near, is_near.cumsum(axis=0) - 1, NO_COLUMN), decays)
 
 
-@kernel
+@internal_kernel
+def _list_targets_in_range(
+    indices: NDArray[np.int64],
+    pose: Record,
+    positions_m: NDArray[np.float64],
+    bounds: tuple[int, int],
+    prior: SensorPrior,
+) -> int:
+    """Fill indices with the targets within bounds that a sensor covers, and return their count."""
+    count = 0
+    for index in range(bounds[0], bounds[1]):
+        east_m, north_m = positions_m[index, 0] - pose["x_m"], positions_m[index, 1] - pose["y_m"]
+        range_m2, forward_m = (
+            east_m**2 + north_m**2,
+            pose["cosine"] * east_m + pose["sine"] * north_m,
+        )
+        is_in_beam = forward_m > prior.radar_half_angle_cosine * math.sqrt(range_m2)
+        # Branches on these conditions would often be mispredicted.
+        indices[count] = index
+        count += (range_m2 < prior.camera_range_m**2) | is_in_beam & (
+            range_m2 < prior.radar_range_m**2
+        )
+    return count
+
+
+@internal_kernel
 def _apply_prior(candidate: Record, pose: Record, target: Record, prior: SensorPrior) -> bool:
-    """Set the detection probability and covariance; return whether the target is in range."""
+    """Set the detection probability and covariance; return whether a detection is plausible."""
     east_m, north_m = target["x_m"] - pose["x_m"], target["y_m"] - pose["y_m"]
     range_m2 = max(east_m**2 + north_m**2, 0.01)
-    if range_m2 > max(prior.camera_range_m, prior.radar_range_m) ** 2:
-        return False
     forward_m = pose["cosine"] * east_m + pose["sine"] * north_m
-    is_in_beam = forward_m > prior.radar_half_angle_cosine * math.sqrt(range_m2)
+    candidate["range_m"] = math.sqrt(range_m2)
+    is_in_beam = forward_m > prior.radar_half_angle_cosine * candidate["range_m"]
     radar = prior.radar_probability if is_in_beam else 0.0
     small = target["small_probability"]
     camera = (1 - small) * max(1 - range_m2 / prior.camera_range_m**2, 0.0)
@@ -79,21 +110,24 @@ def _apply_prior(candidate: Record, pose: Record, target: Record, prior: SensorP
     return True
 
 
-@kernel
-def _apply_sighting(candidate: Record, sighting: Record, frame: int, prior: SensorPrior) -> None:
+@internal_kernel
+def _apply_sighting(
+    candidate: Record, sighting: Record, frame: int, decays: NDArray[np.float64]
+) -> None:
     probability = candidate["detection_probability"]
-    memory = math.exp((sighting["observed_frame"] - frame) / prior.sighting_memory_frames)
-    probability += min(memory, 1.0) * (sighting["was_detected"] - probability)
+    memory = decays[min(max(frame - sighting["observed_frame"], 0), _MAX_AGE_FRAMES), _MEMORY]
+    probability += memory * (sighting["was_detected"] - probability)
     candidate["detection_probability"] = min(
         max(probability, _MIN_DETECTION_PROBABILITY), _MAX_DETECTION_PROBABILITY
     )
-    correlation = math.exp((sighting["granted_frame"] - frame) / prior.error_memory_frames)
-    candidate["independence"] = 1 - (1 - prior.repeat_independence) * min(correlation, 1.0)
+    age = min(max(frame - sighting["granted_frame"], 0), _MAX_AGE_FRAMES)
+    candidate["independence"] = decays[age, _INDEPENDENCE]
 
 
 @kernel
 def build_candidates(
     geometry: Geometry,
+    arrival_probabilities: NDArray[np.float64],
     targets: Records,
     target_offsets: NDArray[np.int64],
     sightings: Records,
@@ -104,15 +138,20 @@ def build_candidates(
     pole_count, intersection_count = geometry.columns.shape
     candidates = np.empty(len(targets) * sightings.shape[1] + 1, CANDIDATE)
     offsets = np.zeros(pole_count + 1, np.int64)
+    positions_m, indices = np.empty((len(targets), 2)), np.empty(len(targets), np.int64)
+    for index, target in enumerate(targets):
+        positions_m[index, 0], positions_m[index, 1] = target["x_m"], target["y_m"]
     count = 0
-    for pole in range(pole_count):
+    for pole, pose in enumerate(geometry.poses):
         for row in range(intersection_count):
             column = geometry.columns[pole, row]
-            if column == NO_COLUMN:
+            if column == NO_COLUMN or not arrival_probabilities[pole]:
                 continue
-            for index in range(target_offsets[row], target_offsets[row + 1]):
+            bounds = target_offsets[row], target_offsets[row + 1]
+            for rank in range(_list_targets_in_range(indices, pose, positions_m, bounds, prior)):
+                index = indices[rank]
                 target, candidate = targets[index], candidates[count]
-                if not _apply_prior(candidate, geometry.poses[pole], target, prior):
+                if not _apply_prior(candidate, pose, target, prior):
                     continue
                 count += 1
                 candidate["target"], candidate["column"] = index, column
@@ -120,6 +159,6 @@ def build_candidates(
                 candidate["independence"], candidate["gain_per_byte_bound"] = 1, np.inf
                 sighting = sightings[target["slot"], column]
                 if sighting["object_id"] == target["object_id"] and sighting["pole"] == pole:
-                    _apply_sighting(candidate, sighting, frame, prior)
+                    _apply_sighting(candidate, sighting, frame, geometry.decays)
         offsets[pole + 1] = count
     return candidates[:count], offsets

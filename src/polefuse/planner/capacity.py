@@ -11,11 +11,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import internal_kernel
 from polefuse.planner.value import Record, Records
 
-# Uploads are paced this much faster than the estimate, so their arrival rate can exceed it.
-PACING_GAIN: Final = 1.25
 # A frame is queued if its fastest datagram is STANDING_QUEUE_NS slower than the base delay and the
 # delay grows by MIN_GROWTH_NS within the frame, which a longer route or a spike does not cause.
 STANDING_QUEUE_NS: Final = 12 * MILLISECOND_NS
@@ -51,7 +49,7 @@ CAPACITY: Final = np.dtype(
 SAMPLE: Final = np.dtype([("send_ns", "i8"), ("arrival_ns", "i8"), ("wire_bytes", "i8")])
 
 
-@inline_kernel
+@internal_kernel
 def insert_sample(samples: Records, count: int, send_ns: int, arrival_ns: int, size: int) -> None:
     """Insert a datagram of size wire bytes into samples[:count], keeping the order."""
     while count and samples[count - 1]["arrival_ns"] > arrival_ns:
@@ -61,7 +59,7 @@ def insert_sample(samples: Records, count: int, send_ns: int, arrival_ns: int, s
     sample["send_ns"], sample["arrival_ns"], sample["wire_bytes"] = send_ns, arrival_ns, size
 
 
-@inline_kernel
+@internal_kernel
 def _measure_samples(samples: Records) -> tuple[int, int, float]:
     """Return the least delay of samples, its growth, and their bytes per frame period.
 
@@ -83,7 +81,7 @@ def _measure_samples(samples: Records) -> tuple[int, int, float]:
     return min_delay_ns, later_delay_ns - min_delay_ns, arrival_rate
 
 
-@inline_kernel
+@internal_kernel
 def _find_median(values: NDArray[np.float64]) -> float:
     """Return the upper median. Compiling np.median takes several seconds."""
     median = -np.inf
@@ -96,7 +94,7 @@ def _find_median(values: NDArray[np.float64]) -> float:
     return median
 
 
-@kernel
+@internal_kernel
 def update_capacity(capacity: Record, samples: Records, loss: float) -> None:
     """Learn from all samples of one frame, in which a fraction loss of the uploads was lost."""
     if len(samples) < MIN_SAMPLE_DATAGRAMS:
@@ -121,31 +119,7 @@ def update_capacity(capacity: Record, samples: Records, loss: float) -> None:
         error = min(loss, MAX_LOSS) - capacity["uncongested_loss"]
         capacity["uncongested_loss"] += LOSS_SMOOTHING * error
         grown_bytes = GROWTH_FACTOR * capacity["limit_bytes"]
+        if growth_ns > MIN_GROWTH_NS:
+            # The link, not the pacing, set the arrival rate, and further bytes would be late.
+            grown_bytes = min(grown_bytes, max(capacity["limit_bytes"], link_rate))
         capacity["limit_bytes"] = max(grown_bytes, DRAIN_FACTOR * link_rate)
-
-
-@kernel
-def pace_uploads(
-    send_offsets_ns: NDArray[np.int64],
-    poles_by_value: NDArray[np.int64],
-    intersection_rows: NDArray[np.int64],
-    expected_bytes: NDArray[np.int64],
-    budget_bytes: int,
-) -> None:
-    """Fill send_offsets_ns in descending order of value; poles_by_value is ascending.
-
-    Each intersection's best upload precedes all others, so that a delay spike causes no abstain.
-    """
-    max_row = 0
-    for row in intersection_rows:
-        max_row = max(max_row, row)
-    best_poles = np.empty(max_row + 1, np.int64)
-    for pole in poles_by_value:
-        best_poles[intersection_rows[pole]] = pole
-    byte_ns, sent_bytes = FRAME_PERIOD_NS / (PACING_GAIN * max(budget_bytes, 1)), 0
-    for is_best in (True, False):
-        for index in range(len(poles_by_value) - 1, -1, -1):
-            pole = poles_by_value[index]
-            if is_best == (pole == best_poles[intersection_rows[pole]]):
-                send_offsets_ns[pole] = sent_bytes * byte_ns
-                sent_bytes += expected_bytes[pole]

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
 
 # Closing by this offset leaves time to fuse, commit and publish within 100 ms of capture.
@@ -41,7 +41,7 @@ _PRIOR_COUNT: Final = 8
 _PRIOR_SHARE: Final = 0.02
 
 
-@inline_kernel
+@internal_kernel
 def _update_cdf(histogram: Record) -> None:
     total = 0.0
     for delay_bin in range(BIN_COUNT):
@@ -90,7 +90,7 @@ def find_best_close_ns(
     return best_close_ns
 
 
-@kernel
+@internal_kernel
 def count_expected_uploads(histograms: Records, uploads: Records, min_delay_ns: int) -> float:
     """Add a frame whose fastest datagram took min_delay_ns; return the weight of its delays."""
     faster_count = total_count = 0.0
@@ -107,7 +107,7 @@ def count_expected_uploads(histograms: Records, uploads: Records, min_delay_ns: 
     return weight
 
 
-@inline_kernel
+@internal_kernel
 def count_delay(histograms: Records, upload: Record, arrival_offset_ns: int, weight: float) -> None:
     """Add the delay of the first datagram of upload to arrive, which may be a repeat."""
     delay_bin = max((arrival_offset_ns - upload["send_offset_ns"]) // BIN_NS + 1, 1)

@@ -9,13 +9,13 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import kernel
-from polefuse.planner.capacity import pace_uploads
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
     RANK_BY_CONFIDENCE,
     encode_priority,
 )
+from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.parameters import GrantRules, SensorPrior, read_parameters
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.radio import RadioEstimate
@@ -24,7 +24,7 @@ from polefuse.planner.value import Records
 from polefuse.wire.plan import Plan, allocate_plan
 from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
 
-_QUERY_MASK: Final = -1
+_QUERY_MASK: Final = -1  # the summary reports on every unsent token
 # A pole keeps its repeat until its loss is below this fraction of full_repeat_loss.
 _REPEAT_HYSTERESIS: Final = 0.8
 # Send times are recomputed once the link's rate has changed by this fraction.
@@ -75,12 +75,12 @@ class FullGrants:
         self._granted_bytes = self._link_bytes = 0  # of _plan
 
     def update_plan(
-        self, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
+        self, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_], may_repeat: bool
     ) -> Plan:
         """Return the plan for at least min_budget_bytes: the same object while it is unchanged."""
-        radio = self._radio
+        radio, repeat_loss = self._radio, self._repeat_loss if may_repeat else np.inf
         has_changed = _update_copy_counts(
-            self._copy_counts, radio.links, is_reachable, radio.sector_loss, self._repeat_loss
+            self._copy_counts, radio.links, is_reachable, radio.sector_loss, repeat_loss
         )
         is_pacing_stale = abs(link_bytes - self._link_bytes) > _PACING_TOLERANCE * link_bytes
         if has_changed or is_pacing_stale or self._granted_bytes > budget_bytes:
@@ -98,6 +98,8 @@ class FullGrants:
         # times ignore repeats and missing poles, so that one pole's change leaves other rows equal.
         rows = self._layout.pole_intersection_rows
         expected_bytes = np.full(len(rows), self._byte_limit // 2)
-        pace_uploads(plan.send_offsets_ns, np.arange(len(rows)), rows, expected_bytes, link_bytes)
+        pace_uploads(
+            plan.send_offsets_ns, np.arange(len(rows)), rows, expected_bytes, link_bytes, 0
+        )
         add_repeats(plan, np.flatnonzero(self._copy_counts > 1), budget_bytes)
         return plan

@@ -1,22 +1,14 @@
 """Writes an allocation into a plan: named tokens, wildcards and each pole's predictions."""
 
-import math
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.jit import kernel
-from polefuse.planner.hints import (
-    DISTANCE_UNIT_M,
-    HINT_HEADER,
-    HINT_HEADER_BYTES,
-    PREDICTION,
-    PREDICTION_BYTES,
-    SPEED_UNIT_M_S,
-    encode_priority,
-)
+from polefuse.jit import internal_kernel, kernel
+from polefuse.planner.hints import HINT_HEADER, HINT_HEADER_BYTES, encode_priority
+from polefuse.planner.predictions import PREDICTION_BYTES, Prediction, encode_prediction
 from polefuse.planner.sightings import NO_TOKEN, claim_sighting
 from polefuse.planner.value import NOT_GRANTED, Record, Records, evaluate_next_rate
 from polefuse.wire.plan import MAX_HINT_BYTES, Plan
@@ -24,10 +16,20 @@ from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES
 
 # A pole may exceed its expected bytes by this factor if the budget is not needed elsewhere.
 MAX_HEADROOM_FACTOR: Final = 2
-MAX_PREDICTION_COUNT: Final = (MAX_HINT_BYTES - HINT_HEADER_BYTES) // PREDICTION_BYTES
-_HINT_END: Final = HINT_HEADER_BYTES + MAX_PREDICTION_COUNT * PREDICTION_BYTES
-_MAX_SIGMA: Final = 255
-_MAX_SPEED: Final = 127
+_RANGE_MARGIN_M: Final = 2.0  # for the error of a token's range
+_UNLISTED: Final = -1.0  # a gain
+MAX_PREDICTION_COUNT: Final = 94
+assert HINT_HEADER_BYTES + MAX_PREDICTION_COUNT * PREDICTION_BYTES <= MAX_HINT_BYTES
+
+
+class HintRules(NamedTuple):
+    """How a hint values the slots without a grant, and which of them it omits."""
+
+    rate_variance_m2: float
+    identity_fraction: float
+    min_detection_probability: float
+    novelty_range_m: float
+    min_distant_gain: float  # beyond novelty_range_m
 
 
 @kernel
@@ -60,25 +62,46 @@ def write_token_rates(
         plan.wildcard_rates[pole] = rates[int(rate_index_sum / granted_count + 0.5)]
 
 
-@kernel
-def _find_lowest_priority(predictions: Records) -> Record:
-    lowest = predictions[0]
-    for prediction in predictions:
-        if prediction["camera_priority"] < lowest["camera_priority"]:
-            lowest = prediction
-    return lowest
-
-
-@kernel
-def _describe_target(prediction: Record, pose: Record, target: Record) -> None:
+@internal_kernel
+def _encode_candidate(pose: Record, target: Record, candidate: Record, gain: float) -> int:
     east_m, north_m = target["x_m"] - pose["x_m"], target["y_m"] - pose["y_m"]
-    prediction["x"] = (pose["cosine"] * east_m + pose["sine"] * north_m) / DISTANCE_UNIT_M
-    prediction["y"] = (pose["cosine"] * north_m - pose["sine"] * east_m) / DISTANCE_UNIT_M
-    speed = east_m * target["vx_m_s"] + north_m * target["vy_m_s"]
-    speed /= math.sqrt(east_m**2 + north_m**2 + 1e-6) * SPEED_UNIT_M_S
-    prediction["radial_speed"] = round(min(max(speed, -_MAX_SPEED), _MAX_SPEED))
-    sigma_m = math.sqrt((target["covariance"][0] + target["covariance"][2]) / 2)
-    prediction["sigma"] = min(sigma_m / DISTANCE_UNIT_M, _MAX_SIGMA)
+    gain -= candidate["class_gain"] * candidate["camera_probability"]
+    return encode_prediction(
+        Prediction(
+            pose["cosine"] * east_m + pose["sine"] * north_m,
+            pose["cosine"] * north_m - pose["sine"] * east_m,
+            (east_m * target["vx_m_s"] + north_m * target["vy_m_s"]) / candidate["range_m"],
+            (target["covariance"][0] + target["covariance"][2]) / 2,
+            encode_priority(gain),
+            encode_priority(gain + candidate["class_gain"]),
+        )
+    )
+
+
+@internal_kernel
+def _replace_lowest(codes: NDArray[np.int64], code: int) -> None:
+    lowest = 0
+    for position in range(len(codes)):
+        if codes[position] < codes[lowest]:
+            lowest = position
+    codes[lowest] = max(codes[lowest], code)
+
+
+@internal_kernel
+def _evaluate_listing(
+    target: Record, candidate: Record, arrival_probability: float, rules: HintRules
+) -> float:
+    """Return the gain with which a hint lists candidate, or _UNLISTED."""
+    if candidate["rate_index"] != NOT_GRANTED:
+        return float(candidate["gain"])
+    if candidate["detection_probability"] < rules.min_detection_probability:
+        return _UNLISTED
+    variances_m2 = rules.rate_variance_m2, rules.rate_variance_m2
+    gain = evaluate_next_rate(
+        target, candidate, variances_m2, arrival_probability, rules.identity_fraction, np.inf
+    )
+    is_distant = candidate["range_m"] > rules.novelty_range_m + _RANGE_MARGIN_M
+    return _UNLISTED if is_distant and gain < rules.min_distant_gain else gain
 
 
 @kernel
@@ -89,11 +112,10 @@ def write_hints(
     candidates: Records,
     header_bytes: NDArray[np.uint8],
     poses: Records,
-    rate_variance_m2: float,
-    identity_fraction: float,
+    rules: HintRules,
 ) -> None:
-    """List each slot in an open sender's range, so that the pole can replace a missing token."""
-    variances_m2 = rate_variance_m2, rate_variance_m2
+    """List the slots that each open sender may see, so that it can replace a missing token."""
+    codes = np.empty(MAX_PREDICTION_COUNT, np.int64)
     for pole, sender in enumerate(senders):
         if not sender["is_open"]:
             continue
@@ -101,27 +123,22 @@ def write_hints(
             plan.hints[pole, offset] = header_bytes[offset]
         header = plan.hints[pole, :HINT_HEADER_BYTES].view(HINT_HEADER)[0]
         header["upload_priority"] = encode_priority(sender["value"])
-        predictions = plan.hints[pole, HINT_HEADER_BYTES:_HINT_END].view(PREDICTION)
         count = 0
         for index in range(sender["first_candidate"], sender["end_candidate"]):
             candidate = candidates[index]
-            target, gain = targets[candidate["target"]], float(candidate["gain"])
-            if candidate["rate_index"] == NOT_GRANTED:
-                probability = sender["arrival_probability"]
-                gain = evaluate_next_rate(
-                    target, candidate, variances_m2, probability, identity_fraction, np.inf
-                )
-            gain -= candidate["class_gain"] * candidate["camera_probability"]
-            priority = encode_priority(gain + candidate["class_gain"])
+            target = targets[candidate["target"]]
+            gain = _evaluate_listing(target, candidate, sender["arrival_probability"], rules)
+            if gain == _UNLISTED:
+                continue
+            code = _encode_candidate(poses[pole], target, candidate, gain)
             if count < MAX_PREDICTION_COUNT:
-                prediction = predictions[count]
-                count += 1
+                codes[count], count = code, count + 1
             else:
-                prediction = _find_lowest_priority(predictions)
-            if priority >= prediction["camera_priority"]:
-                _describe_target(prediction, poses[pole], target)
-                prediction["priority"] = encode_priority(gain)
-                prediction["camera_priority"] = priority
+                _replace_lowest(codes, code)
+        for row in range(count):
+            for byte in range(PREDICTION_BYTES):
+                offset = HINT_HEADER_BYTES + row * PREDICTION_BYTES + byte
+                plan.hints[pole, offset] = codes[row] >> 8 * byte
         plan.hint_lengths[pole] = HINT_HEADER_BYTES + count * PREDICTION_BYTES
 
 

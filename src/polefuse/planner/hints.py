@@ -29,19 +29,6 @@ HINT_HEADER: Final = np.dtype(
 )
 HINT_HEADER_BYTES: Final = HINT_HEADER.itemsize
 UNLIMITED_RANGE: Final = 255  # as max_range_m
-PREDICTION: Final = np.dtype(
-    [
-        ("x", "<i2"),  # pole-local, in DISTANCE_UNIT_M, at the capture time of the granted frame
-        ("y", "<i2"),
-        ("radial_speed", "i1"),  # in SPEED_UNIT_M_S, positive away from the pole
-        ("sigma", "u1"),  # per axis, in DISTANCE_UNIT_M
-        ("priority", "u1"),  # of this pole's token for the slot, given all other grants
-        ("camera_priority", "u1"),  # the same if the token includes a camera view
-    ]
-)
-PREDICTION_BYTES: Final = PREDICTION.itemsize
-DISTANCE_UNIT_M: Final = 0.02
-SPEED_UNIT_M_S: Final = 0.25
 
 # A summary starts with a prefix that depends on the ranking:
 # - RANK_BY_PREDICTIONS: the highest priority among the tokens that did not fit, or 0.

@@ -1,5 +1,6 @@
 """The `marginal` policy: the highest task-weighted gain per wire byte across the sector."""
 
+import math
 from typing import Final
 
 import numpy as np
@@ -16,13 +17,19 @@ from polefuse.planner.allocation import (
     allocate_bytes,
 )
 from polefuse.planner.candidates import build_candidates, build_geometry
-from polefuse.planner.grants import add_wildcards, write_hints, write_token_rates
+from polefuse.planner.grants import HintRules, add_wildcards, write_hints, write_token_rates
 from polefuse.planner.hints import (
     HINT_HEADER,
     RANK_BY_PREDICTIONS,
     encode_priority,
 )
-from polefuse.planner.parameters import GrantRules, LossWeights, SensorPrior, read_parameters
+from polefuse.planner.parameters import (
+    GrantRules,
+    LossWeights,
+    RankingWeights,
+    SensorPrior,
+    read_parameters,
+)
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.senders import build_senders, create_pole_histories, record_grants
@@ -34,6 +41,10 @@ from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_DATAGRAM_TOKEN_BYTE
 
 # A datagram's fixed cost, with a typical index code and summary.
 HEADER_BYTES: Final = DATAGRAM_OVERHEAD_BYTES + 10
+# If the budget does not bind, the bytes sent fall with about this root of their price.
+_PRICE_EXPONENT: Final = 2
+# Lower rates are granted once the budget is this many times below scarce_token_count.
+_LOW_RATE_SCARCITY: Final = 4
 
 
 def _select_rates(bundle: ModelBundle, rules: GrantRules) -> tuple[NDArray[np.int64], Records]:
@@ -52,11 +63,10 @@ def _select_rates(bundle: ModelBundle, rules: GrantRules) -> tuple[NDArray[np.in
     return rates, table
 
 
-def _build_hint_header(rules: GrantRules, max_range_m: int, min_rate: int) -> Records:
+def _build_hint_header(max_range_m: int) -> Records:
     header = np.zeros(1, HINT_HEADER)
     header["ranking"] = RANK_BY_PREDICTIONS
     header["max_range_m"] = max_range_m
-    header["min_priority"] = encode_priority(rules.min_gain_per_byte * min_rate)
     return header
 
 
@@ -64,12 +74,17 @@ class MarginalPolicy(Policy):
     """Plans from the slots alone, so that a new owner needs no state from the previous one."""
 
     def __init__(self, layout: SectorLayout, bundle: ModelBundle, slot_count: int) -> None:
-        self._layout = layout
+        self._layout, self._bundle = layout, bundle
         self._weights = read_parameters(LossWeights, bundle.planner_parameters)
         self._prior = read_parameters(SensorPrior, bundle.planner_parameters)
         self._rules = read_parameters(GrantRules, bundle.planner_parameters)
+        self._novelty_range_m = read_parameters(
+            RankingWeights, bundle.planner_parameters
+        ).novelty_range_m
         self._rates, self._rate_table = _select_rates(bundle, self._rules)
-        self._hint_header = _build_hint_header(self._rules, self._prior.max_range_m, self._rates[0])
+        self._min_rate = int(self._rates[0])
+        self._hint_bytes = _build_hint_header(self._prior.max_range_m).view(np.uint8)
+        self._scaled_rules, self._scale_factors = self._rules, (0.0, 0.0)
         self._geometry = build_geometry(layout, self._prior)
         self._sightings = create_sightings(slot_count, self._geometry.columns)
         self._pending = np.zeros((slot_count, PLAN_LEAD_FRAMES), PENDING)
@@ -78,8 +93,7 @@ class MarginalPolicy(Policy):
         self._gain_per_byte = MAX_GAIN_PER_BYTE
 
     def draft_plan(self, request: PlanRequest) -> tuple[Plan, NDArray[np.int64]]:
-        frame, rules = request.frame, self._scale_novelty(request.budget_bytes)
-        self._hint_header["novelty_priority"] = encode_priority(rules.novelty_value)
+        frame, rules = request.frame, self._scale_rules(request)
         targets, target_offsets, object_counts = build_targets(
             request.slots,
             self._layout.intersection_xy_m,
@@ -89,7 +103,13 @@ class MarginalPolicy(Policy):
             self._weights,
         )
         candidates, offsets = build_candidates(
-            self._geometry, targets, target_offsets, self._sightings, frame, self._prior
+            self._geometry,
+            request.arrival_probabilities,
+            targets,
+            target_offsets,
+            self._sightings,
+            frame,
+            self._prior,
         )
         senders, demands = build_senders(
             self._pole_histories,
@@ -117,7 +137,7 @@ class MarginalPolicy(Policy):
             key: value for key, value in self._requests.items() if key > frame - PLAN_LEAD_FRAMES
         } | {frame: (targets, candidates, offsets)}
         plan = self._write_plan(frame, senders, targets, candidates)
-        if self._gain_per_byte <= rules.min_gain_per_byte:
+        if self._gain_per_byte <= rules.min_gain_per_byte and request.upload_fraction == 1:
             gains = senders["value"] * (1 - request.arrival_probabilities) / (plan.byte_limits + 1)
             (poles,) = (gains > rules.protection_gain_per_byte).nonzero()
             add_repeats(plan, poles[(-gains[poles]).argsort(kind="stable")], request.budget_bytes)
@@ -145,11 +165,24 @@ class MarginalPolicy(Policy):
         if self._requests:
             self._record_tokens(frame, tracked_tokens, is_received, True, slots)
 
-    def _scale_novelty(self, budget_bytes: int) -> GrantRules:
-        rules, token_bytes = self._rules, int(self._rates[0])
-        scarce_bytes = rules.scarce_token_count * token_bytes * self._layout.intersection_count
-        factor = max(scarce_bytes / max(budget_bytes, 1), 1.0)
-        return rules._replace(novelty_value=factor * rules.novelty_value)
+    def _scale_rules(self, request: PlanRequest) -> GrantRules:
+        """Return the rules for the budget and the load of request, and put them in the hints."""
+        rules = self._rules
+        scarce_bytes = rules.scarce_token_count * self._min_rate * self._layout.intersection_count
+        factors = max(scarce_bytes / max(request.budget_bytes, 1), 1.0), request.upload_fraction
+        if factors != self._scale_factors:
+            self._scale_factors = factors
+            self._scaled_rules = rules = rules._replace(
+                novelty_value=factors[0] * rules.novelty_value,
+                min_gain_per_byte=rules.min_gain_per_byte / factors[1] ** _PRICE_EXPONENT,
+            )
+            if factors[0] > _LOW_RATE_SCARCITY:
+                rules = rules._replace(min_retained_information=rules.scarce_retained_information)
+            self._rates, self._rate_table = _select_rates(self._bundle, rules)
+            header = self._hint_bytes.view(HINT_HEADER)
+            header["novelty_priority"] = encode_priority(rules.novelty_value)
+            header["min_priority"] = encode_priority(rules.min_gain_per_byte * self._min_rate)
+        return self._scaled_rules
 
     def _record_tokens(
         self,
@@ -168,7 +201,14 @@ class MarginalPolicy(Policy):
         plan = allocate_plan(len(senders))
         allocation = plan, senders, targets, candidates
         write_token_rates(*allocation, self._rates, self._sightings, frame)
-        variance_m2, fraction = self._rate_table["variance_m2"][0], self._rules.identity_fraction
-        header_bytes = self._hint_header.view(np.uint8)
-        write_hints(*allocation, header_bytes, self._geometry.poses, variance_m2, fraction)
+        # The pole rescales priorities, so a slot far below a high price may still get a token.
+        distant_gain_per_byte = math.sqrt(self._gain_per_byte * self._rules.min_gain_per_byte)
+        hint_rules = HintRules(
+            float(self._rate_table["variance_m2"][0]),
+            self._rules.identity_fraction,
+            self._rules.min_hint_probability,
+            self._novelty_range_m,
+            distant_gain_per_byte * self._min_rate,
+        )
+        write_hints(*allocation, self._hint_bytes, self._geometry.poses, hint_rules)
         return plan

@@ -70,7 +70,7 @@ class SensorPrior(NamedTuple):
 class GrantRules(NamedTuple):
     """How values become grants."""
 
-    min_gain_per_byte: Positive = 1e-4  # budget is left unspent below it
+    min_gain_per_byte: Positive = 2e-4  # budget is left unspent below it
     identity_fraction: Fraction = 0.72  # of a slot's identity_loss that one token removes
     quantization_weight: NonNegative = 0.62  # on the position variance that a rate adds
     min_retained_information: Fraction = 0.7  # of the lowest rate that is granted
@@ -79,11 +79,14 @@ class GrantRules(NamedTuple):
     # Below this many tokens per intersection and frame, most objects have no slot, and
     # novelty_value grows in inverse proportion.
     scarce_token_count: NonNegative = 7.0
+    # At a quarter of that count, it replaces min_retained_information.
+    scarce_retained_information: Fraction = 0.5
     novelty_rate: NonNegative = 0.011  # such tokens per pole, frame and object of its intersection
     discovery_value: NonNegative = (
         0.0015  # of an upload, per object and squared frame since the last
     )
     abstain_value: NonNegative = 2.7  # of avoiding an abstain, per object
+    min_hint_probability: Fraction = 0.25  # of detecting a slot that a hint lists without a grant
     max_query_existence: Fraction = 0.9  # summaries report on the tokens of less certain slots
     protection_gain_per_byte: NonNegative = (
         1e-3  # an upload is repeated if the copy gains this much
@@ -108,6 +111,9 @@ class RankingWeights(NamedTuple):
     duplicate_weight: NonNegative = 0.5  # of a token whose prediction a closer token has taken
     long_duplicate_weight: NonNegative = 0.11  # the same, if the token may be of a bus or a truck
     long_log_likelihood: float = -1.2  # above which it may be
+    datagram_cost: NonNegative = 5.0  # of each datagram after the first, in tokens at min_priority
+    # Beyond it an unmatched token has no value, so a hint omits the slots that are not worth one.
+    novelty_range_m: Range = 60.0
     novelty_log_odds: float = -1.1  # that an unmatched token is real, before its objectness
 
 

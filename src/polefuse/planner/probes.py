@@ -12,8 +12,9 @@ from polefuse.wire.plan import Plan
 # Hellos are rare at small budgets, so a pole is probed at these ages of its silence.
 EARLY_PROBE_AGES: Final = (4, 15)
 MAX_EARLY_PROBE_BUDGET_FRACTION: Final = 0.1
-# If there is spare budget, a silent pole is also probed at this period.
+# It is also probed at this period, from spare budget and a reserved fraction.
 PROBE_PERIOD_FRAMES: Final = 5
+MAX_PERIODIC_PROBE_BUDGET_FRACTION: Final = 0.005
 
 
 @kernel
@@ -33,6 +34,12 @@ def select_probes(
                 poles[count], poles[early_count] = poles[early_count], pole
             count, early_count = count + 1, early_count + is_early
     return poles[:count], early_count
+
+
+def count_reserved_probes(count: int, early_count: int, affordable_count: int) -> int:
+    """Return how many of count probes precede all tokens, in a budget of affordable_count."""
+    early_count = min(early_count, int(MAX_EARLY_PROBE_BUDGET_FRACTION * affordable_count))
+    return min(count, early_count + int(MAX_PERIODIC_PROBE_BUDGET_FRACTION * affordable_count))
 
 
 def add_probes(plan: Plan, poles: NDArray[np.int64], rate: int, wire_bytes: int) -> None:

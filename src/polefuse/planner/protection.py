@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES, MILLISECOND_NS
+from polefuse.jit import kernel
 from polefuse.wire.plan import Plan
 from polefuse.wire.sizes import PROTECTION_REPEAT
 
@@ -13,11 +14,16 @@ from polefuse.wire.sizes import PROTECTION_REPEAT
 PROTECTION_DELAY_NS: Final = 35 * MILLISECOND_NS
 
 
+@kernel
 def add_repeats(plan: Plan, poles: NDArray[np.int64], budget_bytes: int) -> None:
     """Repeat the first datagram of poles, in their order, while budget_bytes allows."""
-    costs = np.minimum(plan.byte_limits[poles], MAX_DATAGRAM_WIRE_BYTES)
-    is_affordable = costs.cumsum() <= budget_bytes - plan.byte_limits.sum()
-    protected = poles[is_affordable]
-    plan.byte_limits[protected] += costs[is_affordable]
-    plan.protections[protected] = PROTECTION_REPEAT
-    plan.protection_delays_ns[protected] = PROTECTION_DELAY_NS
+    for byte_limit in plan.byte_limits:
+        budget_bytes -= byte_limit
+    for pole in poles:
+        repeat_bytes = min(plan.byte_limits[pole], MAX_DATAGRAM_WIRE_BYTES)
+        budget_bytes -= repeat_bytes
+        if budget_bytes < 0:
+            break
+        plan.byte_limits[pole] += repeat_bytes
+        plan.protections[pole] = PROTECTION_REPEAT
+        plan.protection_delays_ns[pole] = PROTECTION_DELAY_NS

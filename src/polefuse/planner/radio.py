@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, LATEST_CLOSE_NS
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.capacity import (
     CAPACITY,
     INITIAL_BASE_DELAY_NS,
@@ -74,7 +74,7 @@ def _add_arrivals(ring: _Ring, histograms: Records, frame: int, arrivals: Arriva
             closed["first_datagram_count"] += arrivals.ordinals[row] == 0
 
 
-@inline_kernel
+@internal_kernel
 def _open_frame(
     ring: _Ring,
     histograms: Records,

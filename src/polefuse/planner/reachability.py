@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
 
 # A pole is silent once ordinary loss explains its unanswered grants with less than this chance.
@@ -35,13 +35,13 @@ POLE_LINK: Final = np.dtype(
 )
 
 
-@inline_kernel
+@internal_kernel
 def record_answer(link: Record) -> None:
     """Record that the pole of link answered a grant, on time or late."""
     link["unanswered_count"], link["is_silent"] = 0, False
 
 
-@kernel
+@internal_kernel
 def update_losses(links: Records, uploads: Records, sector_loss: float) -> float:
     """Learn from the uploads of a frame that has just closed; return the new sector_loss."""
     sample_count = loss_count = 0
@@ -59,7 +59,7 @@ def update_losses(links: Records, uploads: Records, sector_loss: float) -> float
     return sector_loss + SECTOR_SMOOTHING * (max(frame_loss, MIN_LOSS) - sector_loss)
 
 
-@kernel
+@internal_kernel
 def update_silence(links: Records, uploads: Records, sector_loss: float, frame: int) -> None:
     """Count the unanswered grants of frame, and mark the poles that have too many."""
     silence_count = MIN_UNANSWERED_COUNT

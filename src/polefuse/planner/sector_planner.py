@@ -14,7 +14,7 @@ from polefuse.constants import (
     TOKENS_PER_POLE,
 )
 from polefuse.errors import InputError
-from polefuse.fusion.interface import Coverage, PoleHealth, SlotView
+from polefuse.fusion.interface import Coverage, SlotView
 from polefuse.planner.baselines import (
     BaselineSettings,
     EqualSharePolicy,
@@ -22,16 +22,17 @@ from polefuse.planner.baselines import (
     SectorTopKPolicy,
     load_settings_table,
 )
-from polefuse.planner.capacity import pace_uploads
 from polefuse.planner.full_grants import FullGrants
 from polefuse.planner.hints import get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.observations import Arrivals, FrameBatch
+from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.parameters import GrantRules, read_parameters
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
-from polefuse.planner.probes import MAX_EARLY_PROBE_BUDGET_FRACTION, add_probes, select_probes
+from polefuse.planner.probes import add_probes, count_reserved_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
+from polefuse.planner.thinning import select_uploading_poles
 from polefuse.planner.token_history import (
     Summaries,
     compute_query_masks,
@@ -64,7 +65,7 @@ class FusionState(Protocol):
     @property
     def slots(self) -> SlotView: ...
     @property
-    def pole_health(self) -> PoleHealth: ...
+    def pole_weights(self) -> NDArray[np.float32]: ...
     @property
     def newest_frame(self) -> int: ...
 
@@ -89,6 +90,7 @@ class SectorPlanner:
             policy = create_policy(policy, layout, bundle, len(fusion.slots.is_active))
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
+        self._intersection_count = layout.intersection_count
         self._rules = read_parameters(GrantRules, bundle.planner_parameters)
         self._probe_rate = int(bundle.rates[0])
         self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)
@@ -99,21 +101,42 @@ class SectorPlanner:
         self._is_choosing = True  # the newest plan came from the policy, which needs feedback
         self._decoded: tuple[FrameBatch, Summaries] | None = None
 
-    def plan_frame(self, frame: int, budget_bytes: int, is_reachable: NDArray[np.bool_]) -> Plan:
+    def plan_frame(
+        self,
+        frame: int,
+        budget_bytes: int,
+        is_reachable: NDArray[np.bool_],
+        upload_fraction: float = 1.0,
+    ) -> Plan:
         """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes.
 
-        The caller must not modify the plan, which may be returned again.
+        An upload_fraction below 1 asks for about that part of the usual poles and bytes. The caller
+        must not modify the plan, which may be returned again.
         """
+        if upload_fraction < 1:
+            is_reachable = select_uploading_poles(
+                self.radio.links,
+                is_reachable,
+                self._fusion.pole_weights,
+                self._intersection_count,
+                upload_fraction,
+                frame,
+            )
         link_bytes = self.radio.limit_budget(max(int(budget_bytes), 0))
         budget_bytes = int(ON_TIME_LINK_FRACTION * link_bytes)
         if self._full_grants and budget_bytes >= self._full_grants.min_budget_bytes:
             self._is_choosing = False
-            return self._full_grants.update_plan(budget_bytes, link_bytes, is_reachable)
+            # A busy server misses uploads by its own lag, and repeats would add to its load.
+            may_repeat = upload_fraction == 1
+            return self._full_grants.update_plan(budget_bytes, link_bytes, is_reachable, may_repeat)
         self._is_choosing = True
         probes, early_count = select_probes(self.radio.links, is_reachable, frame)
-        max_early_count = int(MAX_EARLY_PROBE_BUDGET_FRACTION * budget_bytes) // self._probe_bytes
-        reserved_bytes = min(early_count, max_early_count) * self._probe_bytes
-        plan = self._choose_tokens(frame, budget_bytes - reserved_bytes, link_bytes, is_reachable)
+        reserved_bytes = self._probe_bytes * count_reserved_probes(
+            len(probes), early_count, budget_bytes // self._probe_bytes
+        )
+        plan = self._choose_tokens(
+            frame, budget_bytes - reserved_bytes, link_bytes, is_reachable, upload_fraction
+        )
         if len(probes):
             probe_count = (budget_bytes - int(plan.byte_limits.sum())) // self._probe_bytes
             add_probes(plan, probes[:probe_count], self._probe_rate, self._probe_bytes)
@@ -170,15 +193,21 @@ class SectorPlanner:
         record_hellos(self.radio.links, pole_rows)
 
     def _choose_tokens(
-        self, frame: int, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
+        self,
+        frame: int,
+        budget_bytes: int,
+        link_bytes: int,
+        is_reachable: NDArray[np.bool_],
+        upload_fraction: float,
     ) -> Plan:
         radio, slots, tracked_tokens = self.radio, self._fusion.slots, self._tracked_tokens
         request = PlanRequest(
             frame,
             min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
-            budget_bytes,
+            int(upload_fraction * budget_bytes),
+            upload_fraction,
             compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable),
-            self._fusion.pole_health.weights,
+            self._fusion.pole_weights,
             slots,
             tracked_tokens,
             compute_query_masks(tracked_tokens, slots.existence, self._rules.max_query_existence),
@@ -188,7 +217,7 @@ class SectorPlanner:
         headers["query_mask"] = request.query_masks
         order = headers["upload_priority"].argsort(kind="stable")
         pace_uploads(
-            plan.send_offsets_ns, order, self._intersection_rows, expected_bytes, link_bytes
+            plan.send_offsets_ns, order, self._intersection_rows, expected_bytes, link_bytes, frame
         )
         return plan
 

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.candidates import NO_COLUMN
 from polefuse.planner.hints import decode_priority
 from polefuse.planner.value import Record, Records
@@ -36,7 +36,7 @@ def create_sightings(slot_count: int, columns: NDArray[np.int64]) -> Records:
     return sightings
 
 
-@kernel
+@internal_kernel
 def claim_sighting(sighting: Record, object_id: int, pole: int) -> None:
     """Reset sighting unless it already describes object_id and pole."""
     if sighting["object_id"] != object_id or sighting["pole"] != pole:
@@ -45,7 +45,7 @@ def claim_sighting(sighting: Record, object_id: int, pole: int) -> None:
         sighting["token_index"] = NO_TOKEN
 
 
-@kernel
+@internal_kernel
 def _record_observation(sighting: Record, frame: int, token_index: int) -> None:
     if frame >= sighting["observed_frame"]:
         sighting["observed_frame"], sighting["token_index"] = frame, token_index

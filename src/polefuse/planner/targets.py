@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, CYCLIST, FRAME_PERIOD_S, PEDESTRIAN, PLAN_LEAD_FRAMES
 from polefuse.fusion.interface import SlotView
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.parameters import LossWeights
 from polefuse.planner.value import TARGET, Record, Records, reset_loss_reduction
 
@@ -20,7 +20,7 @@ PENDING: Final = np.dtype(
 _RELEVANCE_HORIZON_S: Final = 1.0
 
 
-@kernel
+@internal_kernel
 def _predict_covariance(
     target: Record,
     covariance: NDArray[np.float32],
@@ -44,14 +44,14 @@ def _predict_covariance(
     return target["loss_weight"][0], target["loss_weight"][1], target["loss_weight"][2]
 
 
-@kernel
+@internal_kernel
 def _add_weighted_square(target: Record, xx: float, xy: float, yy: float, weight: float) -> None:
     target["loss_weight"][0] += weight * (xx * xx + xy * xy)
     target["loss_weight"][1] += weight * xy * (xx + yy)
     target["loss_weight"][2] += weight * (yy * yy + xy * xy)
 
 
-@kernel
+@internal_kernel
 def _weigh_target(
     target: Record, slots: SlotView, relevance: float, lead_s: float, weights: LossWeights
 ) -> None:
@@ -91,7 +91,7 @@ def _weigh_target(
     target["identity_loss"] = relevance * (existence_doubt + weights.hazard_token_value * conflict)
 
 
-@kernel
+@internal_kernel
 def _add_pending(target: Record, pending: Records, frame: int, discount: float) -> None:
     """Count the tokens that were granted for the frames before frame and are not fused yet."""
     target["miss_probability"] = 1

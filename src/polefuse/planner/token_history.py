@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT, Coverage
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
@@ -42,7 +42,7 @@ def create_tracked_tokens(pole_count: int) -> Records:
     return tracked
 
 
-@inline_kernel
+@internal_kernel
 def _decode_summary(
     summaries: Summaries, pole: int, header: Record, content: NDArray[np.uint8]
 ) -> None:

@@ -10,7 +10,7 @@ from typing import Any, Final, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 
 Record: TypeAlias = Any
 Records: TypeAlias = NDArray[Any]
@@ -45,6 +45,7 @@ CANDIDATE: Final = np.dtype(
         ("target", "i4"),
         ("column", "i2"),  # of the pole in the sighting table
         ("rate_index", "i2"),  # or NOT_GRANTED
+        ("range_m", "f4"),
         ("detection_probability", "f4"),
         ("camera_probability", "f4"),  # given that the pole detects the slot
         ("class_gain", "f4"),  # given that the camera does
@@ -57,7 +58,7 @@ CANDIDATE: Final = np.dtype(
 )
 
 
-@kernel
+@internal_kernel
 def _compute_loss_reduction(target: Record, added: Symmetric, miss_probability: float) -> float:
     arrival_probability = max(1 - miss_probability, 1e-6)
     j_xx = (target["information"][0] + added[0]) / arrival_probability
@@ -73,7 +74,7 @@ def _compute_loss_reduction(target: Record, added: Symmetric, miss_probability: 
     return float(arrival_probability * numerator / denominator)
 
 
-@kernel
+@internal_kernel
 def _compute_information(candidate: Record, added_variance_m2: float, scale: float) -> Symmetric:
     xx = candidate["covariance"][0] + added_variance_m2
     xy = float(candidate["covariance"][1])
@@ -82,7 +83,7 @@ def _compute_information(candidate: Record, added_variance_m2: float, scale: flo
     return yy * factor, -xy * factor, xx * factor
 
 
-@kernel
+@internal_kernel
 def reset_loss_reduction(target: Record) -> None:
     """Recompute loss_reduction from the target's information and miss_probability."""
     target["loss_reduction"] = _compute_loss_reduction(

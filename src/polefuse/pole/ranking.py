@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from polefuse.codec.measurements import Measurements
 from polefuse.constants import BUS, CAMERA, RADAR, TRUCK
-from polefuse.jit import kernel
-from polefuse.planner.hints import DISTANCE_UNIT_M, SPEED_UNIT_M_S, decode_priority
+from polefuse.jit import internal_kernel, kernel
+from polefuse.planner.hints import decode_priority
 from polefuse.planner.value import Record, Records
 
 _UNMATCHED: Final = -1
@@ -26,9 +26,9 @@ def _compute_distances(
     # Plain arrays let the inner loop vectorize.
     predicted = np.empty((3, len(predictions)))
     for column, prediction in enumerate(predictions):
-        predicted[0, column] = prediction["x"] * DISTANCE_UNIT_M
-        predicted[1, column] = prediction["y"] * DISTANCE_UNIT_M
-        predicted[2, column] = (prediction["sigma"] * DISTANCE_UNIT_M) ** 2
+        predicted[0, column] = prediction["x_m"]
+        predicted[1, column] = prediction["y_m"]
+        predicted[2, column] = prediction["variance_m2"]
     predicted_x_m, predicted_y_m, variances_m2 = predicted[0], predicted[1], predicted[2]
     distances = np.empty((len(positions_xy_m), len(predictions)))
     for row in range(len(positions_xy_m)):
@@ -69,7 +69,7 @@ def _match_mutually_nearest(distances: NDArray[np.float64], gate: float) -> NDAr
     return matches
 
 
-@kernel
+@internal_kernel
 def _find_nearest(distances: NDArray[np.float64], gate: float) -> int:
     nearest = _UNMATCHED
     for column, distance in enumerate(distances):
@@ -78,7 +78,7 @@ def _find_nearest(distances: NDArray[np.float64], gate: float) -> int:
     return nearest
 
 
-@kernel
+@internal_kernel
 def _read_value(prediction: Record, has_camera: bool) -> float:
     return decode_priority(prediction["camera_priority"] if has_camera else prediction["priority"])
 
@@ -93,7 +93,8 @@ def compute_token_values(
 ) -> NDArray[np.float64]:
     """Return each token's value, 0 without a position. weights has RankingWeights' fields."""
     covariances_m2 = measurements.position_covariance_m2
-    distances = _compute_distances(measurements.position_xy_m, covariances_m2, predictions)
+    positions_m = measurements.position_xy_m
+    distances = _compute_distances(positions_m, covariances_m2, predictions)
     matches = _match_mutually_nearest(distances, weights.match_gate)
     values = np.zeros(len(matches))
     for row, column in enumerate(matches):
@@ -105,10 +106,12 @@ def compute_token_values(
         if column != _UNMATCHED:
             value = _read_value(predictions[column], has_camera)
             speed_error = measurements.radial_speed_m_s[row]
-            speed_error -= predictions[column]["radial_speed"] * SPEED_UNIT_M_S
+            speed_error -= predictions[column]["radial_speed_m_s"]
             speed_innovation = has_radar * min(speed_error**2, _MAX_SPEED_ERROR_M_S**2)
             innovation = weights.innovation_weight * distances[row, column]
             value *= 1 + innovation + weights.speed_innovation_weight * speed_innovation
+        elif math.hypot(positions_m[row, 0], positions_m[row, 1]) > weights.novelty_range_m:
+            continue
         else:
             log_odds = weights.novelty_log_odds + measurements.objectness_log_ratio[row]
             value = novelty_value / (1 + math.exp(-log_odds))

@@ -10,12 +10,10 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.decoding import measure_tokens
 from polefuse.codec.tables import TablesReference
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
-    PREDICTION,
-    PREDICTION_BYTES,
     RANK_BY_CONFIDENCE,
     RANK_BY_PREDICTIONS,
     RANK_BY_SALIENCE,
@@ -27,11 +25,16 @@ from polefuse.planner.hints import (
     get_summary_prefix_bytes,
 )
 from polefuse.planner.parameters import RankingWeights, read_parameters
+from polefuse.planner.predictions import PREDICTION_BYTES, decode_predictions
 from polefuse.planner.value import Record, Records
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.ranking import compute_token_values
 from polefuse.wire.grant import Grant
-from polefuse.wire.sizes import MAX_SUMMARY_BYTES, compute_upload_wire_bytes
+from polefuse.wire.sizes import (
+    MAX_DATAGRAM_TOKEN_BYTES,
+    MAX_SUMMARY_BYTES,
+    compute_upload_wire_bytes,
+)
 
 # An index holds another candidate if its coarse location moves further than this between grants.
 _MAX_JUMP_M: Final = 6.0
@@ -83,7 +86,7 @@ def _track_candidates(
     return indices[:count]
 
 
-@kernel
+@internal_kernel
 def _compute_baseline_score(
     header: Record, state: Record, confidence: float, salience: float, is_named: bool
 ) -> float:
@@ -96,7 +99,7 @@ def _compute_baseline_score(
     return float(score * _PRECEDENCE_FACTOR if has_precedence else score)
 
 
-@kernel
+@internal_kernel
 def _sort_by_value(
     indices: NDArray[np.int64], values: NDArray[np.float64], min_value: float
 ) -> int:
@@ -113,7 +116,28 @@ def _sort_by_value(
     return count
 
 
-@kernel
+@internal_kernel
+def _count_profitable(
+    indices: NDArray[np.int64],
+    values: NDArray[np.float64],
+    token_rates: NDArray[np.uint16],
+    wildcard_rate: int,
+    token_cost: float,
+    datagram_cost: float,
+) -> int:
+    """Return how many of the ranked tokens give the most value after the cost of sending them."""
+    best_count, best_surplus, surplus, payload_bytes = 0, 0.0, 0.0, 0
+    for rank, index in enumerate(indices):
+        rate = token_rates[index] if token_rates[index] else wildcard_rate
+        surplus, payload_bytes = surplus + values[rank] - token_cost, payload_bytes + rate
+        if payload_bytes > MAX_DATAGRAM_TOKEN_BYTES:
+            surplus, payload_bytes = surplus - datagram_cost, rate
+        if surplus > best_surplus:
+            best_count, best_surplus = rank + 1, surplus
+    return best_count
+
+
+@internal_kernel
 def _write_summary_prefix(
     summary: NDArray[np.uint8],
     ranking: int,
@@ -186,7 +210,7 @@ def _select_tokens(
     indices = _track_candidates(states, salience, location_xy_m, header["max_range_m"], frame)
     measurements = measure_tokens(tables, token_bits, indices)
     if header["ranking"] == RANK_BY_PREDICTIONS:
-        predictions = hint[HINT_HEADER_BYTES:].view(PREDICTION)
+        predictions = decode_predictions(hint[HINT_HEADER_BYTES:])
         is_reported = np.empty(len(indices), np.bool_)
         for row, index in enumerate(indices):
             is_reported[row] = states[index]["is_reported"]
@@ -202,6 +226,11 @@ def _select_tokens(
                 header, states[index], confidence, salience[index], is_named
             )
     count = _sort_by_value(indices, values, min_value)
+    if min_value:
+        datagram_value = weights[0].datagram_cost * min_value
+        count = _count_profitable(
+            indices[:count], values, token_rates, limits[2], min_value, datagram_value
+        )
     return _fill_grant(header, states, indices[:count], values[:count], token_rates, limits, frame)
 
 

@@ -1,50 +1,55 @@
-"""Bit-packs the columns of a table of integers into 64-bit words: see journal/result-format.md.
+"""Bit-packs the columns of tables of integers into 64-bit words: see journal/result-format.md.
 
 A column starts with a base value, a narrow width and a wide width. If the widths are equal, each
 row is its value minus the base. Otherwise each row is one bit that selects the width, then the
 zigzag code of its value minus the base. Signed fields are biased to be unsigned.
 """
 
+from collections.abc import Sequence
 from typing import Any, Final
 
 import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 
-_FIELD: Final = np.dtype([("offset", "i8"), ("byte_count", "i8"), ("sign_bit", "i8")])
+_FIELD: Final = np.dtype(
+    [(name, "i8") for name in ("table", "row_bytes", "offset", "byte_count", "sign_bit")]
+)
 _WIDTH_BITS: Final = 6
+_WIDTH_MASK: Final = 2**_WIDTH_BITS - 1
+MIN_WORD_COUNT: Final = 2
 _MAX_FIELD_BYTES: Final = 4
 _MAX_WIDTH: Final = 8 * _MAX_FIELD_BYTES + 1
 _CENTRE_SAMPLE_COUNT: Final = 15
 
 
-def describe_fields(dtype: np.dtype[np.void]) -> NDArray[Any]:
-    """Return the layout of dtype, whose fields are unpadded integers of at most four bytes."""
-    fields, offset = [], 0
-    for name in dtype.names or ():
-        byte_count = dtype[name].itemsize
-        fields.append((offset, byte_count, (dtype[name].kind == "i") << 8 * byte_count - 1))
-        offset += byte_count
+def describe_fields(dtypes: Sequence[np.dtype[np.void]]) -> NDArray[Any]:
+    """Return the layout of tables of dtypes, whose fields are integers of at most four bytes."""
+    fields = []
+    for table, dtype in enumerate(dtypes):
+        for field_dtype, offset, *_ in (dtype.fields or {}).values():
+            sign_bit = (field_dtype.kind == "i") << 8 * field_dtype.itemsize - 1
+            fields.append((table, dtype.itemsize, offset, field_dtype.itemsize, sign_bit))
     return np.array(fields, _FIELD)
 
 
 def compute_max_word_count(content_bytes: int, field_count: int) -> int:
     """Return the words that suffice for tables with these totals of bytes and fields."""
-    return content_bytes // 8 + field_count + 2
+    return content_bytes // 8 + field_count + MIN_WORD_COUNT
 
 
-@kernel
+@internal_kernel
 def _write_bits(words: NDArray[np.uint64], position: int, value: int, width: int) -> int:
-    """Append value, which is below 2**width, to zeroed words; return the next bit position."""
+    """Append value, which is below 2**width, to words; return the next bit position."""
     shift = np.uint64(position & 63)
     words[position >> 6] |= np.uint64(value) << shift
     words[(position >> 6) + 1] = np.uint64(value) >> np.uint64(1) >> np.uint64(63) - shift
     return position + width
 
 
-@kernel
+@internal_kernel
 def _read_bits(words: NDArray[np.uint64], position: int, width: int) -> int:
     """Return the width bits at position. Any position stays within words."""
     index, shift = np.uint64(min(position >> 6, len(words) - 2)), np.uint64(position & 63)
@@ -54,17 +59,23 @@ def _read_bits(words: NDArray[np.uint64], position: int, width: int) -> int:
     return int(np.int64(bits)) & (1 << width) - 1
 
 
-@kernel
+@internal_kernel
 def _count_bits(value: int) -> int:
     return int(64 - leading_zeros(value))
 
 
-@kernel
+@internal_kernel
 def _encode_zigzag(value: int) -> int:
     return value << 1 ^ value >> 63
 
 
-@kernel
+@internal_kernel
+def _select_width(narrow: int, wide: int, is_wide: int) -> int:
+    # LLVM compiles a conditional or a product into a branch, which would often be mispredicted.
+    return (wide << 8 | narrow) >> 8 * is_wide & _WIDTH_MASK
+
+
+@internal_kernel
 def _estimate_median(values: NDArray[np.int64]) -> int:
     samples = values[:: len(values) // _CENTRE_SAMPLE_COUNT + 1]
     median, min_distance = 0, 1 << 62
@@ -77,8 +88,8 @@ def _estimate_median(values: NDArray[np.int64]) -> int:
     return median
 
 
-@kernel
-def _choose_code(values: NDArray[np.int64]) -> tuple[int, int, int]:
+@internal_kernel
+def _choose_code(values: NDArray[np.int64], counts: NDArray[np.int64]) -> tuple[int, int, int]:
     """Return the base, narrow width and wide width that give values the fewest bits."""
     lowest = highest = values[0]
     for row in range(len(values)):
@@ -87,7 +98,7 @@ def _choose_code(values: NDArray[np.int64]) -> tuple[int, int, int]:
     best, best_bit_count = (lowest, width, width), width * len(values)
     if width <= 1:
         return best
-    median, counts = _estimate_median(values), np.zeros(_MAX_WIDTH + 1, np.int64)
+    median, counts[:] = _estimate_median(values), 0
     for row in range(len(values)):
         counts[_count_bits(_encode_zigzag(values[row] - median))] += 1
     wide = _count_bits(_encode_zigzag(lowest - median) | _encode_zigzag(highest - median))
@@ -100,58 +111,104 @@ def _choose_code(values: NDArray[np.int64]) -> tuple[int, int, int]:
     return best
 
 
-@kernel
-def encode_table(
-    content: NDArray[np.uint8], fields: NDArray[Any], words: NDArray[np.uint64], position: int
-) -> int:
-    """Append the rows in content [row, byte] to zeroed words; return the next bit position."""
-    values = np.empty(len(content), np.int64)
-    for field in fields[: len(fields) if len(content) else 0]:
-        values[:] = field["sign_bit"]
-        for byte in range(field["byte_count"]):
-            plane = content[:, field["offset"] + byte]
-            for row in range(len(values)):
-                values[row] ^= np.int64(plane[row]) << 8 * byte
-        base, narrow, wide = _choose_code(values)
-        position = _write_bits(words, position, base, 8 * field["byte_count"])
-        position = _write_bits(words, position, wide << _WIDTH_BITS | narrow, 2 * _WIDTH_BITS)
-        if narrow == wide:
-            for row in range(len(values) if wide else 0):
-                position = _write_bits(words, position, values[row] - base, wide)
-            continue
+@internal_kernel
+def _read_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: Any) -> None:
+    row_bytes, offset, sign_bit = field["row_bytes"], field["offset"], field["sign_bit"]
+    for byte in range(field["byte_count"]):
         for row in range(len(values)):
-            code = _encode_zigzag(values[row] - base)
-            is_wide = int(code >> narrow > 0)
-            width = 1 + narrow + is_wide * (wide - narrow)
-            position = _write_bits(words, position, code << 1 | is_wide, width)
+            part = np.int64(content[np.uint64(row * row_bytes + offset + byte)]) << 8 * byte
+            values[row] = part ^ (values[row] if byte else sign_bit)
+
+
+@internal_kernel
+def _write_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: Any) -> None:
+    row_bytes, offset, sign_bit = field["row_bytes"], field["offset"], field["sign_bit"]
+    for byte in range(field["byte_count"]):
+        for row in range(len(values)):
+            content[np.uint64(row * row_bytes + offset + byte)] = (
+                values[row] ^ sign_bit
+            ) >> 8 * byte
+
+
+@internal_kernel
+def _encode_column(
+    values: NDArray[np.int64],
+    base_width: int,
+    words: NDArray[np.uint64],
+    position: int,
+    counts: NDArray[np.int64],
+) -> int:
+    base, narrow, wide = _choose_code(values, counts)
+    header = (wide << _WIDTH_BITS | narrow) << base_width | base
+    position = _write_bits(words, position, header, base_width + 2 * _WIDTH_BITS)
+    if narrow == wide:
+        for row in range(len(values) if wide else 0):
+            position = _write_bits(words, position, values[row] - base, wide)
+        return position
+    for row in range(len(values)):
+        code = _encode_zigzag(values[row] - base)
+        is_wide = int(code >> narrow > 0)
+        width = 1 + _select_width(narrow, wide, is_wide)
+        position = _write_bits(words, position, code << 1 | is_wide, width)
+    return position
+
+
+@internal_kernel
+def _decode_column(
+    values: NDArray[np.int64], base_width: int, words: NDArray[np.uint64], position: int
+) -> int:
+    header = _read_bits(words, position, base_width + 2 * _WIDTH_BITS)
+    narrow, wide = header >> base_width & _WIDTH_MASK, header >> base_width + _WIDTH_BITS
+    base, position = header & (1 << base_width) - 1, position + base_width + 2 * _WIDTH_BITS
+    if not wide:
+        values[:] = base
+    elif narrow == wide:
+        for row in range(len(values)):
+            values[row] = base + _read_bits(words, position, wide)
+            position += wide
+    else:
+        for row in range(len(values)):
+            bits = _read_bits(words, position, 1 + wide)
+            width = _select_width(narrow, wide, bits & 1)
+            code = bits >> 1 & (1 << width) - 1
+            values[row] = base + (code >> 1 ^ -(code & 1))
+            position += 1 + width
     return position
 
 
 @kernel
-def decode_table(
-    content: NDArray[np.uint8], fields: NDArray[Any], words: NDArray[np.uint64], position: int
+def encode_tables(
+    content: NDArray[np.uint8],
+    fields: NDArray[Any],
+    row_counts: tuple[int, ...],
+    words: NDArray[np.uint64],
 ) -> int:
-    """Fill content [row, byte] from the bit position in words; return the next position."""
-    values = np.empty(len(content), np.int64)
-    for field in fields[: len(fields) if len(content) else 0]:
-        base = _read_bits(words, position, 8 * field["byte_count"])
-        widths = _read_bits(words, position + 8 * field["byte_count"], 2 * _WIDTH_BITS)
-        wide, narrow = widths >> _WIDTH_BITS, widths & (1 << _WIDTH_BITS) - 1
-        position += 8 * field["byte_count"] + 2 * _WIDTH_BITS
-        values[:] = base
-        if narrow == wide:
-            for row in range(len(values) if wide else 0):
-                values[row] += _read_bits(words, position, wide)
-                position += wide
-        else:
-            for row in range(len(values)):
-                bits = _read_bits(words, position, 1 + wide)
-                width = narrow + (bits & 1) * (wide - narrow)
-                code = bits >> 1 & (1 << width) - 1
-                values[row] += code >> 1 ^ -(code & 1)
-                position += 1 + width
-        for byte in range(field["byte_count"]):
-            plane, sign_bit = content[:, field["offset"] + byte], field["sign_bit"]
-            for row in range(len(values)):
-                plane[row] = (values[row] ^ sign_bit) >> 8 * byte
-    return position
+    """Write the tables that are concatenated in content to words; return the words used."""
+    values, counts = np.empty(max(row_counts), np.int64), np.empty(_MAX_WIDTH + 1, np.int64)
+    words[0] = position = start = end = 0
+    for field in fields:
+        column = values[: row_counts[field["table"]]]
+        if field["offset"] == 0:
+            start, end = end, end + len(column) * field["row_bytes"]
+        if len(column):
+            _read_column(column, content[start:end], field)
+            position = _encode_column(column, 8 * field["byte_count"], words, position, counts)
+    return position // 64 + MIN_WORD_COUNT
+
+
+@kernel
+def decode_tables(
+    content: NDArray[np.uint8],
+    fields: NDArray[Any],
+    row_counts: tuple[int, ...],
+    words: NDArray[np.uint64],
+) -> None:
+    """Fill content with the first tables in words, whose sizes sum to its length."""
+    values, position, start, end = np.empty(max(row_counts), np.int64), 0, 0, 0
+    for field in fields:
+        column = values[: row_counts[field["table"]]]
+        if field["offset"] == 0:
+            start, end = end, end + len(column) * field["row_bytes"]
+        if len(column) and end <= len(content):
+            position = _decode_column(column, 8 * field["byte_count"], words, position)
+            _write_column(column, content[start:end], field)

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.results.rows import (
     HAZARD_ROW,
     OBJECT_ROW,
@@ -15,6 +15,7 @@ from polefuse.results.rows import (
     TOKEN_ROW,
     OutcomeRows,
     Rows,
+    cache_rows,
     decode_rows,
     encode_rows,
 )
@@ -35,18 +36,18 @@ _INT32_MAX = 2**31 - 1
 _SIGMA_STEPS_PER_M = 100 / SIGMA_STEP_CM
 
 
-@kernel
+@internal_kernel
 def _round_within(value: float, lowest: int, highest: int) -> int:
     """Round value and saturate it to [lowest, highest]. NaN becomes lowest."""
     return round(min(value, highest)) if value > lowest else lowest
 
 
-@kernel
+@internal_kernel
 def _round_hundredths(value: float) -> int:
     return _round_within(value * 100.0, -_INT16_MAX, _INT16_MAX)
 
 
-@kernel
+@internal_kernel
 def _quantize_objects(objects: ObjectTable, results: Rows, rows: Rows) -> int:
     """Fill rows and the results' object_count, skipping abstains. Return the row count."""
     row_count = 0
@@ -80,7 +81,7 @@ def _quantize_objects(objects: ObjectTable, results: Rows, rows: Rows) -> int:
     return row_count
 
 
-@kernel
+@internal_kernel
 def _quantize_hazards(hazards: HazardTable, results: Rows, rows: Rows) -> int:
     """Fill rows and the results' hazard_count, skipping abstains. Return the row count."""
     row_count = 0
@@ -101,7 +102,7 @@ def _quantize_hazards(hazards: HazardTable, results: Rows, rows: Rows) -> int:
     return row_count
 
 
-@kernel
+@internal_kernel
 def _group_tokens(tokens: TokenTable, results: Rows, poles: Rows, rows: Rows) -> tuple[int, int]:
     """Fill poles, rows and the results' pole_count, skipping abstains. Return both row counts."""
     pole_count = row_count = 0
@@ -123,6 +124,25 @@ def _group_tokens(tokens: TokenTable, results: Rows, poles: Rows, rows: Rows) ->
     return pole_count, row_count
 
 
+@kernel
+def _fill_rows(
+    columns: tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.int64]],
+    tables: tuple[ObjectTable, HazardTable, TokenTable],
+    rows: tuple[Rows, ...],
+) -> tuple[int, int, int, int]:
+    """Fill rows, in the order of ROW_DTYPES; return the row counts of all but the results."""
+    intersection_ids, abstain_reasons, evidence_ages_ms = columns
+    results, objects, hazards, poles, tokens = rows
+    for index, result in enumerate(results):
+        result["intersection"] = intersection_ids[index]
+        result["abstain_reason"] = abstain_reasons[index]
+        result["evidence_age_ms"] = min(evidence_ages_ms[index], _INT32_MAX)
+    object_count = _quantize_objects(tables[0], results, objects)
+    hazard_count = _quantize_hazards(tables[1], results, hazards)
+    pole_count, token_count = _group_tokens(tables[2], results, poles, tokens)
+    return object_count, hazard_count, pole_count, token_count
+
+
 def pack_outcome(outcome: SectorOutcome) -> bytes:
     """Return the stored form of outcome. An abstain keeps no objects, hazards or tokens."""
     results = np.zeros(len(outcome.intersection_ids), RESULT_ROW)
@@ -132,27 +152,27 @@ def pack_outcome(outcome: SectorOutcome) -> bytes:
                 f"{type(table).__name__}.offsets has length {len(table.offsets)}, "
                 f"expected {len(results) + 1}"
             )
-    results["intersection"] = outcome.intersection_ids
-    results["abstain_reason"] = outcome.abstain_reasons
-    results["evidence_age_ms"] = np.minimum(outcome.evidence_age_ms, _INT32_MAX)
     objects = np.zeros(outcome.objects.offsets[-1], OBJECT_ROW)
     hazards = np.zeros(outcome.hazards.offsets[-1], HAZARD_ROW)
     poles = np.zeros(outcome.tokens.offsets[-1], POLE_ROW)
     tokens = np.zeros(outcome.tokens.offsets[-1], TOKEN_ROW)
-    object_count = _quantize_objects(outcome.objects, results, objects)
-    hazard_count = _quantize_hazards(outcome.hazards, results, hazards)
-    pole_count, token_count = _group_tokens(outcome.tokens, results, poles, tokens)
-    return encode_rows(
-        OutcomeRows(
-            outcome.model_hash,
-            outcome.phase_ns,
-            results,
-            objects[:object_count],
-            hazards[:hazard_count],
-            poles[:pole_count],
-            tokens[:token_count],
-        )
+    object_count, hazard_count, pole_count, token_count = _fill_rows(
+        (outcome.intersection_ids, outcome.abstain_reasons, outcome.evidence_age_ms),
+        (outcome.objects, outcome.hazards, outcome.tokens),
+        (results, objects, hazards, poles, tokens),
     )
+    rows = OutcomeRows(
+        outcome.model_hash,
+        outcome.phase_ns,
+        results,
+        objects[:object_count],
+        hazards[:hazard_count],
+        poles[:pole_count],
+        tokens[:token_count],
+    )
+    packed = encode_rows(rows)
+    cache_rows(packed, rows)
+    return packed
 
 
 def pack_abstain(

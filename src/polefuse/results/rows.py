@@ -1,18 +1,20 @@
 """The stored outcome: a header, fixed-point rows with bit-packed columns, and a checksum."""
 
-import functools
 import struct
 import zlib
+from itertools import accumulate
+from operator import mul
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.results.column_code import (
+    MIN_WORD_COUNT,
     compute_max_word_count,
-    decode_table,
+    decode_tables,
     describe_fields,
-    encode_table,
+    encode_tables,
 )
 
 Rows = NDArray[Any]  # structured array
@@ -62,8 +64,8 @@ TOKEN_ROW: Final = np.dtype([("index_step", "u1"), ("rate", "<u2")])
 ROW_DTYPES: Final = (RESULT_ROW, OBJECT_ROW, HAZARD_ROW, POLE_ROW, TOKEN_ROW)
 # Results and hazards are stored first, so that a replica's status needs to decode nothing else.
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, POLE_ROW, TOKEN_ROW)
-_STORED_FIELDS: Final = tuple(map(describe_fields, _STORED_DTYPES))
-_FIELD_COUNT: Final = sum(map(len, _STORED_FIELDS))
+_STORED_FIELDS: Final = describe_fields(_STORED_DTYPES)
+_ROW_BYTES: Final = tuple(dtype.itemsize for dtype in _STORED_DTYPES)
 # Version, whether any row is not an abstain, length of the model hash, phase_ns, word count, and
 # one row count per entry of _STORED_DTYPES. Its size keeps the words aligned.
 _HEADER: Final = struct.Struct("<B?HII5I")
@@ -86,17 +88,15 @@ class OutcomeRows(NamedTuple):
 
 
 def encode_rows(rows: OutcomeRows) -> bytes:
-    """Return the stored form of rows, whose tables are contiguous."""
+    """Return the stored form of rows."""
     tables = rows.results, rows.hazards, rows.objects, rows.poles, rows.tokens
-    content_bytes = sum([table.nbytes for table in tables])
-    words, position = np.zeros(compute_max_word_count(content_bytes, _FIELD_COUNT), np.uint64), 0
-    for table, fields in zip(tables, _STORED_FIELDS, strict=True):
-        content = table.view(np.uint8).reshape(-1, table.itemsize)
-        position = encode_table(content, fields, words, position)
-    word_count, model_hash = position // 64 + 2, rows.model_hash.encode("ascii")
+    row_counts, model_hash = tuple(map(len, tables)), rows.model_hash.encode("ascii")
+    content = np.frombuffer(b"".join(map(np.ndarray.tobytes, tables)), np.uint8)
+    words = np.empty(compute_max_word_count(len(content), len(_STORED_FIELDS)), np.uint64)
+    word_count = encode_tables(content, _STORED_FIELDS, row_counts, words)
     has_result = 0 in rows.results["abstain_reason"].tobytes()
     header = _HEADER.pack(
-        FORMAT_VERSION, has_result, len(model_hash), rows.phase_ns, word_count, *map(len, tables)
+        FORMAT_VERSION, has_result, len(model_hash), rows.phase_ns, word_count, *row_counts
     )
     packed = header + words[:word_count].tobytes() + model_hash
     return packed + _CHECKSUM.pack(zlib.crc32(packed))
@@ -109,19 +109,21 @@ def has_any_result(packed: bytes) -> bool:
 
 def _decode_tables(packed: bytes, table_count: int) -> tuple[str, int, list[Rows]]:
     """Return the model hash, phase_ns and the first table_count stored tables."""
+    if len(packed) < _HEADER.size:
+        raise ValueError(f"outcome has {len(packed)} bytes, expected at least {_HEADER.size}")
     version, _, hash_length, phase_ns, word_count, *row_counts = _HEADER.unpack_from(packed)
     if version != FORMAT_VERSION:
         raise ValueError(f"outcome has format version {version}, expected {FORMAT_VERSION}")
-    if zlib.crc32(packed) != _CHECKSUM_RESIDUE:
-        raise ValueError(f"outcome of {len(packed)} bytes has a wrong checksum")
+    if zlib.crc32(packed) != _CHECKSUM_RESIDUE or word_count < MIN_WORD_COUNT:
+        raise ValueError(f"outcome of {len(packed)} bytes has a wrong checksum or word count")
     words = np.frombuffer(packed, np.uint64, word_count, _HEADER.size)
-    tables, position = [], 0
-    for dtype, fields, row_count in zip(
-        _STORED_DTYPES[:table_count], _STORED_FIELDS, row_counts, strict=False
-    ):
-        content = np.empty((row_count, dtype.itemsize), np.uint8)
-        position = decode_table(content, fields, words, position)
-        tables.append(np.ndarray(row_count, dtype, content))
+    *offsets, content_bytes = accumulate(map(mul, _ROW_BYTES[:table_count], row_counts), initial=0)
+    content = np.empty(content_bytes, np.uint8)
+    decode_tables(content, _STORED_FIELDS, tuple(row_counts), words)
+    tables: list[Rows] = [
+        np.ndarray(row_counts[index], _STORED_DTYPES[index], content, offset)
+        for index, offset in enumerate(offsets)
+    ]
     hash_start = _HEADER.size + words.nbytes
     return str(packed[hash_start : hash_start + hash_length], "ascii"), phase_ns, tables
 
@@ -131,10 +133,19 @@ def decode_results_and_hazards(packed: bytes) -> list[Rows]:
     return _decode_tables(packed, 2)[2]
 
 
-# A replica reads a decided outcome once for each format that its subscribers use.
-@functools.lru_cache(maxsize=1)
+_cached_rows: list[tuple[bytes, OutcomeRows]] = []
+
+
+def cache_rows(packed: bytes, rows: OutcomeRows) -> None:
+    """Let decode_rows(packed) return rows, so that a proposer need not decode its own outcome."""
+    _cached_rows[:] = [(packed, rows)]
+
+
 def decode_rows(packed: bytes) -> OutcomeRows:
     """Invert encode_rows. Callers share the arrays and must not modify them."""
+    for cached_packed, rows in _cached_rows:
+        if packed == cached_packed:
+            return rows
     model_hash, phase_ns, tables = _decode_tables(packed, len(_STORED_DTYPES))
     results, hazards, objects, poles, tokens = tables
     return OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)

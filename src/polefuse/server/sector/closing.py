@@ -4,10 +4,13 @@ import math
 from collections.abc import Mapping
 from typing import Final
 
+import numpy as np
+
 from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
 from polefuse.server.sector.batching import (
     BATCH_INTERVAL_NS,
     RELAY_DELAY_NS,
+    get_newest_batch_ns,
 )
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.pipeline import SectorPipeline
@@ -18,6 +21,8 @@ _RELAY_TIMEOUT_NS: Final = 15 * MILLISECOND_NS
 # Until this offset from capture, a frame waits for the decision of its predecessor, from which
 # its slots and evidence ages continue. Results are streamed in order, so waiting costs little.
 _PREDECESSOR_TIMEOUT_NS: Final = 120 * MILLISECOND_NS
+_LATEST_OFFSET_NS: Final = get_newest_batch_ns(LATEST_CLOSE_NS - RELAY_DELAY_NS, phase_ns=0)
+_MIN_COMPLETE_FRACTION: Final = 0.25
 assert _RELAY_TIMEOUT_NS < BATCH_INTERVAL_NS
 assert _PREDECESSOR_TIMEOUT_NS <= LATEST_CLOSE_NS
 
@@ -45,6 +50,9 @@ class CloseTimer:
         """Return whether the frame closes; otherwise advance its batch_ns, up to last_offset_ns."""
         collection, capture_ns = self.collection, self.collection.capture_ns
         offset_ns = collection.batch_ns - capture_ns
+        if last_offset_ns < _LATEST_OFFSET_NS and self._lacks_most_uploads():
+            # In a sector-wide delay spike, a takeover does less harm than a frame without tokens.
+            last_offset_ns = _LATEST_OFFSET_NS
         if time_ns >= capture_ns + last_offset_ns or collection.plan.is_shed:
             return True
         nominal_ns = offset_ns + RELAY_DELAY_NS
@@ -56,3 +64,9 @@ class CloseTimer:
             offset_ns += math.ceil(wait_ns / BATCH_INTERVAL_NS) * BATCH_INTERVAL_NS
             collection.batch_ns = capture_ns + min(offset_ns, last_offset_ns)
         return wait_ns <= 0
+
+    def _lacks_most_uploads(self) -> bool:
+        complete_count = np.count_nonzero(self.collection.find_complete_poles(self.plan))
+        return bool(
+            complete_count < _MIN_COMPLETE_FRACTION * np.count_nonzero(self.plan.byte_limits)
+        )

@@ -143,13 +143,18 @@ class SectorPipeline:
         return pack_abstain(self._bundle.hash, layout.phase_ns, layout.intersection_ids, reason)
 
     def plan_frame(
-        self, frame: int, budget_bytes: int, is_reachable: NDArray[np.bool_], hello_poles: set[int]
+        self,
+        frame: int,
+        budget_bytes: int,
+        is_reachable: NDArray[np.bool_],
+        hello_poles: set[int],
+        upload_fraction: float,
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
         if hello_poles:
             rows = [self._pole_rows[pole] for pole in hello_poles if pole in self._pole_rows]
             self._planner.observe_hellos(np.array(rows, np.int64))
-        return self._planner.plan_frame(frame, budget_bytes, is_reachable)
+        return self._planner.plan_frame(frame, budget_bytes, is_reachable, upload_fraction)
 
     def _resume_from_decided(self, frame: int) -> None:
         """Replace the state that another replica's outcomes have superseded."""
@@ -191,7 +196,7 @@ class SectorPipeline:
             self.upload_frames,
             frame,
             uploads.has_body,
-            self.fusion.pole_health.weights,
+            self.fusion.pole_weights,
             layout.pole_intersection_rows,
         ):
             ages_ms = self._outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids)

@@ -110,9 +110,12 @@ class PlanBuilder:
         self, frame: int, settings: SectorSettings, pipeline: SectorPipeline
     ) -> _PackedPlan:
         is_booted = self._sessions.find_booted_poles(pipeline.pole_ids)  # new after any new boot
-        budget_bytes = self.shedder.limit_budget(settings.compute_available_bytes(frame))
         plan = pipeline.plan_frame(
-            frame, budget_bytes, is_booted, self._sessions.take_hello_poles()
+            frame,
+            settings.compute_available_bytes(frame),
+            is_booted,
+            self._sessions.take_hello_poles(),
+            self.shedder.upload_fraction,
         )
         sources = plan, settings, is_booted
         if self._packed is None or any(map(operator.is_not, sources, self._packed.sources)):

@@ -122,8 +122,12 @@ class FrameProposer:
         collection.is_closed = True
         plans.receivers.observe_frame(collection)
         # An owner that is starved of uploads or of CPU time lets a peer try.
-        is_starved = (plans.receivers.is_starved or plans.shedder.is_at_onset) and not is_takeover
-        next_owner = self._replica.choose_next_owner(now, collection.frame, is_starved)
+        next_owner = self._replica.choose_next_owner(
+            now,
+            collection.frame,
+            plans.receivers.is_starved and not is_takeover,
+            plans.shedder.is_at_onset and not is_takeover,
+        )
         is_on_time = plans.shedder.can_fuse(time_ns - collection.capture_ns)
         is_overload = plans.shedder.is_shedding or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
@@ -131,6 +135,9 @@ class FrameProposer:
         if is_on_time and is_fusable:
             is_failover = is_takeover and not collection.has_arrivals
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
+            if plans.shedder.is_skipping:
+                # With skipped frames in the evidence window, one missing upload is an abstain.
+                reason = AbstainReason.OVERLOAD
             outcome = pipeline.fuse_frame(collection, closing.plan, reason)
         else:
             outcome = pipeline.build_abstain(

@@ -3,68 +3,96 @@
 from collections import deque
 from typing import Final, NamedTuple
 
-from polefuse.constants import DEADLINE_NS, FIRST_TAKEOVER_NS, FRAMES_PER_SECOND, MILLISECOND_NS
+from polefuse.constants import (
+    DEADLINE_NS,
+    FIRST_TAKEOVER_NS,
+    FRAMES_PER_SECOND,
+    MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
+)
 
 # A frame whose fusion would start after this offset from capture is an abstain.
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 # An overloaded worker must commit before a standby starts to fuse the same frame.
 _LATEST_OVERLOADED_FUSION_NS: Final = FIRST_TAKEOVER_NS - 20 * MILLISECOND_NS
 
-# A worker is overloaded while _OVERLOAD_BATCH_COUNT of its newest _BATCH_WINDOW batches started
-# _OVERLOAD_LAG_NS late, and decisions are late too. A pause delays only one batch, a takeover only
-# decisions, and a busy host that still meets its deadlines must not lose results.
-_ONSET_DECISION_NS: Final = DEADLINE_NS - 10 * MILLISECOND_NS
-_SHEDDING_DECISION_NS: Final = FIRST_TAKEOVER_NS - 10 * MILLISECOND_NS
-_OVERLOAD_LAG_NS: Final = 15 * MILLISECOND_NS
-_OVERLOAD_BATCH_COUNT: Final = 3
+# A worker lags while _LAGGING_BATCH_COUNT of its newest _BATCH_WINDOW batches started _LAG_NS late.
+# A pause delays only one batch, and a takeover only decisions.
+_LAG_NS: Final = 15 * MILLISECOND_NS
+_LAGGING_BATCH_COUNT: Final = 3
 _BATCH_WINDOW: Final = 6
+# By how long after capture the newest frame was decided, a lagging worker is busy, which only thins
+# the uploads, or overloaded, which also skips frames. The last limit applies once it sheds.
+_BUSY_DECISION_NS: Final = FIRST_TAKEOVER_NS
+_OVERLOAD_DECISION_NS: Final = DEADLINE_NS - 10 * MILLISECOND_NS
+_SHEDDING_DECISION_NS: Final = _LATEST_FUSION_NS
+# The backlog is the smaller lag of the newest two batches. It rises before decisions are late, so a
+# sector that sheds stops recovering at the first limit, and sheds more at the second.
+_HOLDING_BACKLOG_NS: Final = 40 * MILLISECOND_NS
+_OVERLOAD_BACKLOG_NS: Final = 100 * MILLISECOND_NS
 # A worker has spare time once this many consecutive batches have started within _IDLE_LAG_NS.
 _IDLE_BATCH_COUNT: Final = 15
 _IDLE_LAG_NS: Final = 12 * MILLISECOND_NS
 
-# The load fraction changes by one of these factors per frame. If an overload recurs within
-# _RECURRENCE_FRAMES, a busy worker recovers slowly from a margin below the level that caused it.
-_DECREASE_FACTOR: Final = 0.6
-_FAST_RECOVERY_FACTOR: Final = 1.15
-_SLOW_RECOVERY_FACTOR: Final = 1.005
-_RECURRENCE_FRAMES: Final = 10 * FRAMES_PER_SECOND
-# The load fraction scales the budget down to this value, and below it the frames that are granted.
-# A still tighter budget would cost the planner more time than it saves.
-_SKIPPING_FRACTION: Final = 0.3
+# The load fraction thins the uploads down to this value, and below it the frames that are granted.
+_SKIPPING_FRACTION: Final = 0.5
 _MIN_FRACTION: Final = _SKIPPING_FRACTION / 20
+_DECREASE_FACTOR: Final = 0.7
+# A decrease shows in the lag only after this many frames.
+_RESPONSE_FRAMES: Final = PLAN_LEAD_FRAMES + 1
+# Recovery per frame: fast with spare time, and otherwise faster with each frame since a decrease.
+_IDLE_RECOVERY_RATE: Final = 0.1
+_RECOVERY_RATE_PER_FRAME: Final = 0.0005
+# Thinning costs little accuracy, so it outlasts its cause.
+_THINNING_HOLD_FRAMES: Final = 3 * FRAMES_PER_SECOND
 
 
 class LoadLevel(NamedTuple):
     """How much of its load a sector carries. Plans pass it from one proposer to the next."""
 
     fraction: float = 1.0
-    slow_recovery_fraction: float = 1.0
-    overload_frame: int = 0  # of the newest decrease
+    decrease_frame: int = 0
+    busy_frame: int = 0  # the newest that a busy or overloaded worker planned
 
 
 class LoadShedder:
-    """While batches start late, plans fewer bytes, and then frames without any grants."""
+    """While batches start late, plans fewer poles and bytes, and then frames without grants."""
 
     def __init__(self) -> None:
         self.level = LoadLevel()
         self._is_late: deque[bool] = deque(maxlen=_BATCH_WINDOW)
-        self._decision_offset_ns = 0
+        self._decision_offset_ns = self._lag_ns = self._backlog_ns = 0
+        self._is_falling_behind = False
         self._idle_count = 0
         self._frame_credit = 0.0
 
     @property
-    def is_shedding(self) -> bool:
-        return self._is_overloaded or self.level.fraction < 1
+    def upload_fraction(self) -> float:
+        """The part of its usual uploads that a granted frame should have."""
+        return max(self.level.fraction, _SKIPPING_FRACTION)
 
     @property
-    def _is_overloaded(self) -> bool:
-        limit_ns = _SHEDDING_DECISION_NS if self.level.fraction < 1 else _ONSET_DECISION_NS
-        return self._decision_offset_ns > limit_ns and sum(self._is_late) >= _OVERLOAD_BATCH_COUNT
+    def is_shedding(self) -> bool:
+        return self.level.fraction < 1 or self._is_overloaded
+
+    @property
+    def is_skipping(self) -> bool:
+        """Whether some frames get no grants."""
+        return self.level.fraction < _SKIPPING_FRACTION
 
     @property
     def is_at_onset(self) -> bool:
         """Whether this worker is overloaded and the sector has not shed anything yet."""
         return self._is_overloaded and self.level.fraction == 1
+
+    @property
+    def _is_overloaded(self) -> bool:
+        return self._is_behind(
+            _SHEDDING_DECISION_NS if self.level.fraction < 1 else _OVERLOAD_DECISION_NS
+        )
+
+    def _is_behind(self, limit_ns: int) -> bool:
+        return self._decision_offset_ns > limit_ns and sum(self._is_late) >= _LAGGING_BATCH_COUNT
 
     def adopt_level(self, level: LoadLevel) -> None:
         """Continue from another proposer's level, unless this worker has long had spare time."""
@@ -72,26 +100,50 @@ class LoadShedder:
 
     def observe_lag(self, lag_ns: int) -> None:
         """Record how long after its deadline a batch started."""
-        self._is_late.append(lag_ns > _OVERLOAD_LAG_NS)
+        self._lag_ns, self._backlog_ns = lag_ns, min(lag_ns, self._lag_ns)
+        self._is_late.append(lag_ns > _LAG_NS)
         self._idle_count = self._idle_count + 1 if lag_ns < _IDLE_LAG_NS else 0
 
     def observe_decision(self, offset_ns: int) -> None:
         """Record how long after its capture the newest frame was decided."""
+        self._is_falling_behind = offset_ns > self._decision_offset_ns > DEADLINE_NS
         self._decision_offset_ns = offset_ns
 
     def update_level(self, frame: int) -> None:
         """Set level for the plan of frame."""
-        fraction, slow_fraction, overload_frame = self.level
-        if frame > overload_frame + _RECURRENCE_FRAMES:
-            slow_fraction = 1.0
-        elif self._is_overloaded and frame > overload_frame + _BATCH_WINDOW:
-            slow_fraction = min(fraction, _SKIPPING_FRACTION) * _DECREASE_FACTOR
-        if self._is_overloaded:
-            fraction, overload_frame = max(fraction * _DECREASE_FACTOR, _MIN_FRACTION), frame
+        previous, decrease_frame, busy_frame = self.level
+        is_busy = self._is_behind(_BUSY_DECISION_NS)
+        if previous == 1 and not is_busy:
+            return
+        if self._is_overloaded or self._backlog_ns > _OVERLOAD_BACKLOG_NS:
+            fraction = self._compute_overload_fraction(frame)
+        elif is_busy and previous >= _SKIPPING_FRACTION:
+            fraction = max(previous * _DECREASE_FACTOR, _SKIPPING_FRACTION)
+        elif self._backlog_ns > _HOLDING_BACKLOG_NS and not self.is_skipping:
+            fraction = previous
         else:
-            is_fast = fraction < slow_fraction or self._idle_count >= _IDLE_BATCH_COUNT
-            fraction *= _FAST_RECOVERY_FACTOR if is_fast else _SLOW_RECOVERY_FACTOR
-        self.level = LoadLevel(min(fraction, 1.0), slow_fraction, overload_frame)
+            fraction = self._compute_recovered_fraction(frame)
+        self.level = LoadLevel(
+            fraction,
+            frame if fraction < previous else decrease_frame,
+            frame if is_busy else busy_frame,
+        )
+
+    def _compute_overload_fraction(self, frame: int) -> float:
+        fraction, decrease_frame, _ = self.level
+        if fraction > _SKIPPING_FRACTION:
+            return _SKIPPING_FRACTION
+        if frame >= decrease_frame + _RESPONSE_FRAMES or self._is_falling_behind:
+            return max(fraction * _DECREASE_FACTOR, _MIN_FRACTION)
+        return fraction
+
+    def _compute_recovered_fraction(self, frame: int) -> float:
+        fraction, decrease_frame, busy_frame = self.level
+        rate = _IDLE_RECOVERY_RATE
+        if self._idle_count < _IDLE_BATCH_COUNT:
+            rate = min(_RECOVERY_RATE_PER_FRAME * max(frame - decrease_frame, 0), rate)
+        is_held = frame < busy_frame + _THINNING_HOLD_FRAMES
+        return min(fraction * (1 + rate), max(fraction, _SKIPPING_FRACTION) if is_held else 1.0)
 
     def can_fuse(self, offset_ns: int) -> bool:
         """Return whether there is time to fuse and plan, at offset_ns after a frame's capture."""
@@ -105,7 +157,3 @@ class LoadShedder:
         is_admitted = self._frame_credit >= 1
         self._frame_credit -= is_admitted
         return is_admitted
-
-    def limit_budget(self, budget_bytes: int) -> int:
-        """Return the part of budget_bytes that the worker can process."""
-        return int(budget_bytes * max(self.level.fraction, _SKIPPING_FRACTION))

@@ -39,8 +39,8 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
     outcomes = DecidedOutcomes()
     pipeline = SectorPipeline(layout, bundle, policy, outcomes, SectorCounters())
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
-        pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set())
-        plan = pipeline.plan_frame(frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1})
+        pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), 0.5)
+        plan = pipeline.plan_frame(frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, 1.0)
         plan = unpack_grants(pack_grants(plan), layout.pole_count)
         frame_plan = FramePlan(bundle.hash, (0,), 0)
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
