@@ -9,19 +9,26 @@ from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.upload import select_receiver
 
-# A path has failed once this many consecutive uploads through it were lost.
+# A receiver has failed once it has delivered none of this many uploads, in this many frames.
+# A single frame can miss its relay because either worker stalled.
 _FAILURE_LOSS_COUNT: Final = 6
+_FAILURE_FRAME_COUNT: Final = 2
+# A delivery cancels the losses that are at least this old.
+_LOSS_MEMORY_FRAMES: Final = 3
 _EXCLUSION_FRAMES: Final = 2 * FRAMES_PER_SECOND
 # With fewer poles uploading, the loss of one of two receivers would leave intersections blind.
 _PAIR_GRANTED_FRACTION: Final = 0.7
 
 
 class ReceiverMonitor:
-    """Tracks, from the frames that this replica proposes, which receivers deliver uploads."""
+    """Tracks, from the frames that this replica proposes, which receivers deliver uploads.
+
+    A receiver whose relays are merely late is excluded only while the other two are in use.
+    """
 
     def __init__(self, node: int) -> None:
         self._node = node
-        self._loss_counts: Counter[int] = Counter()
+        self._loss_counts: dict[int, dict[int, int]] = {}  # by node, then frame
         self._starved_count = 0
         self._excluded_frames: dict[int, int] = {}  # by node
 
@@ -41,25 +48,33 @@ class ReceiverMonitor:
         delivering = collection.relaying_nodes | (
             {self._node} if collection.direct_entries else set()
         )
-        for node in delivering:
-            self._loss_counts[node] = self._starved_count = 0
+        for node in delivering.intersection(self._loss_counts):
+            entries = self._loss_counts.pop(node).items()
+            if recent := {key: item for key, item in entries if frame - key < _LOSS_MEMORY_FRAMES}:
+                self._loss_counts[node] = recent
+        if delivering:
+            self._starved_count = 0
         if delivering.issuperset(receivers):
             return
-        for pole_row in chain.from_iterable(grants.by_row for grants in collection.grant_sets):
-            node = select_receiver(receivers, frame, pole_row, ordinal=0)
-            if not delivering:
-                self._starved_count += 1
-            elif node not in delivering:
-                self._loss_counts[node] += 1
-                if self._loss_counts[node] >= _FAILURE_LOSS_COUNT:
-                    self._excluded_frames[node] = frame
-        if self.is_starved:
-            self._excluded_frames.clear()
+        rows = chain.from_iterable(grants.by_row for grants in collection.grant_sets)
+        counts = Counter(select_receiver(receivers, frame, row, ordinal=0) for row in rows)
+        if delivering:
+            for node in counts.keys() - delivering:
+                self._count_losses(collection, node, counts[node])
+        else:
+            self._starved_count += counts.total()
+            if self.is_starved:
+                self._excluded_frames.clear()
+
+    def observe_uploads(self, node: int) -> None:
+        """Record that node has relayed uploads, on time or not."""
+        if self._excluded_frames and self._excluded_frames.keys() != {node}:
+            self._readmit_node(node)
 
     def observe_hello(self, node: int, frame: int) -> None:
         """Readmit node, which has received a hello and reached this replica with it."""
         if frame >= self._excluded_frames.get(node, frame) + _EXCLUSION_FRAMES:
-            del self._excluded_frames[node], self._loss_counts[node]
+            self._readmit_node(node)
 
     def adopt_exclusions(self, frame: int, excluded_nodes: tuple[int, ...]) -> None:
         """Continue from the choice of the replica that planned frame."""
@@ -77,3 +92,19 @@ class ReceiverMonitor:
         if settings.routing == "pair" and is_redundant and len(nodes) == REPLICA_COUNT:
             return nodes[:2] if owner_node != nodes[-1] else (nodes[0], owner_node)
         return nodes or settings.members
+
+    def _count_losses(self, collection: FrameCollection, node: int, loss_count: int) -> None:
+        counts = self._loss_counts.setdefault(node, {})
+        counts[collection.frame] = loss_count
+        is_taken_over = collection.owner_node == node != self._node
+        is_lasting = is_taken_over or len(counts) >= _FAILURE_FRAME_COUNT
+        if is_lasting and sum(counts.values()) >= _FAILURE_LOSS_COUNT:
+            # A peer may have excluded this replica as late, which it cannot be for its own frames.
+            self._excluded_frames.pop(self._node, None)
+            if node not in self._excluded_frames:
+                self._loss_counts = {node: counts}  # the others' may be of late uploads
+            self._excluded_frames[node] = collection.frame
+
+    def _readmit_node(self, node: int) -> None:
+        self._excluded_frames.pop(node, None)
+        self._loss_counts.pop(node, None)

@@ -207,6 +207,8 @@ class SectorReplica:
             self._counters.drop_counts[DropReason.MALFORMED] += 1
             return
         self._ingest.receive_relay(time_ns, node, message)
+        if any(message.logs.values()):
+            self._plans.receivers.observe_uploads(node)
         if message.hellos:
             self._plans.receivers.observe_hello(node, message.hellos[-1].frame)
         if message.requested_batches_ns:
