@@ -28,6 +28,8 @@ _TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=3)
 _ROUTE_TIMEOUT = aiohttp.ClientTimeout(total=0.5)
 _ROUTE_POLL_INTERVAL_S = 1
 _BLOCKED_POLL_INTERVAL_S = 0.02
+# A subscriber has a second to catch up. It pauses after each message during the first part.
+_PACED_BACKLOG_NS, _BACKLOG_PAUSE_S = 400 * MILLISECOND_NS, 0.003
 _LAG_PROBE_INTERVAL_NS = 10 * MILLISECOND_NS
 _BATCH_DELIVERY_COUNT = 256
 
@@ -114,11 +116,11 @@ class _SectorSubscribers:
     async def _receive_stream(
         self, response: aiohttp.ClientResponse, intersection: int, node: int
     ) -> None:
-        caught_up_ns = 0
+        blocked_ns = 0
         async for message in self._format.iterate_messages(response.content.iter_any()):
             while self._is_blocked(intersection, node, received_ns := self._read_time_ns()):
                 await asyncio.sleep(_BLOCKED_POLL_INTERVAL_S)
-                caught_up_ns = received_ns + SECOND_NS
+                blocked_ns = received_ns
             # Equal copies become one object, which the queue serializes once.
             if message != self._latest_messages[intersection]:
                 self._latest_messages[intersection] = message
@@ -126,9 +128,9 @@ class _SectorSubscribers:
             self._deliveries.append(delivery)
             if len(self._deliveries) >= _BATCH_DELIVERY_COUNT:
                 self.submit_deliveries()
-            if received_ns < caught_up_ns:
+            if (resumed_ns := received_ns - blocked_ns) < SECOND_NS:
                 # Reading a backlog at once would delay the other subscribers in this process.
-                await asyncio.sleep(0)
+                await asyncio.sleep(_BACKLOG_PAUSE_S if resumed_ns < _PACED_BACKLOG_NS else 0)
 
     def _is_blocked(self, intersection: int, node: int, now_ns: int) -> bool:
         is_unreachable = self._fault_board.get_faults(node).drops_to_subscribers
