@@ -5,6 +5,7 @@
 The first call records a short Bolinas run and repeats its outcomes to fill DIRECTORY with about
 5 GB of history, which the three replicas share by hard links. Each case evicts that history from
 the page cache and runs under full Bolinas load. Every hundredth reread is compared byte for byte.
+Requests for /healthz show how much of the latency is the client's and the event loop's.
 """
 
 import asyncio
@@ -59,7 +60,7 @@ class Benchmark:
         self.site = self.directory.load_site()
         self.samples = pickle.loads((path / "samples.pickle").read_bytes())
         self.frames = range(self.site.first_frame, self.site.first_frame + STORED_FRAME_COUNT)
-        self.latencies_s, self.line_count = [], 0
+        self.latencies_s, self.probe_latencies_s, self.line_count = [], [], 0
 
     def create_history(self):
         options = ["--site", self.directory.path, "--servers", SERVERS]
@@ -140,6 +141,14 @@ class Benchmark:
                 assert body == render_result(outcome, frame, intersection)
             await asyncio.sleep(random.uniform(0, 2 * mean_pause_s))
 
+    async def probe_health(self, session):
+        while True:
+            url, start_s = self.choose_replica()[1], time.perf_counter()
+            async with session.get(f"{url}/healthz") as reply:
+                await reply.read()
+            self.probe_latencies_s.append(time.perf_counter() - start_s)
+            await asyncio.sleep(random.uniform(0, 0.2))
+
     async def download_history(self, session):
         sector, url = self.choose_replica()
         query = f"first_frame={random.choice(self.frames[:-20_000])}&last_frame={self.frames[-1]}"
@@ -159,7 +168,8 @@ class Benchmark:
 
     def create_readers(self, case, session):
         if case == "rereads":
-            return [self.reread_results(session, 0.1) for _ in range(50)]
+            probes = [self.probe_health(session) for _ in range(5)]
+            return probes + [self.reread_results(session, 0.1) for _ in range(50)]
         if case == "saturating-rereads":
             return [self.reread_results(session, 0) for _ in range(256)]
         if case == "history":
@@ -188,7 +198,7 @@ class Benchmark:
                 await self.wait_for_results(session)
                 tasks = list(map(group.create_task, self.create_readers(case, session)))
                 await asyncio.sleep(3)
-                self.latencies_s, self.line_count = [], 0
+                self.latencies_s, self.probe_latencies_s, self.line_count = [], [], 0
                 await asyncio.sleep(DURATION_S)
                 for task in tasks:
                     task.cancel()
@@ -196,9 +206,10 @@ class Benchmark:
         keys = ("accuracy", "deadline_miss_count", "server_cpu_ms_per_result", "latency_ms")
         print(case, f"(exit status {load.returncode})", {key: report[key] for key in keys})
         print(f"  {(len(self.latencies_s) + self.line_count) / DURATION_S:.0f} results/s read")
-        if self.latencies_s:
-            percentiles_ms = 1000 * np.percentile(self.latencies_s, [50, 99, 100])
-            print("  reread p50 {:.1f}, p99 {:.1f}, max {:.1f} ms".format(*percentiles_ms))
+        for name, values_s in (("reread", self.latencies_s), ("/healthz", self.probe_latencies_s)):
+            if values_s:
+                percentiles_ms = 1000 * np.percentile(values_s, [50, 99, 100])
+                print("  {} p50 {:.1f}, p99 {:.1f}, max {:.1f} ms".format(name, *percentiles_ms))
 
     async def wait_for_results(self, session):
         """Return when the load generator's warm-up has begun."""
