@@ -26,7 +26,7 @@ from polefuse.constants import (
 from polefuse.evaluation.scoring import ScoreCounts, allocate_counts, count_matches
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.close_rule import TARGET_CLOSE_NS
-from polefuse.planner.observations import Arrivals, FrameBatch
+from polefuse.planner.observations import FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import Selection, TokenSelector
@@ -36,6 +36,7 @@ from polefuse.simulation.radio.link import SectorRadio
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.wire.grant import Grant, get_grant
 from polefuse.wire.plan import Plan, allocate_plan
+from polefuse.wire.reassembly import Arrivals
 from polefuse.wire.sizes import (
     MAX_DATA_DATAGRAMS,
     MAX_DATAGRAM_TOKEN_BYTES,

@@ -60,6 +60,15 @@ def test_granted_pole_reaches_every_replica_and_samples_the_clock_every_six_seco
     assert len(sent) - len(list_uploads(cluster, 0)) == (2 if routing == "owner" else 1)
 
 
+@pytest.mark.parametrize("dead_node", [0, 1, 2])
+def test_hellos_are_still_answered_while_a_replica_is_dead(dead_node):
+    cluster = start_cluster()
+    del cluster.replicas[dead_node]
+    cluster.run_frames(150)
+    oldest_reply_ns = min(agent.reply_monotonic_ns for agent in cluster.agents.values())
+    assert cluster.read_clocks().monotonic_ns - oldest_reply_ns < 9 * SECOND_NS
+
+
 @pytest.mark.parametrize(("arrival_ms", "is_spent"), [(10, True), (110, True), (125, False)])
 def test_grant_that_arrives_after_capture_is_usable_until_the_latest_close(arrival_ms, is_spent):
     cluster, sealer = start_cluster(), DownlinkSealer(0)

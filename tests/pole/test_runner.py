@@ -25,7 +25,13 @@ from polefuse.wire.downlink import (
 from polefuse.wire.grant import pack_grants
 from polefuse.wire.hello import parse_hello, verify_hello
 from polefuse.wire.plan import allocate_plan
-from polefuse.wire.upload import encode_destination, open_upload, parse_upload_header
+from polefuse.wire.upload import (
+    encode_destination,
+    encode_nonce_prefix,
+    get_frame_residue,
+    open_upload,
+    resolve_frame,
+)
 
 KEY, POLE, TOKEN_INDEX = PoleKey(bytes(range(16))), 7, 9
 TIMEOUT_S = 600  # includes compiling the kernels
@@ -58,7 +64,7 @@ class MockReplica:
             hello = parse_hello(datagram)
         plan, now_ns = allocate_plan(1), time.time_ns()
         plan.byte_limits[0], plan.token_rates[0, TOKEN_INDEX] = 400, 256
-        grant = GrantRecord(hello.frame + 1, 15, 0, (receiver.node,), pack_grants(plan)[0])
+        grant = GrantRecord(hello.frame + 1, 15, 0, (receiver.node,), pack_grants(plan, [0])[0])
         reply = HelloReply(hello.frame, now_ns, now_ns, bundle_hash, 2, (receiver,))
         for datagram_type, content in [(HELLO_REPLY_TYPE, reply), (GRANT_TYPE, [grant])]:
             body = encode_downlink_body(content)
@@ -98,9 +104,9 @@ def test_pole_uploads_to_announced_replica_and_saves_its_address(tmp_path, repli
     boot_id = replicas[0].answer_hello(load_bundle("compact").hash, replicas[1].address)
     while parse_hello(datagram := replicas[1].socket.recv(2048, socket.MSG_PEEK)):
         replicas[1].answer_hello(load_bundle("compact").hash, replicas[1].address)
-    frame, _, _, header = parse_upload_header(datagram, time.time_ns() // FRAME_PERIOD_NS)
+    frame = resolve_frame(get_frame_residue(datagram), time.time_ns() // FRAME_PERIOD_NS)
     cipher = KEY.derive_upload_cipher(boot_id)
-    body = open_upload(cipher, datagram, frame, header, encode_destination(1))
+    body = open_upload(cipher, datagram, encode_nonce_prefix(frame), encode_destination(1))
     assert body.startswith(bytes([1, TOKEN_INDEX]) + np.full(128, 0.5, np.float16).tobytes())
     deadline_s = time.monotonic() + 30
     while load_pole_file(tmp_path / "pole.toml").replicas != (replicas[1].address,):

@@ -62,10 +62,10 @@ def test_tokens_are_recovered_in_any_arrival_order(protection, lost_positions, e
 def test_authentic_uploads_with_arbitrary_content_yield_no_tokens(uploads):
     batch = collect_uploads(uploads)
     assert len(batch.rates) == 0
-    assert batch.arrivals.shape[1] == len({upload[1] for upload in uploads})
+    assert len(batch.arrivals.ordinals) == len({upload[1] for upload in uploads})
 
 
 @pytest.mark.parametrize(("pole_row", "end"), [(1, None), (0, -1), (0, 5)])
 def test_log_ends_before_an_entry_that_is_out_of_range_or_truncated(pole_row, end):
     invalid_entry = pack_log_entry((pole_row, 1, True, b"\0"))[:end]
-    assert collect_uploads([(0, 0, True, b"\0")], invalid_entry).arrivals.shape[1] == 1
+    assert collect_uploads([(0, 0, True, b"\0")], invalid_entry).arrivals.ordinals.tolist() == [0]

@@ -6,7 +6,7 @@ from random import Random
 import pytest
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
-from polefuse.server.sector.frame_plan import GrantSet, PoleGrant, encode_grant_set
+from polefuse.server.sector.frame_plan import GrantSet, encode_plan_part
 from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
 from tests.sector.cluster import Cluster
 
@@ -14,6 +14,7 @@ from tests.sector.cluster import Cluster
 def play_proposers(settings, known_probability, unknown_is_empty=False):
     """Return each frame's grants, as rows and byte limits, if every plan has a new proposer."""
     random, contents, grants = Random(1), {}, defaultdict(list)
+    all_rows = set(range(len(settings.pole_ids)))
     for frame in range(300):
         ledger = GrantLedger()
         for decided_frame, content in list(contents.items())[-2 * GRANT_WINDOW_FRAMES :]:
@@ -24,11 +25,13 @@ def play_proposers(settings, known_probability, unknown_is_empty=False):
         share_bytes = settings.pole_share_bytes
         choices = [1, share_bytes, share_bytes, share_bytes + 1, 3 * share_bytes]
         limits = random.choices(choices, k=len(settings.pole_ids))
-        frame_rows = ledger.select_frame_rows(frame, settings, set(range(len(limits))), limits)
+        frame_rows = ledger.select_frame_rows(frame, settings, all_rows, limits)
         grants[frame] += [(row, limits[row]) for row in frame_rows]
-        rows = select_window_rows(frame, settings, limits) if random.random() < 0.7 else []
-        by_row = dict.fromkeys(rows, PoleGrant(1, 1, b""))
-        contents[frame] = encode_grant_set(GrantSet(by_row, sum(limits[row] for row in rows)))
+        rows = (
+            select_window_rows(frame, settings, all_rows, limits) if random.random() < 0.7 else []
+        )
+        total_bytes = sum(limits[row] for row in rows)
+        contents[frame] = encode_plan_part(GrantSet(rows, b"", [], total_bytes, b""))
         for covered_frame in ledger.add_window(frame, contents[frame]).frames:
             grants[covered_frame] += [(row, limits[row]) for row in rows]
     return grants

@@ -51,20 +51,28 @@ def test_lost_window_grant_is_repeated_before_its_first_frame(lost_count):
     assert not list_overruns(cluster)
 
 
-@pytest.mark.parametrize("boot_offset_frames", range(0, 20, 3))
+@pytest.mark.parametrize("boot_offset_frames", range(0, 20, 2))
 def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(boot_offset_frames):
     cluster = start_cluster()
     cluster.run_frames(boot_offset_frames)
     granted_boots = {parse_downlink_header(item.datagram).boot_id for item in cluster.downlink}
 
+    open_paths = set()  # a rebooted pole has a new address
+
+    def open_path(item):
+        open_paths.add((item.pole, item.node))
+        return RADIO_DELAY_NS
+
     def lose_first_grant(item):
         header = parse_downlink_header(item.datagram)
+        if (item.pole, item.node) not in open_paths:
+            return None
         if header.datagram_type != GRANT_TYPE or header.boot_id in granted_boots:
             return RADIO_DELAY_NS
         granted_boots.add(header.boot_id)
         return None
 
-    cluster.filter_downlink = lose_first_grant
+    cluster.filter_uplink, cluster.filter_downlink = open_path, lose_first_grant
     for pole in ALL_POLES:
         cluster.boot_pole(pole)
     assert_all_poles_fused(cluster.run_frames(2 * FRAMES_PER_SECOND)[-1:])

@@ -23,10 +23,13 @@ from polefuse.wire.hello import Hello, parse_hello, seal_hello, verify_hello
 from polefuse.wire.plan import MAX_HINT_BYTES, allocate_plan
 from polefuse.wire.upload import (
     FRAME_WINDOW,
+    NOT_AN_UPLOAD,
     encode_destination,
+    encode_nonce_prefix,
+    get_frame_residue,
     open_upload,
-    parse_upload_header,
     read_upload_header,
+    resolve_frame,
     seal_upload,
 )
 
@@ -37,12 +40,12 @@ HELLO = Hello(2**24 - 1, FRAME, BOOT_ID, b"hash", True, False)
 
 
 def read_upload(datagram, key=KEY, boot_id=BOOT_ID, current_frame=FRAME, node=NODE):
-    if (parsed := parse_upload_header(datagram, current_frame)) is None:
+    if (residue := get_frame_residue(datagram)) == NOT_AN_UPLOAD:
         return None
-    frame, _, _, header = parsed
+    nonce_prefix = encode_nonce_prefix(resolve_frame(residue, current_frame))
     cipher = key.derive_upload_cipher(boot_id)
-    body = open_upload(cipher, datagram, frame, header, encode_destination(node))
-    return None if body is None else (*read_upload_header(np.array(bytearray(header))), body)
+    body = open_upload(cipher, datagram, nonce_prefix, encode_destination(node))
+    return None if body is None else (*read_upload_header(np.array(bytearray(datagram)), 0), body)
 
 
 def read_hello(datagram, key=KEY, node=NODE):
@@ -117,8 +120,8 @@ def test_largest_grant_round_trips_in_one_datagram():
     for array in plan:
         array[:] = rng.integers(1, 250, array.shape)
     plan.hint_lengths[:], plan.is_repeatable[:] = MAX_HINT_BYTES, False
-    bodies = pack_grants(plan)
-    np.testing.assert_equal(unpack_grants(bodies, 1), plan)
-    np.testing.assert_equal(parse_grant(bodies[0]), get_grant(plan, 0))
-    body = encode_downlink_body([GrantRecord(FRAME, 4, FRAME, (65533, 65534, 65535), bodies[0])])
+    content, _ = pack_grants(plan, [0])
+    np.testing.assert_equal(unpack_grants(content, [0], 1), plan)
+    np.testing.assert_equal(parse_grant(content), get_grant(plan, 0))
+    body = encode_downlink_body([GrantRecord(FRAME, 4, FRAME, (65533, 65534, 65535), content)])
     assert len(seal_grant(DownlinkSealer(1), body)) + IP_UDP_HEADER_BYTES <= MAX_DATAGRAM_WIRE_BYTES

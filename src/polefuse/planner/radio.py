@@ -22,7 +22,6 @@ from polefuse.planner.close_rule import (
     count_expected_uploads,
     find_best_close_ns,
 )
-from polefuse.planner.observations import Arrivals
 from polefuse.planner.reachability import (
     INITIAL_LOSS,
     POLE_LINK,
@@ -33,6 +32,7 @@ from polefuse.planner.reachability import (
 from polefuse.planner.uploads import UPLOAD, describe_uploads
 from polefuse.planner.value import Records
 from polefuse.wire.plan import Plan
+from polefuse.wire.reassembly import Arrivals
 from polefuse.wire.sizes import MAX_DATA_DATAGRAMS
 
 # A frame's late datagrams are awaited for this many further frames before it is measured.

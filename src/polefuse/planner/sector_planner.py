@@ -25,7 +25,7 @@ from polefuse.planner.baselines import (
 from polefuse.planner.full_grants import FullGrants
 from polefuse.planner.hints import get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
-from polefuse.planner.observations import Arrivals, FrameBatch
+from polefuse.planner.observations import FrameBatch
 from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.parameters import GrantRules, read_parameters
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
@@ -41,6 +41,7 @@ from polefuse.planner.token_history import (
     update_tracked_tokens,
 )
 from polefuse.wire.plan import Plan
+from polefuse.wire.reassembly import Arrivals
 from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
 
 BASELINE_TYPES: Final = {

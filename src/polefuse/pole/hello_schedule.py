@@ -15,7 +15,7 @@ _BOOT_QUIET_FRAMES: Final = 3 * FRAMES_PER_SECOND + 1
 _REMEMBERED_HELLOS: Final = 64
 # An upload this recent has kept the path to its replica open.
 _RECENT_UPLOAD_FRAMES: Final = 5
-# After this time, a hello is sent for its clock sample even on an open path.
+# This long after the newest answered one, a hello is sent for a clock sample even on an open path.
 _CLOCK_SAMPLE_FRAMES: Final = 6 * FRAMES_PER_SECOND
 
 
@@ -29,7 +29,7 @@ class HelloSchedule:
     def __init__(self, pole: int, period: int, boot_frame: int) -> None:
         self.upload_frames: dict[int, int] = {}
         self._pole, self._period = pole, period
-        self._rotation, self._hello_frame = pole, 0
+        self._rotation, self._answered_frame = pole, 0
         self._has_spare_slots = period == _SHORTEST_PERIOD
         quiet_frame_count = 1 if self._has_spare_slots else _BOOT_QUIET_FRAMES
         self._quiet_frames = range(boot_frame, boot_frame + quiet_frame_count)
@@ -64,9 +64,8 @@ class HelloSchedule:
         self._rotation += 1
         node = replicas[self._rotation % len(replicas)].node
         is_open = self._has_uploaded(node, frame)
-        if is_open and 0 <= frame - self._hello_frame < _CLOCK_SAMPLE_FRAMES:
+        if is_open and 0 <= frame - self._answered_frame < _CLOCK_SAMPLE_FRAMES:
             return None
-        self._hello_frame = frame
         return node
 
     def is_uploading(self, frame: int) -> bool:
@@ -77,7 +76,7 @@ class HelloSchedule:
         """Return when the hello of frame was sent; None if it was not, or is already answered."""
         sent_ns = self._sent_ns.get(frame)
         if sent_ns is not None:
-            self._sent_ns[frame] = None
+            self._sent_ns[frame], self._answered_frame = None, frame
         return sent_ns
 
     def _has_uploaded(self, node: int, frame: int) -> bool:

@@ -49,6 +49,5 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
         salience=np.ones(TOKENS_PER_POLE, np.float32),
         location_xy_m=np.zeros((TOKENS_PER_POLE, 2), np.float32),
     )
-    plan = allocate_plan(1)
-    plan.byte_limits[0] = 1
-    UploadBuilder(bundle).build_bodies(0, encoded, parse_grant(pack_grants(plan)[0]))
+    body, _ = pack_grants(allocate_plan(1), [0])
+    UploadBuilder(bundle).build_bodies(0, encoded, parse_grant(body))

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.jit import inline_kernel, kernel
+from polefuse.jit import inline_kernel, internal_kernel, kernel
 from polefuse.wire.index_code import (
     INVALID_CODE,
     MAX_INDEX_CODE_BYTES,
@@ -113,7 +113,7 @@ def _sort_tokens(
     return indices[:total], rates[:total], token_counts
 
 
-@kernel
+@internal_kernel
 def copy_bytes(source: NDArray[np.uint8], target: NDArray[np.uint8]) -> int:
     """Copy source to the start of target, and return its length."""
     for position in range(len(source)):

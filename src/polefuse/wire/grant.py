@@ -1,8 +1,7 @@
 """The body of a grant: its scalar fields, an entry per named token, and the hint."""
 
 import struct
-from collections.abc import Mapping
-from itertools import pairwise
+from collections.abc import Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -72,31 +71,30 @@ def _view_named_tokens(body: NDArray[np.uint8], named_count: int) -> NDArray[Any
 
 
 @kernel
-def _write_grants(plan: Plan) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
-    """Return the concatenated bodies, and their offsets [pole + 1]."""
-    content = np.empty(len(plan.byte_limits) * _MAX_GRANT_BYTES, np.uint8)
-    offsets, end = np.zeros(len(plan.byte_limits) + 1, np.int64), 0
-    for row, byte_limit in enumerate(plan.byte_limits):
-        if byte_limit > 0:
-            header = _view_header(content[end:])
-            header["byte_limit"] = byte_limit
-            header["wildcard_count"] = plan.wildcard_counts[row]
-            header["wildcard_rate"] = plan.wildcard_rates[row]
-            header["send_offset_ns"] = plan.send_offsets_ns[row]
-            header["spacing_ns"] = plan.spacings_ns[row]
-            header["protection"] = plan.protections[row]
-            header["protection_delay_ns"] = plan.protection_delays_ns[row]
-            tokens, named_count = _view_named_tokens(content[end:], TOKENS_PER_POLE), 0
-            for index in range(TOKENS_PER_POLE):
-                if plan.token_rates[row, index]:
-                    token = tokens[named_count]
-                    token["index"], token["rate"] = index, plan.token_rates[row, index]
-                    named_count += 1
-            end += _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES
-            hint_length = copy_bytes(plan.hints[row][: plan.hint_lengths[row]], content[end:])
-            header["named_count"], header["hint_length"] = named_count, hint_length
-            end += hint_length
-        offsets[row + 1] = end
+def _write_grants(
+    plan: Plan, pole_rows: NDArray[np.int64]
+) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+    content = np.empty(len(pole_rows) * _MAX_GRANT_BYTES, np.uint8)
+    offsets, end = np.zeros(len(pole_rows) + 1, np.int64), 0
+    for position, row in enumerate(pole_rows):
+        header = _view_header(content[end:])
+        header["byte_limit"] = plan.byte_limits[row]
+        header["wildcard_count"] = plan.wildcard_counts[row]
+        header["wildcard_rate"] = plan.wildcard_rates[row]
+        header["send_offset_ns"] = plan.send_offsets_ns[row]
+        header["spacing_ns"] = plan.spacings_ns[row]
+        header["protection"] = plan.protections[row]
+        header["protection_delay_ns"] = plan.protection_delays_ns[row]
+        tokens, named_count = _view_named_tokens(content[end:], TOKENS_PER_POLE), 0
+        for index in range(TOKENS_PER_POLE):
+            token = tokens[named_count]
+            token["index"], token["rate"] = index, plan.token_rates[row, index]
+            named_count += plan.token_rates[row, index] > 0
+        end += _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES
+        hint_length = copy_bytes(plan.hints[row][: plan.hint_lengths[row]], content[end:])
+        header["named_count"], header["hint_length"] = named_count, hint_length
+        end += hint_length
+        offsets[position + 1] = end
     return content[:end], offsets
 
 
@@ -128,20 +126,23 @@ def _read_grants(content: NDArray[np.uint8], pole_rows: NDArray[np.int64], plan:
         start += len(hint)
 
 
-def pack_grants(plan: Plan) -> dict[int, bytes]:
-    """Return the body of each grant in plan, by pole row."""
-    buffer, offsets = _write_grants(plan)
-    content, bounds = buffer.tobytes(), enumerate(pairwise(offsets.tolist()))
-    return {row: content[start:end] for row, (start, end) in bounds if start < end}
+def pack_grants(plan: Plan, pole_rows: Sequence[int]) -> tuple[bytes, list[int]]:
+    """Return the concatenated bodies of the grants of pole_rows, and their offsets [row + 1]."""
+    content, offsets = _write_grants(plan, _convert_rows(pole_rows, len(plan.byte_limits)))
+    return content.tobytes(), offsets.tolist()
 
 
-def unpack_grants(bodies: Mapping[int, bytes], pole_count: int) -> Plan:
-    """Invert pack_grants, for a plan of pole_count poles."""
-    if max(bodies, default=-1) >= pole_count:
-        raise ValueError(f"pole row {max(bodies)} is outside a plan of {pole_count} poles")
-    plan, content = allocate_plan(pole_count), bytearray().join(bodies.values())
-    _read_grants(np.frombuffer(content, np.uint8), np.fromiter(bodies, np.int64, len(bodies)), plan)
+def unpack_grants(content: bytes, pole_rows: Sequence[int], pole_count: int) -> Plan:
+    """Return the plan of pole_count poles that has the bodies in content at pole_rows."""
+    plan, rows = allocate_plan(pole_count), _convert_rows(pole_rows, pole_count)
+    _read_grants(np.frombuffer(bytearray(content), np.uint8), rows, plan)
     return plan
+
+
+def _convert_rows(pole_rows: Sequence[int], pole_count: int) -> NDArray[np.int64]:
+    if max(pole_rows, default=-1) >= pole_count:
+        raise ValueError(f"pole row {max(pole_rows)} is outside a plan of {pole_count} poles")
+    return np.array(pole_rows, np.int64)
 
 
 def parse_grant(body: bytes) -> Grant:

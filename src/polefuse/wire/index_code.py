@@ -57,11 +57,12 @@ def read_index_code(code: NDArray[np.uint8], indices: NDArray[np.int64]) -> int:
         rank = rank << 8 | code[position]
     if not 0 <= rank < _BINOMIALS[count, TOKENS_PER_POLE]:
         return INVALID_CODE
-    index = TOKENS_PER_POLE
-    for size in range(count, 0, -1):
-        index -= 1
-        while _BINOMIALS[size, index] > rank:
-            index -= 1
-        rank -= _BINOMIALS[size, index]
+    size = count
+    for index in range(TOKENS_PER_POLE - 1, -1, -1):  # a branch per index would be mispredicted
+        if size == 0:
+            break
+        binomial = _BINOMIALS[size, index]
+        is_member = np.int64(binomial <= rank)
         indices[size - 1] = index
+        rank, size = rank - (binomial & -is_member), size - is_member
     return int(count)

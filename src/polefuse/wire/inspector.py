@@ -25,12 +25,16 @@ from polefuse.wire.hello import compute_hello_bytes, parse_hello
 from polefuse.wire.plan import Plan
 from polefuse.wire.upload import (
     FRAME_WINDOW,
+    MAX_ORDINAL,
+    NOT_AN_UPLOAD,
     PARITY_ORDINAL,
-    UploadHeader,
+    ROW_MASK,
+    UPLOAD_HEADER,
     encode_destination,
-    get_upload_ordinal,
+    encode_nonce_prefix,
+    get_frame_residue,
     open_upload,
-    parse_upload_header,
+    resolve_frame,
     select_receiver,
 )
 
@@ -81,7 +85,7 @@ class WireInspector:
                 grant_row = grant_rows.setdefault(record.body, len(grant_rows))
                 for frame in record.frames:
                     self._records.setdefault(frame, {}).setdefault(pole, []).append(seen)
-                    fields += (index, pole, frame, grant_id, grant_row)
+                    fields += (index, pole, frame, grant_id ^ frame, grant_row)
         indices, columns = self._tabulate_fields(fields, ("pole", "frame", "grant_id", "grant_row"))
         plan, rows = _unpack_bodies(grant_rows), columns.pop("grant_row")
         hello_bytes = compute_hello_bytes(columns["pole"], columns["frame"], self._hello_period)
@@ -109,11 +113,12 @@ class WireInspector:
         grant_bodies: list[bytes] = []  # of each of bodies
         for index, datagram in enumerate(datagrams):
             wire_bytes = len(datagram) + IP_UDP_HEADER_BYTES
-            if header := parse_upload_header(datagram, current_frames[index]):
-                frame, pole_row, _, _ = header
+            if (residue := get_frame_residue(datagram)) != NOT_AN_UPLOAD:
+                word, flags = UPLOAD_HEADER.unpack_from(datagram)
+                frame, pole_row = resolve_frame(residue, current_frames[index]), word & ROW_MASK
                 if pole_row >= len(self._pole_ids):
                     continue
-                if opened := self._open_upload(datagram, header):
+                if opened := self._open_upload(datagram, frame, pole_row, flags & MAX_ORDINAL):
                     frame, grant_body, covered = opened
                     bodies += covered
                     grant_bodies += [grant_body] * len(covered)
@@ -133,16 +138,16 @@ class WireInspector:
                 del table[frame]
 
     def _open_upload(
-        self, datagram: bytes, parsed: UploadHeader
+        self, datagram: bytes, nearest_frame: int, row: int, ordinal: int
     ) -> tuple[int, bytes, list[bytes]] | None:
         """Return the frame and the grant under which datagram is authentic, and its data bodies."""
-        nearest_frame, row, _, header = parsed
-        pole, ordinal = self._pole_ids[row], get_upload_ordinal(header)
+        pole = self._pole_ids[row]
         for shift in _FRAME_SHIFTS:
             frame = nearest_frame + shift
             for record, cipher in self._records.get(frame, {}).get(pole, ()):
                 node = select_receiver(record.receivers, frame, row, ordinal)
-                if body := open_upload(cipher, datagram, frame, header, encode_destination(node)):
+                context = encode_nonce_prefix(frame), encode_destination(node)
+                if body := open_upload(cipher, datagram, *context):
                     sent_bodies = self._bodies.setdefault(frame, {}).setdefault(pole, [])
                     if ordinal == PARITY_ORDINAL:
                         return frame, record.body, sent_bodies
@@ -160,7 +165,7 @@ class WireInspector:
 
 
 def _unpack_bodies(grant_bodies: Collection[bytes]) -> Plan:
-    return unpack_grants(dict(enumerate(grant_bodies)), len(grant_bodies))
+    return unpack_grants(b"".join(grant_bodies), range(len(grant_bodies)), len(grant_bodies))
 
 
 def _tabulate_tokens(

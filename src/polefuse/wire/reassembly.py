@@ -29,7 +29,7 @@ _ENTRY_FIELDS: Final = {
     "offset_ns": "q",  # from capture to arrival
     "length": "H",  # of the body
 }
-# The datagram's header, then _ENTRY_FIELDS.
+# The datagram's header, to which packing truncates a whole datagram, then _ENTRY_FIELDS.
 ENTRY_HEADER: Final = struct.Struct(f"<{UPLOAD_HEADER_BYTES}s" + "".join(_ENTRY_FIELDS.values()))
 _ENTRY: Final = np.dtype([(name, f"<{code}") for name, code in _ENTRY_FIELDS.items()])
 _ENTRY_BYTES: Final = ENTRY_HEADER.size
@@ -46,11 +46,29 @@ _POLE_STATE: Final = np.dtype(
 )
 
 
+class Arrivals(NamedTuple):
+    """The granted datagrams of one frame, repeats and parity included and hellos excluded."""
+
+    pole_rows: NDArray[np.int64]  # [datagram]
+    ordinals: NDArray[np.int64]  # [datagram], position in its pole's send order, from 0
+    wire_bytes: NDArray[np.int64]  # [datagram]
+    offsets_ns: NDArray[np.int64]  # [datagram], from the frame's capture time to arrival
+
+
+class Bodies(NamedTuple):
+    """Distinct data bodies, received or recovered."""
+
+    pole_rows: NDArray[np.int64]  # [body]
+    ordinals: NDArray[np.int64]  # [body]
+    starts: NDArray[np.int64]  # [body], in the log
+    lengths: NDArray[np.int64]  # [body]
+
+
 class Reassembly(NamedTuple):
     """What the entries from some position in a log add to those before it."""
 
-    arrivals: NDArray[np.int64]  # [4, datagram]: pole row, ordinal, wire bytes, offset_ns
-    bodies: NDArray[np.int64]  # [4, body]: pole row, ordinal, start in the log, length
+    arrivals: Arrivals
+    bodies: Bodies
     is_complete: NDArray[np.bool_]  # [pole]
     arrived_wire_bytes: int
     ungranted_count: int  # datagrams beyond their pole's byte limit
@@ -70,13 +88,9 @@ def _append_column(table: NDArray[np.int64], count: int, values: tuple[int, ...]
 
 
 @kernel
-def _copy_columns(table: NDArray[np.int64], count: int) -> NDArray[np.int64]:
-    """Return the first count columns of table as a contiguous array."""
-    columns = np.empty((len(table), count), np.int64)
-    for field in range(len(table)):
-        for column in range(count):
-            columns[field, column] = table[field, column]
-    return columns
+def _split_rows(table: NDArray[np.int64], count: int) -> tuple[NDArray[np.int64], ...]:
+    """Return the first count values of each of the four rows of table."""
+    return table[0][:count], table[1][:count], table[2][:count], table[3][:count]
 
 
 @inline_kernel
@@ -89,7 +103,7 @@ def _count_entries(log: NDArray[np.uint8], pole_count: int) -> int:
     """Return the number of entries before the first one that is truncated or out of range."""
     count, position = 0, 0
     while position + _ENTRY_BYTES <= len(log):
-        pole_row, _, _ = read_upload_header(log[position:])
+        pole_row, _, _ = read_upload_header(log, position)
         position += _ENTRY_BYTES + _read_entry(log, position)["length"]
         if position > len(log) or pole_row >= pole_count:
             break
@@ -131,7 +145,7 @@ def reassemble_uploads(
     end = arrival_count = body_count = arrived_bytes = ungranted_count = 0
     for _ in range(entry_count):
         entry = _read_entry(log, end)
-        row, ordinal, is_last = read_upload_header(log[end:])
+        row, ordinal, is_last = read_upload_header(log, end)
         length = int(np.int64(entry["length"]))
         start, end, state = end + _ENTRY_BYTES, end + _ENTRY_BYTES + length, states[row]
         wire_bytes, is_new = length + DATAGRAM_OVERHEAD_BYTES, start > first_position
@@ -166,8 +180,8 @@ def reassemble_uploads(
             body_count = _recover_body(log, bodies, body_count, row, state)
         is_complete[row] = 0 != state["sent_mask"] == state["body_mask"]
     return Reassembly(
-        _copy_columns(arrivals, arrival_count),
-        bodies[:, :body_count],
+        Arrivals(*_split_rows(arrivals, arrival_count)),
+        Bodies(*_split_rows(bodies, body_count)),
         is_complete,
         arrived_bytes,
         ungranted_count,

@@ -1,7 +1,7 @@
 """Upload datagrams: a 24-bit header, an encrypted body and a short tag.
 
 From the most significant bit, the header holds a set bit, which no other datagram type has, the
-pole's row (11 bits), the low bits of the frame (4), whether the pole lacks its next grant (1),
+low bits of the frame (4 bits), the pole's row (11), whether the pole lacks its next grant (1),
 whether this is the last data datagram (1) and the ordinal (6). The key authenticates the boot ID,
 the nonce the header and the whole frame number, and the associated data the destination node.
 """
@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel
+from polefuse.wire.crypto import NONCE_BYTES
 from polefuse.wire.sizes import (
     MAX_DATA_DATAGRAMS,
     PARITY_HEADER_BYTES,
@@ -27,8 +28,6 @@ from polefuse.wire.sizes import (
 
 # Pole row, ordinal, is_last, plaintext body.
 Upload = tuple[int, int, bool, bytes]
-# Frame, pole row, needs_grant, the header's bytes. Plain tuples cost a fifth of named ones.
-UploadHeader = tuple[int, int, bool, bytes]
 
 FIRST_REPEAT_ORDINAL: Final = MAX_DATA_DATAGRAMS
 PARITY_ORDINAL: Final = FIRST_REPEAT_ORDINAL + 2
@@ -37,14 +36,22 @@ FRAME_WINDOW: Final = 16
 # A header's frame is resolved within the FRAME_WINDOW frames that end this far in the future.
 _FUTURE_FRAMES: Final = 2
 
-_ROW_SHIFT, _FRAME_SHIFT = 12, 8
-_UPLOAD_FLAG: Final = 1 << 23
-_ROW_MASK: Final = (_UPLOAD_FLAG >> _ROW_SHIFT) - 1
+# The header as a word with the upload flag, the frame and the row, and a byte with the rest.
+UPLOAD_HEADER: Final = struct.Struct(">HB")
+assert UPLOAD_HEADER.size == UPLOAD_HEADER_BYTES
+_UPLOAD_FLAG: Final = 1 << 15
+_FRAME_SHIFT: Final = 11
+ROW_MASK: Final = (1 << _FRAME_SHIFT) - 1
 _LAST_FLAG: Final = MAX_ORDINAL + 1
-_NEEDS_GRANT_FLAG: Final = 2 * _LAST_FLAG
+NEEDS_GRANT_FLAG: Final = 2 * _LAST_FLAG
+NOT_AN_UPLOAD: Final = -1
+# By a datagram's first byte: its frame modulo FRAME_WINDOW.
+_FRAME_RESIDUES: Final = [
+    (word >> _FRAME_SHIFT) % FRAME_WINDOW if word & _UPLOAD_FLAG else NOT_AN_UPLOAD
+    for word in range(0, 1 << 16, 1 << 8)
+]
 _MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + UPLOAD_TAG_BYTES
 _MAX_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
-_NONCE: Final = struct.Struct(f">q{UPLOAD_HEADER_BYTES}sx")  # frame, header
 _PARITY_HEADER: Final = struct.Struct("<BH")  # data datagram count, XOR of their body lengths
 assert _PARITY_HEADER.size == PARITY_HEADER_BYTES
 
@@ -57,55 +64,48 @@ def encode_destination(node: int) -> bytes:
 def pack_upload_header(frame: int, upload: Upload, needs_grant: bool = False) -> bytes:
     """Return the header of upload."""
     pole_row, ordinal, is_last, _ = upload
-    return (
-        _UPLOAD_FLAG
-        | pole_row << _ROW_SHIFT
-        | frame % FRAME_WINDOW << _FRAME_SHIFT
-        | needs_grant * _NEEDS_GRANT_FLAG
-        | is_last * _LAST_FLAG
-        | ordinal
-    ).to_bytes(UPLOAD_HEADER_BYTES)
+    return UPLOAD_HEADER.pack(
+        _UPLOAD_FLAG | frame % FRAME_WINDOW << _FRAME_SHIFT | pole_row,
+        needs_grant * NEEDS_GRANT_FLAG | is_last * _LAST_FLAG | ordinal,
+    )
+
+
+def encode_nonce_prefix(frame: int) -> bytes:
+    """Return what precedes the header in the nonces of the uploads of frame."""
+    return frame.to_bytes(NONCE_BYTES - UPLOAD_HEADER_BYTES)
 
 
 def seal_upload(cipher: AESCCM, frame: int, upload: Upload, node: int, needs_grant: bool) -> bytes:
     """Return the datagram of upload for node. A cipher may seal each (frame, ordinal) only once."""
     header, body = pack_upload_header(frame, upload, needs_grant), upload[-1]
-    return header + cipher.encrypt(_NONCE.pack(frame, header), body, encode_destination(node))
+    nonce = encode_nonce_prefix(frame) + header
+    return header + cipher.encrypt(nonce, body, encode_destination(node))
 
 
-def parse_upload_header(datagram: bytes, current_frame: int) -> UploadHeader | None:
-    """Return the unauthenticated header, or None if datagram is not an upload."""
-    bits = int.from_bytes(header := datagram[:UPLOAD_HEADER_BYTES])
-    if bits < _UPLOAD_FLAG or not _MIN_BYTES <= len(datagram) <= _MAX_BYTES:
-        return None
+def get_frame_residue(datagram: bytes) -> int:
+    """Return the unauthenticated frame of datagram modulo FRAME_WINDOW, or NOT_AN_UPLOAD."""
+    has_valid_length = _MIN_BYTES <= len(datagram) <= _MAX_BYTES
+    return _FRAME_RESIDUES[datagram[0]] if has_valid_length else NOT_AN_UPLOAD
+
+
+def resolve_frame(residue: int, current_frame: int) -> int:
+    """Return the frame that residue stands for during current_frame."""
     newest_frame = current_frame + _FUTURE_FRAMES
-    return (
-        newest_frame - (newest_frame - (bits >> _FRAME_SHIFT)) % FRAME_WINDOW,
-        bits >> _ROW_SHIFT & _ROW_MASK,
-        bits & _NEEDS_GRANT_FLAG != 0,
-        header,
-    )
-
-
-def get_upload_ordinal(header: bytes) -> int:
-    """Return the ordinal in header."""
-    return header[-1] & MAX_ORDINAL
+    return newest_frame - (newest_frame - residue) % FRAME_WINDOW
 
 
 @inline_kernel
-def read_upload_header(header: NDArray[np.uint8]) -> tuple[int, int, bool]:
-    """Return the pole row, the ordinal and is_last of the header at the start of header."""
-    bits = 0
-    for position in range(UPLOAD_HEADER_BYTES):
-        bits = bits << 8 | header[position]
-    return bits >> _ROW_SHIFT & _ROW_MASK, bits & MAX_ORDINAL, bits & _LAST_FLAG != 0
+def read_upload_header(content: NDArray[np.uint8], start: int) -> tuple[int, int, bool]:
+    """Return the pole row, the ordinal and is_last of the header at start in content."""
+    word, flags = 256 * content[start] + content[start + 1], int(np.int64(content[start + 2]))
+    return word & ROW_MASK, flags & MAX_ORDINAL, flags & _LAST_FLAG != 0
 
 
 def open_upload(
-    cipher: AESCCM, datagram: bytes, frame: int, header: bytes, destination: bytes
+    cipher: AESCCM, datagram: bytes, nonce_prefix: bytes, destination: bytes
 ) -> bytes | None:
     """Return the body of datagram, or None unless it is authentic and was sent to destination."""
-    nonce = _NONCE.pack(frame, header)
+    nonce = nonce_prefix + datagram[:UPLOAD_HEADER_BYTES]
     try:
         return cipher.decrypt(nonce, datagram[UPLOAD_HEADER_BYTES:], destination)
     except InvalidTag:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from polefuse.jit import kernel
 from polefuse.wire.body import copy_bytes, parse_bodies
 from polefuse.wire.plan import Plan
-from polefuse.wire.reassembly import reassemble_uploads
+from polefuse.wire.reassembly import Arrivals, reassemble_uploads
 from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_SUMMARY_BYTES
 
 
@@ -20,7 +20,7 @@ class UploadBatch(NamedTuple):
     token_indices: NDArray[np.int64]  # [token]
     rates: NDArray[np.int64]  # [token]
     payload_offsets: NDArray[np.int64]  # [token], into log
-    arrivals: NDArray[np.int64]  # [4, datagram]: pole row, ordinal, wire bytes, offset_ns
+    arrivals: Arrivals
     is_complete: NDArray[np.bool_]  # [pole], all of its data has arrived or was recovered
     has_body: NDArray[np.bool_]  # [pole], the batch has a valid body of it
     summaries: NDArray[np.uint8]  # [pole, MAX_SUMMARY_BYTES]

@@ -24,8 +24,9 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     batch_ns: int = 0  # the batch after which the owner next considers closing the frame
     is_closed: bool = False  # this replica has proposed the frame, or learned its decision
     log: bytearray = msgspec.field(default_factory=bytearray)
-    # The log entries that came from poles, by upload header, and how many have been relayed.
-    direct_entries: dict[bytes, bytes] = msgspec.field(default_factory=dict)
+    received_masks: list[int] = msgspec.field(default_factory=list)  # by row, a bit per ordinal
+    # The parts of log that came from poles, and how many of them have been relayed.
+    direct_logs: list[bytes] = msgspec.field(default_factory=list)
     relayed_count: int = 0
     relaying_nodes: set[int] = msgspec.field(default_factory=set)  # through which an upload came
     _taken_bytes: int = 0
@@ -33,6 +34,7 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
 
     def __post_init__(self) -> None:
         self.batch_ns = self.capture_ns + self.plan.first_batch_offset_ns
+        self.received_masks = [0] * len(self.pole_ids)
 
     @property
     def granted_bytes(self) -> int:

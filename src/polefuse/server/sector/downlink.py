@@ -1,11 +1,11 @@
 """Seals decided grants and hello replies, and collects the datagrams to send to poles."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
 from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.values import NO_FRAME, Owner
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.frame_plan import PoleGrant
+from polefuse.server.sector.frame_plan import GrantSet, decode_boots
 from polefuse.server.sector.grant_ledger import GrantLedger, Window
 from polefuse.server.sector.sessions import Address, SessionTable
 from polefuse.server.sector.settings import SectorSettings
@@ -21,25 +21,27 @@ from polefuse.wire.downlink import (
 from polefuse.wire.hello import Hello
 
 Datagrams = list[tuple[bytes, Address]]
-_Records = dict[tuple[int, int], list[GrantRecord]]  # by pole row and boot ID
+# Frames, their grants, the pole rows to include, and the collection whose receivers apply.
+_Part = tuple[range, GrantSet, Container[int], FrameCollection]
 
 
-def _add_records(
-    records: _Records, frames: range, grants: dict[int, PoleGrant], routed_like: FrameCollection
-) -> None:
-    """Add grants for frames to records, with the receivers of routed_like."""
-    first_frame, frame_count = frames.start, len(frames)
-    receivers_frame, receivers = routed_like.frame, routed_like.plan.receivers
-    for row, grant in grants.items():
-        record = GrantRecord(first_frame, frame_count, receivers_frame, receivers, grant.body)
-        records.setdefault((row, grant.boot_id), []).append(record)
+def _collect_records(parts: list[_Part]) -> dict[tuple[int, int], list[GrantRecord]]:
+    """Return the records of parts by pole row and boot ID."""
+    records: dict[tuple[int, int], list[GrantRecord]] = {}
+    for frames, grants, pole_rows, routed_like in parts:
+        boots, first_frame, frame_count = decode_boots(grants.boots), frames.start, len(frames)
+        receivers_frame, receivers = routed_like.frame, routed_like.plan.receivers
+        for row, body in grants.select_grants(pole_rows):
+            record = GrantRecord(first_frame, frame_count, receivers_frame, receivers, body)
+            records.setdefault((row, boots[row].boot_id), []).append(record)
+    return records
 
 
-def _select_new_boots(window: Window) -> dict[int, PoleGrant]:
-    """Return the grants that may be a boot's first, whose loss the pole cannot report."""
+def _select_new_boots(window: Window) -> set[int]:
+    """Return the rows whose grant may be a boot's first, whose loss the pole cannot report."""
     oldest_frame = window.frames.start - PLAN_HORIZON_FRAMES - GRANT_WINDOW_FRAMES
-    grants = window.grants.by_row.items()
-    return {row: grant for row, grant in grants if grant.boot_frame > oldest_frame}
+    boots = decode_boots(window.grants.boots)
+    return {row for row, boot in boots.items() if boot.boot_frame > oldest_frame}
 
 
 class Downlink:
@@ -69,41 +71,32 @@ class Downlink:
     def queue_grants(
         self, time_ns: int, collection: FrameCollection, windows: Sequence[Window]
     ) -> None:
-        """Queue the grants in the plan of collection, and a copy of the previous frame grants.
+        """Queue this replica's share of the newly decided grants of collection.
 
-        windows are those that cover its frame, then that of its plan. After a change of receivers,
-        all are sent with two plans. Receivers send in rotation, so copies leave different nodes.
+        windows are those that cover its frame, then that of its plan. The receivers send in
+        rotation. All replicas send a boot's first window, twice: only one may have its address.
         """
         frame, receivers = collection.frame, collection.plan.receivers
         previous, self._newest = self._newest, collection
         if previous and receivers != previous.plan.receivers:
             self._rerouted_frame = frame
-        is_sender = receivers[frame % len(receivers)] == self._node
-        if not is_sender or time_ns >= collection.capture_ns + LATEST_CLOSE_NS:
-            return
-        records: _Records = {}
-        if previous and previous.frame == frame - 1 and previous.pole_ids == collection.pole_ids:
-            copies = previous.plan.frame_grants.by_row
-            _add_records(records, range(frame - 1, frame), copies, previous)
-        grants = collection.plan.frame_grants.by_row
-        _add_records(records, range(frame, frame + 1), grants, collection)
-        for window in windows if frame <= self._rerouted_frame + 1 else windows[-1:]:
-            frames = range(max(window.frames.start, frame), window.frames.stop)
-            _add_records(records, frames, window.grants.by_row, collection)
-        for window in windows:
-            if window.frames.start == frame and window.is_changed:
-                _add_records(records, window.frames, _select_new_boots(window), collection)
-        self._queue_records(records, collection.pole_ids)
+        parts: list[_Part] = [
+            (window.frames, window.grants, _select_new_boots(window), collection)
+            for window in windows
+            if window.is_changed and window.frames.start >= frame
+        ]
+        if receivers[frame % len(receivers)] == self._node:
+            parts += self._list_regular_parts(collection, previous, windows)
+        if parts and time_ns < collection.capture_ns + LATEST_CLOSE_NS:
+            self._queue_parts(parts, collection.pole_ids)
 
     def repeat_window(self, pole_row: int, upload_frame: int) -> None:
         """Queue the window grant after upload_frame, which the pole reports as missing."""
         window, newest = self._ledger.get_newest_window(pole_row), self._newest
-        if not (window and newest and upload_frame < window.frames.start):
+        if not (window and newest):
             return
-        if (grant := window.grants.by_row.get(pole_row)) and newest.frame < window.frames.stop:
-            records: _Records = {}
-            _add_records(records, window.frames, {pole_row: grant}, newest)
-            self._queue_records(records, newest.pole_ids)
+        if upload_frame < window.frames.start and newest.frame < window.frames.stop:
+            self._queue_parts([(window.frames, window.grants, {pole_row}, newest)], newest.pole_ids)
 
     def queue_hello_reply(
         self, arrival_ns: int, time_ns: int, hello: Hello, address: Address
@@ -132,18 +125,40 @@ class Downlink:
         self._datagrams += announcements
         self._repeated_replies += announcements
 
-    def _queue_records(self, records: _Records, pole_ids: Sequence[int]) -> None:
-        """Queue one datagram per entry of records, or one per record if they do not fit."""
-        sessions, seal_datagram = self._sessions.by_pole, self._sealer.seal_datagram
-        for (row, boot_id), pole_records in records.items():
-            session = sessions.get(pole := pole_ids[row])
-            if session is None or session.address is None:
+    def _list_regular_parts(
+        self,
+        collection: FrameCollection,
+        previous: FrameCollection | None,
+        windows: Sequence[Window],
+    ) -> list[_Part]:
+        """Return the plan's grants and a copy of the previous frame grants.
+
+        After a change of receivers, two plans also repeat the windows that are in effect.
+        """
+        frame, all_rows = collection.frame, range(len(collection.pole_ids))
+        parts = [(range(frame, frame + 1), collection.plan.frame_grants, collection)]
+        if previous and previous.frame == frame - 1 and previous.pole_ids == collection.pole_ids:
+            parts.append((range(frame - 1, frame), previous.plan.frame_grants, previous))
+        for window in windows if frame <= self._rerouted_frame + 1 else windows[-1:]:
+            frames = range(max(window.frames.start, frame), window.frames.stop)
+            parts.append((frames, window.grants, collection))
+        return [
+            (frames, grants, all_rows, item) for frames, grants, item in parts if grants.pole_rows
+        ]
+
+    def _queue_parts(self, parts: list[_Part], pole_ids: Sequence[int]) -> None:
+        """Queue one datagram per pole with grants in parts; more if they do not fit."""
+        sessions = self._sessions.get_row_sessions(pole_ids)
+        for (row, boot_id), records in _collect_records(parts).items():
+            if (session := sessions[row]) is None or session.address is None:
                 continue
-            bodies = [encode_downlink_body(pole_records)]
+            bodies = [encode_downlink_body(records)]
             if len(bodies[0]) > MAX_DOWNLINK_BODY_BYTES:
-                bodies = [encode_downlink_body([record]) for record in pole_records]
+                bodies = [encode_downlink_body([record]) for record in records]
             for body in bodies:
-                datagram = seal_datagram(session.key, GRANT_TYPE, boot_id, pole, row, body)
+                datagram = self._sealer.seal_datagram(
+                    session.key, GRANT_TYPE, boot_id, pole_ids[row], row, body
+                )
                 self._datagrams.append((datagram, session.address))
 
     def _seal_reply(

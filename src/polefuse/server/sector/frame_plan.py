@@ -1,5 +1,7 @@
 """The plan that a register holds: grants, the boots that may spend them, and their receivers."""
 
+import functools
+from collections.abc import Container, Iterator
 from typing import Final
 
 import msgspec
@@ -7,24 +9,38 @@ import msgspec
 from polefuse.server.sector.shedding import LoadLevel
 
 FORMAT_VERSION: Final = 2
+_CACHED_BOOT_TABLE_COUNT: Final = 256
 
 
-class PoleGrant(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A grant and its boot. Plans carry boots to replicas that have not heard the hellos."""
+class Boot(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The boot that may spend a grant. Plans carry it to replicas that did not get its hello."""
 
     boot_id: int
-    boot_frame: int  # of the hello that announced boot_id; the higher one wins
-    body: bytes  # see polefuse.wire.grant
+    boot_frame: int  # of that hello; the higher one wins
 
 
 class GrantSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Grants by pole row, and the sum of their byte limits."""
+    """The grants of pole_rows. content and offsets come from pack_grants."""
 
-    by_row: dict[int, PoleGrant]
-    total_bytes: int
+    pole_rows: list[int]
+    content: bytes
+    offsets: list[int]
+    total_bytes: int  # the sum of the byte limits
+    # Boots by pole row, from encode_plan_part. They rarely change, and may include other rows.
+    boots: bytes
+
+    def select_grants(self, pole_rows: Container[int]) -> Iterator[tuple[int, bytes]]:
+        """Yield the row and the body of each grant to one of pole_rows."""
+        for index, row in enumerate(self.pole_rows):
+            if row in pole_rows:
+                yield row, self.content[self.offsets[index] : self.offsets[index + 1]]
 
 
-NO_GRANTS: Final = GrantSet({}, 0)
+encode_plan_part: Final = msgspec.msgpack.Encoder().encode
+decode_boots: Final = functools.lru_cache(_CACHED_BOOT_TABLE_COUNT)(
+    msgspec.msgpack.Decoder(dict[int, Boot]).decode
+)
+NO_GRANTS: Final = GrantSet([], b"", [0], 0, encode_plan_part({}))
 
 
 class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORMAT_VERSION):
@@ -38,13 +54,12 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     revision: int | None = None  # of the settings assumed for the window's last frame
     hello_bytes: int = 0  # reserved for the hellos of all poles
     frame_grants: GrantSet = NO_GRANTS
-    # A GrantSet from encode_grant_set. It rarely changes, and is decoded only when it has.
+    # A GrantSet from encode_plan_part. It rarely changes, and is decoded only when it has.
     window_content: bytes = b""
     excluded_nodes: tuple[int, ...] = ()  # from receivers, because uploads through them were lost
 
 
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode
-encode_grant_set: Final = msgspec.msgpack.Encoder().encode
 decode_grant_set: Final = msgspec.msgpack.Decoder(GrantSet).decode
 _DECODER: Final = msgspec.msgpack.Decoder(FramePlan)
 

@@ -34,11 +34,11 @@ def list_cohort_rows(frame: int, pole_count: int) -> range:
 
 
 def select_window_rows(
-    frame: int, settings: SectorSettings, repeatable_limits: Sequence[int]
+    frame: int, settings: SectorSettings, rows: set[int], byte_limits: Sequence[int]
 ) -> list[int]:
-    """Return the rows whose repeatable_limits the plan of frame may grant for its window."""
-    share_bytes, rows = settings.pole_share_bytes, list_cohort_rows(frame, len(repeatable_limits))
-    return [row for row in rows if 0 < repeatable_limits[row] <= share_bytes]
+    """Return those of rows whose byte_limits the plan of frame may grant for its window."""
+    cohort_rows = sorted(rows.intersection(list_cohort_rows(frame, len(settings.pole_ids))))
+    return [row for row in cohort_rows if byte_limits[row] <= settings.pole_share_bytes]
 
 
 class GrantLedger:
@@ -70,15 +70,17 @@ class GrantLedger:
         self, frame: int, settings: SectorSettings, rows: set[int], byte_limits: Sequence[int]
     ) -> list[int]:
         """Return those of rows whose byte_limits the plan of frame may grant for frame itself."""
-        spare_bytes = settings.compute_available_bytes(frame)
+        rows, spare_bytes = rows.copy(), settings.compute_available_bytes(frame)
         for cohort, window in enumerate(self._windows):
             if window and frame in window.frames:
-                rows = rows.difference(window.grants.by_row)
+                rows.difference_update(window.grants.pole_rows)
                 spare_bytes -= window.grants.total_bytes
             else:
                 cohort_rows = list_cohort_rows(cohort, len(settings.pole_ids))
-                rows = rows.difference(cohort_rows)
+                rows.difference_update(cohort_rows)
                 spare_bytes -= len(cohort_rows) * settings.pole_share_bytes
+        if sum(map(byte_limits.__getitem__, rows)) <= spare_bytes:
+            return sorted(rows)
         selected_rows = []
         for row in sorted(rows):
             if byte_limits[row] <= spare_bytes:

@@ -1,5 +1,6 @@
 """Authenticates uplink datagrams, and files them and peers' relays under their frames."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Final
 
@@ -12,7 +13,18 @@ from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import Hello, parse_hello, verify_hello
 from polefuse.wire.reassembly import ENTRY_HEADER
-from polefuse.wire.upload import encode_destination, open_upload, parse_upload_header
+from polefuse.wire.upload import (
+    MAX_ORDINAL,
+    NEEDS_GRANT_FLAG,
+    NOT_AN_UPLOAD,
+    ROW_MASK,
+    UPLOAD_HEADER,
+    encode_destination,
+    encode_nonce_prefix,
+    get_frame_residue,
+    open_upload,
+    resolve_frame,
+)
 
 # An upload is late, rather than ungranted, until this many newer plans have been decided.
 _RETAINED_FRAME_COUNT: Final = 12
@@ -29,7 +41,7 @@ class Ingest:
     Attributes:
         collections: By frame, for the newest decided plans.
         open_collections: Those of collections whose frames are not decided, oldest first.
-        unrelayed_collections: Those whose direct entries have grown since the previous relay.
+        unrelayed_collections: Those whose direct logs have grown since the previous relay.
         direct_hellos: Accepted from poles and not yet relayed.
         relayed_batches_ns: By node, the time of its newest relayed batch.
     """
@@ -78,35 +90,21 @@ class Ingest:
         if not self._queue:
             return
         current_frame, drop_counts = self._get_frame(time_ns), self._counters.drop_counts
-        collections, sessions = self.collections, self._sessions.by_pole
-        request_frames: dict[int, int] = {}  # by the row of each pole that lacks its next grant
-        for datagram, address, monotonic_ns in self._queue:
-            arrival_ns = monotonic_ns + clock_offset_ns
-            if (parsed := parse_upload_header(datagram, current_frame)) is None:
-                if reason := self._receive_hello(arrival_ns, time_ns, datagram, address):
-                    drop_counts[reason] += 1
-                continue
-            frame, row, needs_grant, header = parsed
-            if (collection := collections.get(frame)) is None or row >= len(collection.pole_ids):
-                drop_counts[DropReason.UNGRANTED] += 1
-            elif (session := sessions.get(collection.pole_ids[row])) is None:
-                drop_counts[DropReason.UNKNOWN_POLE] += 1
-            elif (cipher := session.upload_cipher) is None:
-                drop_counts[DropReason.UNGRANTED] += 1
-            elif (body := open_upload(cipher, datagram, frame, header, self._destination)) is None:
-                drop_counts[DropReason.UNAUTHENTICATED] += 1
-            elif header in collection.direct_entries:
-                drop_counts[DropReason.REPLAYED] += 1
-            else:
-                offset_ns = arrival_ns - collection.capture_ns
-                entry = ENTRY_HEADER.pack(header, offset_ns, len(body)) + body
-                collection.direct_entries[header] = entry
-                collection.log += entry
-                self.unrelayed_collections[frame] = collection
-                session.address = address
-                if needs_grant:
-                    request_frames[row] = frame
+        groups: dict[int, list[ReceivedDatagram]] = defaultdict(list)
+        for received in self._queue:
+            groups[get_frame_residue(received[0])].append(received)
         self._queue.clear()
+        others = groups.pop(NOT_AN_UPLOAD, ())
+        request_frames: dict[int, int] = {}  # by the row of each pole that lacks its next grant
+        for residue, uploads in groups.items():
+            if collection := self.collections.get(resolve_frame(residue, current_frame)):
+                self._receive_uploads(collection, uploads, clock_offset_ns, request_frames)
+            else:
+                drop_counts[DropReason.UNGRANTED] += len(uploads)
+        for datagram, address, monotonic_ns in others:
+            arrival_ns = monotonic_ns + clock_offset_ns
+            if reason := self._receive_hello(arrival_ns, time_ns, datagram, address):
+                drop_counts[reason] += 1
         for row, frame in request_frames.items():
             self._downlink.repeat_window(row, frame)
 
@@ -124,6 +122,42 @@ class Ingest:
         for hello in message.hellos:
             if is_current_hello(hello, self._get_frame(time_ns)):
                 self._sessions.apply_hello(hello)
+
+    def _receive_uploads(
+        self,
+        collection: FrameCollection,
+        uploads: list[ReceivedDatagram],
+        clock_offset_ns: int,
+        request_frames: dict[int, int],
+    ) -> None:
+        """Log the new, authentic ones of uploads, and add their requests to request_frames."""
+        sessions = self._sessions.get_row_sessions(collection.pole_ids)
+        masks, drop_counts = collection.received_masks, self._counters.drop_counts
+        nonce_prefix, destination = encode_nonce_prefix(collection.frame), self._destination
+        capture_ns, pole_count = collection.capture_ns - clock_offset_ns, len(sessions)
+        unpack_header, pack_entry = UPLOAD_HEADER.unpack_from, ENTRY_HEADER.pack
+        parts: list[bytes] = []
+        for datagram, address, monotonic_ns in uploads:
+            word, flags = unpack_header(datagram)
+            row, bit = word & ROW_MASK, 1 << (flags & MAX_ORDINAL)
+            if row >= pole_count or (session := sessions[row]) is None:
+                drop_counts[DropReason.UNKNOWN_POLE] += 1
+            elif (cipher := session.upload_cipher) is None:
+                drop_counts[DropReason.UNGRANTED] += 1
+            elif (body := open_upload(cipher, datagram, nonce_prefix, destination)) is None:
+                drop_counts[DropReason.UNAUTHENTICATED] += 1
+            elif masks[row] & bit:
+                drop_counts[DropReason.REPLAYED] += 1
+            else:
+                masks[row] |= bit
+                session.address = address
+                parts += pack_entry(datagram, monotonic_ns - capture_ns, len(body)), body
+                if flags & NEEDS_GRANT_FLAG:
+                    request_frames[row] = collection.frame
+        if log := b"".join(parts):
+            collection.direct_logs.append(log)
+            collection.log += log
+            self.unrelayed_collections[collection.frame] = collection
 
     def _receive_hello(
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address

@@ -13,7 +13,7 @@ from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAMES_PER_SECOND
 from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
-from polefuse.planner.observations import Arrivals, FrameBatch
+from polefuse.planner.observations import FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
@@ -122,7 +122,7 @@ class SectorPipeline:
             uploads.summaries,
             uploads.summary_lengths,
             uploads.is_complete,
-            Arrivals(*uploads.arrivals),
+            uploads.arrivals,
         )
         coverage = self._planner.compute_coverage(plan, batch)
         fused = self.fusion.fuse_frame(
@@ -182,7 +182,7 @@ class SectorPipeline:
             if collection.has_arrivals:
                 late = self._take_uploads(collection, plan)
                 tokens = late.pole_rows, late.token_indices
-                self._planner.observe_late(collection.frame, Arrivals(*late.arrivals), *tokens)
+                self._planner.observe_late(collection.frame, late.arrivals, *tokens)
                 self._counters.late_bytes += late.arrived_wire_bytes
 
     def _build_outcome(

@@ -1,37 +1,54 @@
 """Builds the plan of a proposal: reserves hellos, runs the planner and selects its grants."""
 
-import operator
 from collections.abc import Callable, Sequence
-
-import numpy as np
-from numpy.typing import NDArray
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.replication.values import NO_FRAME
 from polefuse.server.sector.batching import EARLIEST_BATCH_OFFSET_NS, ClosePredictor
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.frame_plan import FramePlan, GrantSet, PoleGrant, encode_grant_set
+from polefuse.server.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
 from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.receivers import ReceiverMonitor
-from polefuse.server.sector.sessions import NO_BOOT_ID, SessionTable
+from polefuse.server.sector.sessions import Roster, SessionTable
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.server.sector.shedding import LoadShedder
 from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.plan import Plan
 
 
-class _PackedPlan:
-    """What follows from a planner's Plan, which it may return for many frames."""
+class _Draft:
+    """A planner's Plan, which it may return for many frames, and the grant sets taken from it."""
 
-    def __init__(self, plan: Plan, settings: SectorSettings, is_booted: NDArray[np.bool_]) -> None:
-        self.sources = plan, settings, is_booted
-        self.settings = settings
-        self.bodies = pack_grants(plan)
-        self.granted_rows = set(self.bodies)
-        self.byte_limits: list[int] = plan.byte_limits.tolist()
-        self.repeatable_limits: list[int] = (plan.byte_limits * plan.is_repeatable).tolist()
-        self.window_contents: dict[int, bytes] = {}  # by cohort
+    def __init__(self, plan: Plan, settings: SectorSettings, roster: Roster) -> None:
+        self.plan, self.settings, self.roster = plan, settings, roster
+        self._byte_limits: list[int] = plan.byte_limits.tolist()
+        self._rows = {row for row in roster.boots if self._byte_limits[row] > 0}
+        self._window_contents: dict[int, bytes] = {}  # by cohort
+
+    @property
+    def granted_count(self) -> int:
+        return len(self._rows)
+
+    def build_frame_grants(self, frame: int, ledger: GrantLedger) -> GrantSet:
+        """Return the frame grants of the plan of frame."""
+        rows = ledger.select_frame_rows(frame, self.settings, self._rows, self._byte_limits)
+        return self._build_grant_set(rows, self.roster.encoded_boots) if rows else NO_GRANTS
+
+    def build_window_content(self, frame: int) -> bytes:
+        """Return the encoded window grants of the plan of frame."""
+        if (cohort := frame % GRANT_WINDOW_FRAMES) not in self._window_contents:
+            candidates = self._rows.intersection(self.plan.is_repeatable.nonzero()[0].tolist())
+            content = b""
+            if rows := select_window_rows(frame, self.settings, candidates, self._byte_limits):
+                boots = encode_plan_part({row: self.roster.boots[row] for row in rows})
+                content = encode_plan_part(self._build_grant_set(rows, boots))
+            self._window_contents[cohort] = content
+        return self._window_contents[cohort]
+
+    def _build_grant_set(self, rows: list[int], boots: bytes) -> GrantSet:
+        total_bytes = sum(map(self._byte_limits.__getitem__, rows))
+        return GrantSet(rows, *pack_grants(self.plan, rows), total_bytes, boots)
 
 
 class PlanBuilder:
@@ -45,7 +62,7 @@ class PlanBuilder:
         self.close_predictor = ClosePredictor()
         self._bundle_hash, self._sessions, self._ledger = bundle_hash, sessions, ledger
         self._skipped_frame = NO_FRAME  # the newest that the shedder did not admit
-        self._packed: _PackedPlan | None = None
+        self._draft: _Draft | None = None
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
 
     def build_empty_plan(self, settings: SectorSettings, owner_node: int) -> FramePlan:
@@ -74,10 +91,7 @@ class PlanBuilder:
         if pipeline.pole_ids != settings.pole_ids[: len(pipeline.pole_ids)]:
             # Poles were removed or reordered, so the pipeline's rows do not apply to frame.
             return self.build_empty_plan(settings, owner_node)
-        packed = self._run_planner(frame, settings, pipeline)
-        frame_rows = self._ledger.select_frame_rows(
-            frame, settings, packed.granted_rows, packed.byte_limits
-        )
+        draft = self._run_planner(frame, settings, pipeline)
         # A window must not reach into another epoch, or cover frames that the shedder will skip.
         is_skipping = frame - self._skipped_frame <= GRANT_WINDOW_FRAMES
         has_window = settings.revision == last_settings.revision and not is_skipping
@@ -88,8 +102,8 @@ class PlanBuilder:
             load_level=self.shedder.level,
             revision=last_settings.revision,
             hello_bytes=settings.get_hello_bytes(frame),
-            frame_grants=self._build_grant_set(packed, frame_rows),
-            window_content=self._build_window(frame, packed) if has_window else b"",
+            frame_grants=draft.build_frame_grants(frame, self._ledger),
+            window_content=draft.build_window_content(frame) if has_window else b"",
             excluded_nodes=self.receivers.excluded_nodes,
         )
 
@@ -97,10 +111,9 @@ class PlanBuilder:
         """Return the decided grants of collection, as a read-only Plan of pole_count poles."""
         grant_sets = collection.grant_sets
         if self._restored is None or self._restored[:2] != (grant_sets, pole_count):
-            bodies = {
-                row: item.body for grants in grant_sets for row, item in grants.by_row.items()
-            }
-            plan = unpack_grants(bodies, pole_count)
+            content = b"".join([grants.content for grants in grant_sets])
+            rows = [row for grants in grant_sets for row in grants.pole_rows]
+            plan = unpack_grants(content, rows, pole_count)
         else:
             *_, plan = self._restored
         self._restored = grant_sets, pole_count, plan
@@ -108,36 +121,22 @@ class PlanBuilder:
 
     def _run_planner(
         self, frame: int, settings: SectorSettings, pipeline: SectorPipeline
-    ) -> _PackedPlan:
-        is_booted = self._sessions.find_booted_poles(pipeline.pole_ids)  # new after any new boot
+    ) -> _Draft:
+        roster = self._sessions.get_roster(pipeline.pole_ids)
         plan = pipeline.plan_frame(
             frame,
             settings.compute_available_bytes(frame),
-            is_booted,
+            roster.is_booted,
             self._sessions.take_hello_poles(),
             self.shedder.upload_fraction,
         )
-        sources = plan, settings, is_booted
-        if self._packed is None or any(map(operator.is_not, sources, self._packed.sources)):
-            self._packed = _PackedPlan(*sources)
-        return self._packed
-
-    def _build_window(self, frame: int, packed: _PackedPlan) -> bytes:
-        cohort = frame % GRANT_WINDOW_FRAMES
-        if cohort not in packed.window_contents:
-            rows = select_window_rows(frame, packed.settings, packed.repeatable_limits)
-            packed.window_contents[cohort] = encode_grant_set(self._build_grant_set(packed, rows))
-        return packed.window_contents[cohort]
-
-    def _build_grant_set(self, packed: _PackedPlan, rows: list[int]) -> GrantSet:
-        pole_ids, sessions = packed.settings.pole_ids, self._sessions.by_pole
-        grants, total_bytes = {}, 0
-        for row in rows:
-            if (session := sessions.get(pole_ids[row])) and session.boot_id != NO_BOOT_ID:
-                grants[row] = PoleGrant(session.boot_id, session.boot_frame, packed.bodies[row])
-                total_bytes += packed.byte_limits[row]
-        return GrantSet(grants, total_bytes)
+        draft = self._draft
+        if not (
+            draft and draft.plan is plan and draft.settings is settings and draft.roster is roster
+        ):
+            self._draft = draft = _Draft(plan, settings, roster)
+        return draft
 
     def _choose_receivers(self, settings: SectorSettings, owner_node: int) -> tuple[int, ...]:
-        granted_count = len(self._packed.bodies) if self._packed else 0
+        granted_count = self._draft.granted_count if self._draft else 0
         return self.receivers.choose_receivers(settings, owner_node, granted_count)

@@ -45,9 +45,7 @@ class ReceiverMonitor:
     def observe_frame(self, collection: FrameCollection) -> None:
         """Count the uploads of a closing frame that went to a receiver that delivered none."""
         frame, receivers = collection.frame, collection.plan.receivers
-        delivering = collection.relaying_nodes | (
-            {self._node} if collection.direct_entries else set()
-        )
+        delivering = collection.relaying_nodes | ({self._node} if collection.direct_logs else set())
         for node in delivering.intersection(self._loss_counts):
             entries = self._loss_counts.pop(node).items()
             if recent := {key: item for key, item in entries if frame - key < _LOSS_MEMORY_FRAMES}:
@@ -56,7 +54,7 @@ class ReceiverMonitor:
             self._starved_count = 0
         if delivering.issuperset(receivers):
             return
-        rows = chain.from_iterable(grants.by_row for grants in collection.grant_sets)
+        rows = chain.from_iterable(grants.pole_rows for grants in collection.grant_sets)
         counts = Counter(select_receiver(receivers, frame, row, ordinal=0) for row in rows)
         if delivering:
             for node in counts.keys() - delivering:

@@ -1,7 +1,6 @@
 """Forwards what a replica received from poles to the replicas that may fuse it."""
 
 from collections.abc import Sequence
-from itertools import islice
 from typing import Final
 
 import msgspec
@@ -46,10 +45,11 @@ class Relay:
         self._hello_batch_ns = 0  # of the newest message with hellos
 
     def build_batch(
-        self, batch_ns: int, owner_node: int | None, hellos: list[Hello]
+        self, batch_ns: int, owner_node: int | None, members: tuple[int, ...], hellos: list[Hello]
     ) -> dict[int, RelayMessage]:
-        """Return the messages of the batch at batch_ns, by node. hellos go to owner_node.
+        """Return the messages of the batch at batch_ns, by node.
 
+        hellos go to owner_node, or to all members if a pole has booted, since the owner may change.
         The owner of an open frame waits for every receiver, so it gets a message even if empty.
         """
         for collection in self._open:
@@ -63,14 +63,14 @@ class Relay:
         messages: dict[int, RelayMessage] = {}
         for frame, collection in self._unrelayed.items():
             if collection.owner_node != self._node:
-                entries = collection.direct_entries
                 message = messages.setdefault(collection.owner_node, RelayMessage(batch_ns))
-                message.logs[frame] = b"".join(
-                    islice(entries.values(), collection.relayed_count, None)
-                )
-                collection.relayed_count = len(entries)
+                message.logs[frame] = b"".join(collection.direct_logs[collection.relayed_count :])
+                collection.relayed_count = len(collection.direct_logs)
         self._unrelayed.clear()
-        if hellos and owner_node is not None and owner_node != self._node:
+        if not all(hello.is_clock_verified for hello in hellos):
+            for node in set(members) - {self._node}:
+                self._add_hellos(messages, batch_ns, node, hellos)
+        elif hellos and owner_node is not None and owner_node != self._node:
             self._add_hellos(messages, batch_ns, owner_node, hellos)
         return messages
 
@@ -88,11 +88,9 @@ class Relay:
         """Return, for the other standby, this replica's uploads of the frame at exchange_ns."""
         collection = next(item for item in self._open if item.frame == self._exchange_frame)
         self.schedule_exchange(collection.frame)
-        message = RelayMessage(
-            logs={collection.frame: b"".join(collection.direct_entries.values())}
-        )
+        message = RelayMessage(logs={collection.frame: b"".join(collection.direct_logs)})
         standbys = [node for node in members if node not in (self._node, collection.owner_node)]
-        return dict.fromkeys(standbys, message) if collection.direct_entries else {}
+        return dict.fromkeys(standbys, message) if collection.direct_logs else {}
 
     def _add_hellos(
         self, messages: dict[int, RelayMessage], batch_ns: int, owner_node: int, hellos: list[Hello]

@@ -124,7 +124,7 @@ class SectorReplica:
         self._sessions.set_keys(pole_keys)
         for newest in self._ingest.open_collections[-1:]:
             for window in self._ledger.list_windows(newest.frame + 1):
-                self._sessions.merge_boots(newest.pole_ids, window.grants)
+                self._sessions.merge_boots(newest.pole_ids, window.grants.boots)
 
     def take_effects(self) -> Effects:
         """Return the effects since the previous call, whose proposal_requests are handled."""
@@ -270,10 +270,10 @@ class SectorReplica:
             grant_sets=[plan.frame_grants, *[window.grants for window in windows]],
         )
         self._ingest.add_collection(collection)
-        self._sessions.merge_boots(collection.pole_ids, plan.frame_grants)
+        self._sessions.merge_boots(collection.pole_ids, plan.frame_grants.boots)
         windows.append(self._ledger.add_window(frame, plan.window_content))
         if windows[-1].is_changed:
-            self._sessions.merge_boots(collection.pole_ids, windows[-1].grants)
+            self._sessions.merge_boots(collection.pole_ids, windows[-1].grants.boots)
         self._downlink.queue_grants(time_ns, collection, windows)
 
     def _schedule_batch(self, time_ns: int) -> None:
@@ -292,7 +292,8 @@ class SectorReplica:
         hellos, ingest.direct_hellos = ingest.direct_hellos, []
         if hellos:
             self._plans.receivers.observe_hello(self.identity.node, layout.get_frame(time_ns))
-        self._send_relays(self._relay.build_batch(self._batch_ns, self.owner_node, hellos))
+        members = self._settings.members
+        self._send_relays(self._relay.build_batch(self._batch_ns, self.owner_node, members, hellos))
 
     def _send_relays(self, messages: Mapping[int, RelayMessage]) -> None:
         for node, message in messages.items():

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.server.logs import log_warning
-from polefuse.server.sector.frame_plan import GrantSet
+from polefuse.server.sector.frame_plan import Boot, decode_boots, encode_plan_part
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello
@@ -40,6 +40,15 @@ class PoleSession:
     reply_frame: int = 0
 
 
+class Roster(NamedTuple):
+    """The boots of a layout's poles that can be granted."""
+
+    pole_ids: Sequence[int]
+    is_booted: NDArray[np.bool_]  # [pole]
+    boots: dict[int, Boot]  # by pole row
+    encoded_boots: bytes
+
+
 def is_current_hello(hello: Hello, current_frame: int) -> bool:
     """Return whether hello was sent moments ago by a pole with a plausible clock."""
     return current_frame - hello.frame in _CURRENT_HELLO_AGES
@@ -53,11 +62,14 @@ class SessionTable:
         self._bundle = bundle
         self._fingerprint = bundle.hash_bytes[:BUNDLE_FINGERPRINT_BYTES]
         self._hello_poles: set[int] = set()
-        self._booted: tuple[Sequence[int], NDArray[np.bool_]] | None = None
+        self._roster: Roster | None = None
+        self._row_sessions: tuple[Sequence[int], list[PoleSession | None]] | None = None
+        self._merged_boots = b""
 
     def set_keys(self, pole_keys: Mapping[int, bytes]) -> None:
         """Replace the valid keys. A pole whose key is unchanged keeps its session."""
-        previous, self._booted = self.by_pole, None
+        self._roster, self._row_sessions, self._merged_boots = None, None, b""
+        previous = self.by_pole
         self.by_pole = {
             pole: previous[pole]
             if pole in previous and previous[pole].key.secret == secret
@@ -110,25 +122,40 @@ class SessionTable:
         poles, self._hello_poles = self._hello_poles, set()
         return poles
 
-    def find_booted_poles(self, pole_ids: Sequence[int]) -> NDArray[np.bool_]:
-        """Return whether each of pole_ids has a boot to grant. The caller must not modify it."""
-        if self._booted is None or self._booted[0] is not pole_ids:
-            sessions = map(self.by_pole.get, pole_ids)
-            is_booted = [bool(session and session.boot_id != NO_BOOT_ID) for session in sessions]
-            self._booted = pole_ids, np.array(is_booted, np.bool_)
-        return self._booted[1]
+    def get_roster(self, pole_ids: Sequence[int]) -> Roster:
+        """Return the roster of pole_ids: the same object until a boot changes."""
+        if self._roster is None or self._roster.pole_ids is not pole_ids:
+            boots = {
+                row: Boot(session.boot_id, session.boot_frame)
+                for row, session in enumerate(map(self.by_pole.get, pole_ids))
+                if session and session.boot_id != NO_BOOT_ID
+            }
+            is_booted = np.array([row in boots for row in range(len(pole_ids))], np.bool_)
+            self._roster = Roster(pole_ids, is_booted, boots, encode_plan_part(boots))
+        return self._roster
 
-    def merge_boots(self, pole_ids: Sequence[int], grants: GrantSet) -> None:
+    def get_row_sessions(self, pole_ids: Sequence[int]) -> list[PoleSession | None]:
+        """Return the session of each of pole_ids, or None for a pole without a key."""
+        if self._row_sessions is None or self._row_sessions[0] is not pole_ids:
+            self._row_sessions = pole_ids, list(map(self.by_pole.get, pole_ids))
+        return self._row_sessions[1]
+
+    def merge_boots(self, pole_ids: Sequence[int], encoded_boots: bytes) -> None:
         """Adopt the boots of decided grants, unless newer ones are known."""
-        for row, grant in grants.by_row.items():
+        if encoded_boots == self._merged_boots:
+            return
+        self._merged_boots = encoded_boots
+        for row, boot in decode_boots(encoded_boots).items():
             session = self.by_pole.get(pole_ids[row])
-            if session is None or grant.boot_id == session.boot_id:
-                continue
-            if grant.boot_frame >= session.boot_frame:
+            if (
+                session
+                and boot.boot_id != session.boot_id
+                and boot.boot_frame >= session.boot_frame
+            ):
                 session.has_wrong_bundle = False
-                self._set_boot(session, grant.boot_id, grant.boot_frame)
+                self._set_boot(session, boot.boot_id, boot.boot_frame)
 
     def _set_boot(self, session: PoleSession, boot_id: int, boot_frame: int) -> None:
-        session.boot_id, session.boot_frame, self._booted = boot_id, boot_frame, None
+        session.boot_id, session.boot_frame, self._roster = boot_id, boot_frame, None
         has_boot = boot_id != NO_BOOT_ID
         session.upload_cipher = session.key.derive_upload_cipher(boot_id) if has_boot else None

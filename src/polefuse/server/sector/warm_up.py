@@ -41,7 +41,7 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
         pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), 0.5)
         plan = pipeline.plan_frame(frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, 1.0)
-        plan = unpack_grants(pack_grants(plan), layout.pole_count)
+        plan = unpack_grants(pack_grants(plan, [0, 1])[0], [0, 1], layout.pole_count)
         frame_plan = FramePlan(bundle.hash, (0,), 0)
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
         collection.log += pack_log_entry((0, 0, True, _EMPTY_BODY))
