@@ -5,7 +5,8 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
 from polefuse.results.packing import pack_outcome
-from polefuse.results.rows import ROW_DTYPES, OutcomeRows, decode_rows, encode_rows
+from polefuse.results.row_types import ROW_DTYPES, OutcomeRows
+from polefuse.results.rows import decode_rows, encode_rows
 from tests.results.outcomes import build_outcome
 
 

@@ -9,6 +9,7 @@ from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.row_records import iterate_records, parse_record
 from polefuse.results.row_stream import render_record, split_rows
+from polefuse.results.row_types import ROW_DTYPES
 from polefuse.results.rows import decode_rows
 from polefuse.results.schema import parse_result
 from polefuse.results.tables import AbstainReason
@@ -48,6 +49,11 @@ def test_damaged_record_is_rendered_or_raises_value_error(start, length, inserti
     except ValueError:
         return
     assert rendered.startswith(b'{"intersection":%d,' % parsed.intersection)
+
+
+def test_rows_have_the_documented_layout_of_version_1():
+    layouts = ["".join(dtype[name].char for name in dtype.names) for dtype in ROW_DTYPES]
+    assert layouts == ["IBiHHH", "IBHhhhhhBBBBb", "IIBHH", "IB", "BH"]
 
 
 @pytest.mark.parametrize("reason", AbstainReason)

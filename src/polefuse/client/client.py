@@ -61,7 +61,7 @@ class Client:
         Gap precedes a result that does not follow the previous one. Unavailable is yielded every
         350 ms while nothing arrives; the subscription resumes by itself.
 
-        Without binary, the same results arrive as Server-Sent Events, at six times the size. Use
+        Without binary, the same results arrive as Server-Sent Events, at five times the size. Use
         that behind a proxy that buffers other media types.
         """
         stream_format = BINARY_FORMAT if binary else EVENT_FORMAT

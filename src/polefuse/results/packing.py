@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import internal_kernel, kernel
-from polefuse.results.rows import (
+from polefuse.results.row_types import (
     HAZARD_ROW,
     OBJECT_ROW,
     POLE_ROW,
@@ -15,10 +15,8 @@ from polefuse.results.rows import (
     TOKEN_ROW,
     OutcomeRows,
     Rows,
-    cache_rows,
-    decode_rows,
-    encode_rows,
 )
+from polefuse.results.rows import cache_rows, decode_rows, encode_rows
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
     SIGMA_STEP_CM,

@@ -23,11 +23,8 @@ from polefuse.results.chunks import (
     encode_text,
     write_text,
 )
-from polefuse.results.rows import (
-    OutcomeRows,
-    Rows,
-    decode_rows,
-)
+from polefuse.results.row_types import OutcomeRows, Rows
+from polefuse.results.rows import decode_rows
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
     SIGMA_STEP_CM,
@@ -281,7 +278,7 @@ def render_events(rows: OutcomeRows, frame: int, intersection: int = _ALL_INTERS
     prefix = np.frombuffer(_EVENT_START % frame, np.uint8)
     suffix = np.frombuffer(b'],"model_hash":"%b"}%b' % (model_hash.encode(), _EVENT_END), np.uint8)
     count = _render_rows(
-        *rows[2:], prefix, suffix, frame, capture_time_ms, intersection, buffer, ranges
+        *rows.tables, prefix, suffix, frame, capture_time_ms, intersection, buffer, ranges
     )
     return Chunks(buffer.data, ranges[:count].tolist())
 

@@ -9,6 +9,7 @@ from collections.abc import AsyncIterable, AsyncIterator, Iterator
 from typing import Any, Final
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.results.row_types import ROW_DTYPES
 from polefuse.results.schema import DetectedObject, Hazard, PoleTokens, Result
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
@@ -22,11 +23,10 @@ ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v1"
 RECORD_SIZE: Final = struct.Struct("<I")  # of the record that follows
 RECORD_HEADER: Final = struct.Struct("<qIB")  # frame, phase_ns, length of the model hash
 
-_RESULT: Final = struct.Struct("<IBiHHH")
-_OBJECT: Final = struct.Struct("<IBHhhhhhBBBBb")
-_HAZARD: Final = struct.Struct("<IIBHH")
-_POLE: Final = struct.Struct("<IB")
-_TOKEN: Final = struct.Struct("<BH")
+_RESULT, _OBJECT, _HAZARD, _POLE, _TOKEN = (
+    struct.Struct("<" + "".join(dtype[name].char for name in dtype.names or ()))
+    for dtype in ROW_DTYPES
+)
 _REASON_NAMES: Final = tuple(reason.name.lower() if reason else None for reason in AbstainReason)
 _KIND_NAMES: Final = tuple(kind.name.lower() for kind in HazardKind)
 

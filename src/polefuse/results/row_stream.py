@@ -1,4 +1,4 @@
-"""Binary streams, which carry fixed-point rows instead of JSON and are a sixth of its size."""
+"""Binary streams, which carry fixed-point rows instead of JSON and are a fifth of its size."""
 
 import struct
 from collections.abc import AsyncIterable, AsyncIterator
@@ -19,7 +19,7 @@ from polefuse.results.chunks import (
 )
 from polefuse.results.rendering import render_decoded
 from polefuse.results.row_records import RECORD_HEADER, RECORD_SIZE, iterate_records
-from polefuse.results.rows import (
+from polefuse.results.row_types import (
     HAZARD_ROW,
     OBJECT_ROW,
     POLE_ROW,
@@ -75,7 +75,7 @@ def _write_records(
 
 def split_rows(rows: OutcomeRows, frame: int) -> Chunks:
     """Return one size-prefixed record per intersection of the outcome of frame."""
-    model_hash, tables = rows.model_hash.encode(), rows[2:]
+    model_hash, tables = rows.model_hash.encode(), rows.tables
     header = RECORD_HEADER.pack(frame, rows.phase_ns, len(model_hash)) + model_hash
     byte_count = len(rows.results) * (_FRAMING_BYTES + len(header))
     buffer = np.empty(byte_count + sum([table.nbytes for table in tables]), np.uint8)

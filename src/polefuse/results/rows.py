@@ -4,10 +4,9 @@ import struct
 import zlib
 from itertools import accumulate
 from operator import mul
-from typing import Any, Final, NamedTuple
+from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from polefuse.results.column_code import (
     MIN_WORD_COUNT,
@@ -16,52 +15,18 @@ from polefuse.results.column_code import (
     describe_fields,
     encode_tables,
 )
-
-Rows = NDArray[Any]  # structured array
+from polefuse.results.row_types import (
+    HAZARD_ROW,
+    OBJECT_ROW,
+    POLE_ROW,
+    RESULT_ROW,
+    TOKEN_ROW,
+    OutcomeRows,
+    Rows,
+)
 
 FORMAT_VERSION: Final = 2
 
-RESULT_ROW: Final = np.dtype(
-    [
-        ("intersection", "<u4"),
-        ("abstain_reason", "u1"),
-        ("evidence_age_ms", "<i4"),
-        ("object_count", "<u2"),
-        ("hazard_count", "<u2"),
-        ("pole_count", "<u2"),
-    ]
-)
-OBJECT_ROW: Final = np.dtype(
-    [
-        ("id", "<u4"),
-        ("class_index", "u1"),
-        ("score_permille", "<u2"),
-        ("x_cm", "<i2"),
-        ("y_cm", "<i2"),
-        ("vx_cm_s", "<i2"),
-        ("vy_cm_s", "<i2"),
-        ("heading_centirad", "<i2"),
-        ("length_dm", "u1"),
-        ("width_dm", "u1"),
-        ("sigma_x_steps", "u1"),
-        ("sigma_y_steps", "u1"),
-        ("correlation_steps", "i1"),
-    ]
-)
-HAZARD_ROW: Final = np.dtype(
-    [
-        ("a_id", "<u4"),
-        ("b_id", "<u4"),
-        ("kind", "u1"),
-        ("score_permille", "<u2"),
-        ("time_to_collision_cs", "<u2"),
-    ]
-)
-POLE_ROW: Final = np.dtype([("pole", "<u4"), ("token_count", "u1")])
-# index_step is the token's index minus the previous index of the same pole, or minus 0.
-TOKEN_ROW: Final = np.dtype([("index_step", "u1"), ("rate", "<u2")])
-
-ROW_DTYPES: Final = (RESULT_ROW, OBJECT_ROW, HAZARD_ROW, POLE_ROW, TOKEN_ROW)
 # Results and hazards are stored first, so that a replica's status needs to decode nothing else.
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, POLE_ROW, TOKEN_ROW)
 _STORED_FIELDS: Final = describe_fields(_STORED_DTYPES)
@@ -73,18 +38,6 @@ _HAS_RESULT_OFFSET: Final = 1
 _CHECKSUM: Final = struct.Struct("<I")
 # The CRC-32 of any bytes that end with the CRC-32 of the others.
 _CHECKSUM_RESIDUE: Final = zlib.crc32(_CHECKSUM.pack(zlib.crc32(b"")))
-
-
-class OutcomeRows(NamedTuple):
-    """A sector's outcome in fixed point. Counts in a row delimit the rows that belong to it."""
-
-    model_hash: str
-    phase_ns: int
-    results: Rows
-    objects: Rows
-    hazards: Rows
-    poles: Rows
-    tokens: Rows
 
 
 def encode_rows(rows: OutcomeRows) -> bytes:

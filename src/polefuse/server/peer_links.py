@@ -31,7 +31,7 @@ _CONNECT_TIMEOUT_S: Final = 1.0
 # Replicas write to each other more often than this, so only a link without them needs heartbeats.
 _MAX_IDLE_INTERVALS: Final = 3
 # TCP's retransmission back-off would keep a connection idle long after a partition has healed.
-_MAX_SILENT_INTERVALS: Final = 5
+_MAX_SILENT_INTERVALS: Final = 6
 _BULK_INTERVAL_FACTOR: Final = 3
 
 # Called with the sender's node ID and worker, and the sector ID and payload of each message.

@@ -93,7 +93,7 @@ class Scheduler:
             self._run_timers()
 
     def _run_timers(self) -> None:
-        """Run standbys first, since other workers wait for their relays, and at most one fusion."""
+        """Run due timers for _MAX_TIMER_RUN_NS; standbys first, as owners await their relays."""
         self._is_run_queued = False
         now_ns = time.monotonic_ns()
         due = [replica for replica in self._replicas if replica.deadline_ns <= now_ns]

@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.replication.values import NO_FRAME
 from polefuse.results.packing import unpack_outcome
-from polefuse.results.rows import RESULT_ROW, Rows, decode_results_and_hazards, has_any_result
+from polefuse.results.row_types import RESULT_ROW, Rows
+from polefuse.results.rows import decode_results_and_hazards, has_any_result
 from polefuse.results.tables import (
     DEFAULT_ALARM_THRESHOLD,
     UNKNOWN_EVIDENCE_AGE_MS,

@@ -1,0 +1,67 @@
+"""The fixed-point rows of an outcome, which storage and the binary stream share."""
+
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+Rows = NDArray[Any]  # structured array
+
+RESULT_ROW: Final = np.dtype(
+    [
+        ("intersection", "<u4"),
+        ("abstain_reason", "u1"),
+        ("evidence_age_ms", "<i4"),
+        ("object_count", "<u2"),
+        ("hazard_count", "<u2"),
+        ("pole_count", "<u2"),
+    ]
+)
+OBJECT_ROW: Final = np.dtype(
+    [
+        ("id", "<u4"),
+        ("class_index", "u1"),
+        ("score_permille", "<u2"),
+        ("x_cm", "<i2"),
+        ("y_cm", "<i2"),
+        ("vx_cm_s", "<i2"),
+        ("vy_cm_s", "<i2"),
+        ("heading_centirad", "<i2"),
+        ("length_dm", "u1"),
+        ("width_dm", "u1"),
+        ("sigma_x_steps", "u1"),
+        ("sigma_y_steps", "u1"),
+        ("correlation_steps", "i1"),
+    ]
+)
+HAZARD_ROW: Final = np.dtype(
+    [
+        ("a_id", "<u4"),
+        ("b_id", "<u4"),
+        ("kind", "u1"),
+        ("score_permille", "<u2"),
+        ("time_to_collision_cs", "<u2"),
+    ]
+)
+POLE_ROW: Final = np.dtype([("pole", "<u4"), ("token_count", "u1")])
+# index_step is the token's index minus the previous index of the same pole, or minus 0.
+TOKEN_ROW: Final = np.dtype([("index_step", "u1"), ("rate", "<u2")])
+
+ROW_DTYPES: Final = (RESULT_ROW, OBJECT_ROW, HAZARD_ROW, POLE_ROW, TOKEN_ROW)
+
+
+class OutcomeRows(NamedTuple):
+    """A sector's outcome in fixed point. Counts in a row delimit the rows that belong to it."""
+
+    model_hash: str
+    phase_ns: int
+    results: Rows
+    objects: Rows
+    hazards: Rows
+    poles: Rows
+    tokens: Rows
+
+    @property
+    def tables(self) -> tuple[Rows, Rows, Rows, Rows, Rows]:
+        """The tables in the order of ROW_DTYPES."""
+        return self[2:]
