@@ -5,10 +5,11 @@
 The tests run against one kernel and healthy local servers, so they pass even where the code relies
 on behaviour that no document promises. Each assumption was compared with a source.
 
-Read directly: fsync(2), socket(7), the PostgreSQL wiki's "Fsync Errors", the NTCIP 1202 v03 MIB,
-the README of CARMA Streets' sensor data sharing service, and the sources of aiomqtt, aiohttp,
-pysnmp and cryptography. Read only as quotations or summaries in other projects: the HTML standard's
-section 9.2, MQTT 3.1.1, RFC 1157, NIST SP 800-38D and Apple's fsync(2). SAE J3224 was not available.
+Read directly: fsync(2), open(2), socket(7), udp(7), recvmmsg(2), the PostgreSQL wiki's "Fsync Errors",
+the NTCIP 1202 v03 MIB, the README of CARMA Streets' sensor data sharing service, and the sources of
+aiomqtt, aiohttp, pysnmp and cryptography. Read only as quotations or summaries in other projects: the
+HTML standard's section 9.2, MQTT 3.1.1, RFC 1157, NIST SP 800-38D and Apple's fsync(2). SAE J3224 and
+NIST SP 800-38C, which defines CCM, were not read.
 
 ## Mismatches
 
@@ -25,20 +26,45 @@ section 9.2, MQTT 3.1.1, RFC 1157, NIST SP 800-38D and Apple's fsync(2). SAE J32
 | Socket buffer use is proportional to bytes | Loopback charged 832, 1,280 and 2,304 bytes for payloads of 40, 300 and 700–1,172 bytes. A 425,984-byte buffer held 512 small datagrams. | The poll interval also depends on the pole count |
 | Ending an event stream ends the request | Clients reconnect until they get status 204. | 204 once `Last-Event-ID` reaches `until` |
 | An event has one `data` line and no type | Lines are joined, and `message` is the default type. | The client accepts both |
+| A silent event stream stays open | Proxies and our own client time out. The HTML standard suggests comments. | A waiting replay sends one every second |
+| A lost broker connection shows at once | aiomqtt reports it to the next publish, or to a reader of `messages`. On an empty road the bridge stayed `offline`, and then lost the next vehicle's first second. | The bridge reads `messages` |
+| A password alone authenticates to a broker | MQTT 3.1.1 sends one only with a user name | Refused |
+| A controller skips a detector group that it lacks | Net-SNMP refuses the whole request, and gives the binding's index | The log names the group |
+| The kernel grants a 2 MiB send buffer | `wmem_max` caps it, as `rmem_max` does the receive buffer | The runbook raises both |
+| Key rotation makes an 8-byte GCM tag compliant | See below | AES-CCM |
+
+## The 8-byte upload tag
+
+Appendix C of SP 800-38D allows 2³² decryptions per key with 64-bit tags and packets of up to 2¹⁵
+bytes. Our figure was right, but the limit has to be enforced, and a key lifetime of 410 s only made
+it impractical to reach. The table was read in one project's quotation. The Internet-Draft on GCM-SST
+adds that NIST plans to drop GCM tags under 96 bits, and that CCM with short tags has nearly ideal
+forgery probabilities. We also verified the short tag with two encryptions and a comparison of our own.
+
+| µs to open a datagram, warm, over 100 keys | 60 bytes | 300 | 1,100 |
+|---|--:|--:|--:|
+| GCM, 8-byte tag, two encryptions | 2.0 | 2.3 | 3.4 |
+| CCM, 8-byte tag, one library call (chosen) | 1.1 | 1.2 | 2.0 |
+| GCM, 16-byte tag, which costs 8 more bytes of budget | 0.7 | 0.8 | 0.8 |
 
 ## Confirmed
 
 - fdatasync covers an append's change of size. After a failed sync, the vote log refuses votes
   until a checkpoint in a new file is durable.
-- AES-GCM nonces are 96 bits and do not repeat under one key. Keys depend on a random boot ID or
-  incarnation; a pole spends each frame's grant once; data ordinals stop below those of repeats and
-  parity; equal hello nonces imply equal datagrams; the downlink counts its records.
+- An `O_DSYNC` write equals a write followed by fdatasync, so it covers a vote file that grows. A new
+  file's directory entry is synced before the first vote in it is answered.
+- Nonces are 96 bits and do not repeat under one key. Keys depend on a random boot ID or incarnation.
+  A pole claims each frame once, also when window grants overlap, and an upload's nonce holds the frame
+  and the ordinal. Equal hello nonces imply equal datagrams. The downlink counts its datagrams.
+- recvmmsg(2) overwrites the name and control lengths of each header. Reusing the headers is safe only
+  because one socket's datagrams all have the same lengths. Its timeout, which does not work as
+  intended, is not used.
 - The NTCIP OIDs, the INTEGER type and the bit order match the MIB.
 - SDSM offsets are north-east-down and confidences are 95% intervals, as in CARMA Streets.
 
 ## Open
 
-- SP 800-38D limits decryptions per key with 64-bit tags. The figure in `wire/crypto.py`, 2³², could
-  not be checked against its table. Key rotation bounds the count; nothing counts it.
+- No manual page promises that a torn write spares the earlier bytes of its disk block. The vote log
+  assumes it, and [says so](../docs/replication.md#assumptions).
 - Resuming one memory snapshot of a running pole twice would repeat nonces.
 - Pole key files, fitted bundles and exports are not synced. Each can be produced again.
