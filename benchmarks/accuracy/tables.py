@@ -137,10 +137,13 @@ def build_cut_rows(results: Results) -> Rows:
         shares = (
             granted[start:][: points.CUT_DURATION_S * FRAMES_PER_SECOND] / granted[:start].mean()
         )
+        is_reallocated = shares < REALLOCATED_SHARE
         delays_s = np.ravel([sector["unserved_frames"] for sector in sectors]) / FRAMES_PER_SECOND
         yield [
             format_site(*site),
-            f"{np.argmax([*(shares < REALLOCATED_SHARE), True]) / FRAMES_PER_SECOND:.1f} s",
+            f"{is_reallocated.argmax() / FRAMES_PER_SECOND:.1f} s"
+            if is_reallocated.any()
+            else "Never",
             f"{shares[FRAMES_PER_SECOND:].mean():.1%}",
             f"{np.median(delays_s):.1f} s",
             f"{delays_s.max():.1f} s",

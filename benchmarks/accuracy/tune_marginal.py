@@ -20,6 +20,7 @@ FIXED_NAMES = {
     *("min_retained_information", "radar_half_angle_cosine", "relevant_radius_m"),
     *("camera_range_m", "small_camera_range_m", "radar_range_m"),
     *("full_retained_information", "full_min_confidence", "full_repeat_loss"),
+    *("novelty_range_m", "min_hint_probability", "datagram_cost", "scarce_retained_information"),
 }
 FRACTION_NAMES = {
     name

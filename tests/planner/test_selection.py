@@ -137,3 +137,23 @@ def test_any_hint_gives_a_selection_within_the_grant(length, byte_limit, seed):
     indices, rates, summary = select_once(get_busiest_view(), grant)
     assert len(set(indices)) == len(indices) <= 20
     assert compute_upload_wire_bytes(len(indices), rates.sum(), len(summary), 0) <= byte_limit
+
+
+def test_unmatched_token_beyond_the_novelty_range_is_not_sent():
+    encoded = get_busiest_view()
+    indices, predictions = predict_tokens(encoded)
+    is_near = np.hypot(predictions["x_m"], predictions["y_m"]) <= RankingWeights().novelty_range_m
+    assert not is_near.all()
+    assert set(select_once(encoded, build_grant(64)).indices) == set(indices[is_near])
+
+
+@pytest.mark.parametrize(("value", "expected_count"), [(2.0, 8), (50.0, 9)])
+def test_second_datagram_is_sent_only_if_its_tokens_pay_for_it(value, expected_count):
+    encoded = get_busiest_view()
+    _, predictions = predict_tokens(encoded)
+    for rows, row_value in ((slice(8), 100.0), (8, value)):
+        for field in ("priority", "camera_priority"):
+            predictions[field][rows] = encode_priority(row_value)
+    grant = build_grant(64, encode_predictions(predictions.tolist()), byte_limit=5000)
+    grant.hint[: HINT_HEADER.itemsize].view(HINT_HEADER)["min_priority"] = encode_priority(1.0)
+    assert len(select_once(encoded, grant._replace(wildcard_rate=128)).indices) == expected_count

@@ -4,6 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from polefuse.results.column_code import describe_fields, encode_tables
 from polefuse.results.packing import pack_outcome
 from polefuse.results.row_types import ROW_DTYPES, OutcomeRows
 from polefuse.results.rows import decode_rows, encode_rows
@@ -31,6 +32,17 @@ def test_incompressible_tables_grow_only_by_their_headers(row_count):
         for dtype in ROW_DTYPES
     ]
     assert len(assert_round_trip(tables)) < sum(table.nbytes for table in tables) + 200
+
+
+def test_words_do_not_depend_on_uninitialized_memory():
+    fields = describe_fields([np.dtype([("value", "u1")])])
+    for row_count in range(64):
+        content, results = np.frombuffer(bytes(range(row_count)), np.uint8), []
+        for fill_value in (0, 2**64 - 1):
+            words = np.full(20, fill_value, np.uint64)
+            word_count = encode_tables(content, fields, (row_count, 0, 0, 0, 0), words)
+            results.append(words[:word_count].tolist())
+        assert results[0] == results[1]
 
 
 def test_proposer_reads_the_same_rows_as_other_replicas():

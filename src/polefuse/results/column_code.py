@@ -193,7 +193,9 @@ def encode_tables(
         if len(column):
             _read_column(column, content[start:end], field)
             position = _encode_column(column, 8 * field["byte_count"], words, position, counts)
-    return position // 64 + MIN_WORD_COUNT
+    word_count = position // 64 + MIN_WORD_COUNT
+    words[word_count - 1] = 0  # padding, because _read_bits loads two words
+    return word_count
 
 
 @kernel

@@ -14,7 +14,7 @@ from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
 from polefuse.planner.observations import FrameBatch
-from polefuse.planner.sector_planner import SectorPlanner
+from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
     UNKNOWN_EVIDENCE_AGE_MS,
@@ -89,9 +89,11 @@ class SectorPipeline:
         self.pole_ids: list[int] = layout.pole_ids.tolist()
         self.upload_frames = np.zeros(layout.pole_count, np.int64)  # of each pole's newest
         self.fusion = SectorFusion(layout, bundle)
-        self._bundle, self._policy = bundle, policy
+        self._bundle = bundle
+        # It outlives a planner: its state is dated, and rebuilding it would delay a takeover.
+        self._policy = create_policy(policy, layout, bundle, self.fusion.slot_count)
         self._outcomes, self._counters = outcomes, counters
-        self._planner = SectorPlanner(layout, bundle, policy, self.fusion)
+        self._planner = SectorPlanner(layout, bundle, self._policy, self.fusion)
         self._pole_rows = {pole: row for row, pole in enumerate(self.pole_ids)}
         self._no_reasons = np.zeros(layout.intersection_count, np.uint8)
         self._zero_ages_ms = np.zeros(layout.intersection_count, np.int64)
