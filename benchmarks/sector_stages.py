@@ -102,7 +102,7 @@ def main():
         print(f"{stage:32} {time_ms:7.3f} {call_count:7.1f}")
     for table in ("uploads", "grants"):
         frames = simulation.records.get_table(table)["frame"].to_numpy()
-        print(f"{table} datagrams: {np.median(np.unique(frames, return_counts=True)[1]):.0f}")
+        print(f"{table} rows: {np.median(np.unique(frames, return_counts=True)[1]):.0f}")
 
 
 if __name__ == "__main__":

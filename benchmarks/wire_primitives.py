@@ -7,9 +7,9 @@ import time
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 
-from polefuse.wire.crypto import NONCE_BYTES, decrypt_short_tag, encrypt_short_tag
+from polefuse.wire.crypto import NONCE_BYTES
 from polefuse.wire.sizes import UPLOAD_TAG_BYTES
 
 POLE_COUNT = 100
@@ -28,15 +28,17 @@ def build_operations(body, sender, receiver):
     secrets = [os.urandom(16) for _ in range(POLE_COUNT)]
     ciphers = list(map(AESGCM, secrets))
     full = [cipher.encrypt(NONCE, body, HEADER) for cipher in ciphers]
-    short = [encrypt_short_tag(cipher, NONCE, body, HEADER) for cipher in ciphers]
+    short = [sealed[: len(body) + UPLOAD_TAG_BYTES] for sealed in full]
+    upload_ciphers = [AESCCM(secret, UPLOAD_TAG_BYTES) for secret in secrets]
+    uploads = [cipher.encrypt(NONCE, body, HEADER) for cipher in upload_ciphers]
     address = receiver.getsockname()
     return {
-        "encrypt": lambda pole: ciphers[pole].encrypt(NONCE, body, HEADER),
-        "decrypt, full tag": lambda pole: ciphers[pole].decrypt(NONCE, full[pole], HEADER),
-        "decrypt, short tag": lambda pole: decrypt_short_tag(
-            ciphers[pole], NONCE, short[pole], HEADER
+        "GCM encrypt": lambda pole: ciphers[pole].encrypt(NONCE, body, HEADER),
+        "GCM decrypt": lambda pole: ciphers[pole].decrypt(NONCE, full[pole], HEADER),
+        "GCM decrypt, 8 B tag": lambda pole: decrypt_with_cipher_api(secrets[pole], short[pole]),
+        "CCM decrypt, 8 B tag": lambda pole: upload_ciphers[pole].decrypt(
+            NONCE, uploads[pole], HEADER
         ),
-        "decrypt, Cipher API": lambda pole: decrypt_with_cipher_api(secrets[pole], short[pole]),
         "sendto": lambda _: sender.sendto(body, address),
         "recvfrom": lambda _: receiver.recvfrom(2048),
     }

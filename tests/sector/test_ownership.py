@@ -176,15 +176,17 @@ def test_lower_budget_applies_from_its_epoch():
         assert (0 < total <= 5000) == (frame >= first_frame)
 
 
-def test_poles_learn_replacement_replica_from_the_service():
-    cluster = start_cluster()
+# With two receivers, the third member gets only a hello every 6 s.
+@pytest.mark.parametrize(("routing", "frame_count"), [("spread", 10), ("pair", 60)])
+def test_poles_learn_replacement_replica_from_the_service(routing, frame_count):
+    cluster = start_cluster(routing=routing)
     old_primary, *others = cluster.settings.sector.replicas
     cluster.change_sector(replicas=(Replica(3, 0), *others))
     cluster.start_replica(3)
     outcomes = cluster.run_frames(70)
     del cluster.replicas[old_primary.node]
     cluster.uplink.clear()
-    assert_fresh_results(cluster, outcomes + cluster.run_frames(10))
+    assert_fresh_results(cluster, outcomes + cluster.run_frames(frame_count))
     assert cluster.count_drops(*DropReason) == 0
     assert cluster.owner_node == 3
     assert {item.node for item in cluster.uplink} == set(cluster.settings.members)
