@@ -45,13 +45,35 @@ host's lateness was added to every upload.
 | Option | Result |
 |---|---|
 | Hand all 100 views to the agents in one burst | 14.1 instead of 17.2 ms, but the poles' lag rose from 11 to 15 ms at p99, which is all of their slack |
-| Leave unused tokens unrotated, or draw the appearance directly in token space | Estimated at 0.9 and 2 ms. The distribution is the same but the frames are not, so it was not built. The matrix product already runs near the AVX2 peak. |
+| Leave unused tokens unrotated, or draw the appearance directly in token space | Estimated at 0.9 and 2 ms. The distribution is the same but the frames are not, so it was not built. |
 | Write raw streams to disk and decode them after the run | Not built: 2 MB/s per sector on the disk that the nodes sync, and a long wait at the end |
 | Score sectors in threads | Six sectors took 1.7 to 3.0 s, and one took 0.5 s. Scoring now forks. |
 
-Compiling the world's helpers without Python wrappers and reference counts cut its compilation from
-27 to 20 s. We expected faster frames too, but the difference was within the noise. Hashes of 400
-frames of three scenarios are identical.
+## The world
+
+Old and new ran side by side for 1,000 frames.
+
+| Change | Before | After |
+|---|---|---|
+| One kernel draws, multiplies and rounds four tokens at a time. OpenBLAS had selected its AVX2 code on this AVX-512 machine; limited to AVX2, the kernel is no faster. | 4.4 | 2.8 |
+| Each occluder is tested against 16 targets at once | 1.5 | 1.0 |
+| Whole frame | 10.2 | 7.8 |
+| Helpers compiled without Python wrappers and reference counts. We expected faster frames too, but saw none. | 27 s to compile | 20 s |
+
+Over 400 frames of three scenarios, the hashes of truth, visibility, measured positions, evidence,
+token indices, salience and locations are identical. In their last frames, 0.009% of the token values
+differ, by at most 0.001, because the sums are rounded in another order.
+
+## Eight sectors and three nodes on one 8-core VM
+
+With `dense`, the poles lagged by 43 to 49 ms at p99. All eight worlds computed their batch in the same
+frame, and the lag wrongly included the early hand-over of views. With staggered batches and the
+lag measured at captures and sends, as it was before the redesign, it is 10 to 21 ms. The two were not
+measured apart.
+
+When stalled subscribers resumed, their process lagged by 184 ms and 119 results were late, half of
+them before the resumption. This did not reproduce on the large machine. We suspect first touches of
+memory, which are slow in that VM. With the backlog paced as well, two runs had no miss.
 
 ## The final reread
 

@@ -6,14 +6,21 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import allocate_aligned, load_vector, store_vector
+from polefuse.simd.blocks import allocate_rows
+from polefuse.simd.vectors import IS_VECTOR_ONE_REGISTER, LANE_COUNT
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.random_numbers import derive_key, fill_normal
 from polefuse.simulation.world.sensors.candidates import SOUND_LOCATION_RANGE_M
 from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
 
 TOKEN_WIDTH = 128
-_BATCH_TOKEN_COUNT = 640  # keeps the float32 intermediates in the L2 cache
+_TOKENS_PER_KEY = 640
+# The sums of this many tokens and vectors fill eight registers.
+_TILE_TOKEN_COUNT = 4
+_TILE_VECTOR_COUNT = 2 if IS_VECTOR_ONE_REGISTER else 1
+_TILE_SUM_COUNT = _TILE_TOKEN_COUNT * _TILE_VECTOR_COUNT
 
 _X, _Y, _HEADING_SINE, _HEADING_COSINE, _RADIAL_SPEED, _BEARING_SINE, _BEARING_COSINE = range(7)
 _OBJECTNESS, _HAS_CAMERA, _HAS_RADAR, _HAS_MICROPHONE, _FIRST_CLASS = range(7, 12)
@@ -80,22 +87,36 @@ def standardize_fields(candidates: RecordArray) -> NDArray[np.float32]:
     return fields
 
 
-@kernel
-def _fill_inputs(
-    inputs: NDArray[np.float32],
-    fields: NDArray[np.float32],
-    candidate_indices: NDArray[np.int64],
-    key: int,
+@internal_kernel
+def _fill_input(
+    values: NDArray[np.float32], fields: NDArray[np.float32], row: int, key: int
 ) -> None:
-    for token in range(len(candidate_indices)):
-        row = candidate_indices[token]
-        fill_normal(derive_key(key, token), inputs[token])
-        sigma = _UNUSED_SIGMA if row == NO_CANDIDATE else _APPEARANCE_SIGMA
+    fill_normal(key, values)
+    sigma = _UNUSED_SIGMA if row == NO_CANDIDATE else _APPEARANCE_SIGMA
+    for start in range(0, TOKEN_WIDTH, LANE_COUNT):
+        store_vector(values, start, load_vector(values, start) * sigma)
+    if row != NO_CANDIDATE:
+        for index in range(FIELD_COUNT):
+            values[index] = fields[row, index]
+
+
+@internal_kernel
+def _multiply_tile(
+    inputs: NDArray[np.float32], weights: NDArray[np.float32], outputs: NDArray[np.float32]
+) -> None:
+    """Write inputs @ weights to outputs, for _TILE_TOKEN_COUNT tokens. All three are flat."""
+    for column in range(0, TOKEN_WIDTH, _TILE_VECTOR_COUNT * LANE_COUNT):
+        sums = allocate_rows(_TILE_SUM_COUNT)
         for index in range(TOKEN_WIDTH):
-            inputs[token, index] *= sigma
-        if row != NO_CANDIDATE:
-            for index in range(FIELD_COUNT):
-                inputs[token, index] = fields[row, index]
+            for vector in range(_TILE_VECTOR_COUNT):
+                factors = load_vector(weights, index * TOKEN_WIDTH + column + vector * LANE_COUNT)
+                for token in range(_TILE_TOKEN_COUNT):
+                    value = inputs[token * TOKEN_WIDTH + index]
+                    sums[token * _TILE_VECTOR_COUNT + vector] += factors * value
+        for token in range(_TILE_TOKEN_COUNT):
+            for vector in range(_TILE_VECTOR_COUNT):
+                start = token * TOKEN_WIDTH + column + vector * LANE_COUNT
+                store_vector(outputs, start, sums[token * _TILE_VECTOR_COUNT + vector])
 
 
 @kernel
@@ -113,6 +134,27 @@ def round_to_float16(values: NDArray[np.float32], bits: NDArray[np.uint16]) -> N
         bits[index] = ((word >> 16) & 0x8000) | (subnormal if magnitude < 2.0**-14 else normal)
 
 
+@kernel
+def _encode_tokens(
+    fields: NDArray[np.float32],
+    candidate_indices: NDArray[np.int64],
+    weights: NDArray[np.float32],
+    key: int,
+    token_bits: NDArray[np.uint16],
+) -> None:
+    inputs = np.empty(_TILE_TOKEN_COUNT * TOKEN_WIDTH, np.float32)
+    outputs = np.empty(_TILE_TOKEN_COUNT * TOKEN_WIDTH, np.float32)
+    for start in range(0, len(candidate_indices), _TILE_TOKEN_COUNT):
+        count = min(_TILE_TOKEN_COUNT, len(candidate_indices) - start)
+        offset = start % _TOKENS_PER_KEY
+        for token in range(count):
+            token_key = derive_key(derive_key(key, start - offset), offset + token)
+            values = inputs[token * TOKEN_WIDTH : (token + 1) * TOKEN_WIDTH]
+            _fill_input(values, fields, candidate_indices[start + token], token_key)
+        _multiply_tile(inputs, weights, outputs)
+        round_to_float16(outputs[: count * TOKEN_WIDTH], token_bits[start * TOKEN_WIDTH :])
+
+
 class StandInEncoder:
     """Mixes measurement fields and random appearance values with an orthogonal matrix."""
 
@@ -121,18 +163,15 @@ class StandInEncoder:
         fill_normal(_WEIGHT_KEY, values)
         orthogonal, triangular = np.linalg.qr(values.astype(np.float64).reshape(TOKEN_WIDTH, -1))
         # The signs make the factorization unique, whichever LAPACK computes it.
-        self._weights = (orthogonal * np.sign(triangular.diagonal())).astype(np.float32)
+        self._weights = allocate_aligned(orthogonal.size, np.float32)
+        self._weights[:] = (orthogonal * np.sign(triangular.diagonal())).ravel()
 
     def __call__(
         self, fields: NDArray[np.float32], candidate_indices: NDArray[np.int64], key: int
     ) -> NDArray[np.float16]:
         """Return [token, TOKEN_WIDTH] tokens for the rows of fields in candidate_indices."""
         tokens = np.empty((len(candidate_indices), TOKEN_WIDTH), np.float16)
-        for start in range(0, len(tokens), _BATCH_TOKEN_COUNT):
-            batch = slice(start, start + _BATCH_TOKEN_COUNT)
-            inputs = np.empty(tokens[batch].shape, np.float32)
-            _fill_inputs(inputs, fields, candidate_indices[batch], derive_key(key, start))
-            round_to_float16(
-                (inputs @ self._weights).ravel(), tokens[batch].ravel().view(np.uint16)
-            )
+        _encode_tokens(
+            fields, candidate_indices, self._weights, key, tokens.ravel().view(np.uint16)
+        )
         return tokens

@@ -4,7 +4,10 @@ import math
 
 import numpy as np
 
-from polefuse.jit import inline_kernel, internal_kernel
+from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import get_block_rows
+from polefuse.simd.blocks import Block, load_records
+from polefuse.simd.vectors import LANE_COUNT, Mask, find_lowest_bit, pack_mask
 from polefuse.simulation.world.objects import Record, RecordArray
 
 POLE_HEIGHT_M = np.float32(6.0)
@@ -31,6 +34,8 @@ VIEW_DTYPE = np.dtype(
         ("radius_m", np.float32),  # of the circle around the footprint
         ("half_angle_cosine", np.float32),  # of the angle that this circle subtends
         ("half_angle_sine", np.float32),
+        ("sensor_mask", np.int32),  # the sensors whose field contains the box; 0: only an occluder
+        ("hidden_mask", np.int32),  # one bit per sample point
     ],
     align=True,
 )
@@ -55,15 +60,15 @@ def list_views(
         view.heading_cosine = math.cos(box.heading_rad)
         view.heading_sine = math.sin(box.heading_rad)
         view.half_length_m, view.half_width_m = box.length_m / 2, box.width_m / 2
-        view.height_m = box.height_m
+        view.height_m, view.hidden_mask = box.height_m, 0
         view.radius_m = math.sqrt(box.length_m**2 + box.width_m**2) / 2
         sine = min(1.0, view.radius_m / range_m)
         view.half_angle_sine, view.half_angle_cosine = sine, math.sqrt(1 - sine**2)
     return count
 
 
-@inline_kernel
-def _can_hide(occluder: Record, target: Record) -> bool:
+@internal_kernel
+def _can_hide(occluder: Record, target: Block) -> Mask:
     """Return False only if no ray to target passes over occluder's footprint."""
     separation_cosine = occluder.unit_x * target.unit_x + occluder.unit_y * target.unit_y
     limit_cosine = (
@@ -72,7 +77,7 @@ def _can_hide(occluder: Record, target: Record) -> bool:
     )
     surrounds_pole = occluder.half_angle_cosine * target.half_angle_cosine == 0
     is_nearer = occluder.range_m - occluder.radius_m < target.range_m + target.radius_m
-    return bool(((separation_cosine > limit_cosine) | surrounds_pole) & is_nearer)
+    return ((separation_cosine > limit_cosine) | surrounds_pole) & is_nearer
 
 
 @internal_kernel
@@ -105,13 +110,25 @@ def _find_hidden_samples(occluder: Record, target: Record) -> int:
 
 
 @internal_kernel
-def compute_visible_fraction(views: RecordArray, target_index: int) -> float:
-    """Return the fraction of a box's volume that no other box in views hides."""
-    hidden_mask = 0
-    for index in range(len(views)):
-        if _can_hide(views[index], views[target_index]) and index != target_index:
-            hidden_mask |= _find_hidden_samples(views[index], views[target_index])
+def mark_hidden_samples(views: RecordArray) -> None:
+    """Set hidden_mask of the views that have a sensor_mask."""
+    for start in range(0, len(views), LANE_COUNT):
+        targets = load_records(views, get_block_rows(start, len(views)))
+        valid_lanes = (1 << min(len(views) - start, LANE_COUNT)) - 1
+        sensed_lanes = pack_mask(targets.sensor_mask != 0) & valid_lanes
+        for occluder in views:
+            is_other = targets.object_index != occluder.object_index
+            lanes = pack_mask(_can_hide(occluder, targets) & is_other) & sensed_lanes
+            while lanes:
+                target = views[start + find_lowest_bit(lanes)]
+                target.hidden_mask |= _find_hidden_samples(occluder, target)
+                lanes &= lanes - 1
+
+
+@internal_kernel
+def compute_visible_fraction(view: Record) -> float:
+    """Return the fraction of a box's volume that no other box hides, after mark_hidden_samples."""
     hidden_count = 0
     for sample in range(_SAMPLE_COUNT):
-        hidden_count += (hidden_mask >> sample) & 1
+        hidden_count += (view.hidden_mask >> sample) & 1
     return 1 - hidden_count / _SAMPLE_COUNT

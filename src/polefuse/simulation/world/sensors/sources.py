@@ -23,6 +23,7 @@ from polefuse.simulation.world.sensors.occlusion import (
     VIEW_DTYPE,
     compute_visible_fraction,
     list_views,
+    mark_hidden_samples,
 )
 
 CAMERA_RANGE_M = 70.0
@@ -46,6 +47,7 @@ _CLASS_DIAGONALS_M = np.sqrt(CLASS_LENGTHS_M**2 + CLASS_WIDTHS_M**2 + CLASS_HEIG
 _CUMULATIVE_CLASS_SHARES = np.cumsum(CLASS_SHARES)
 # Source keys ascend through false candidates (negative), seen objects (the ID) and sounds.
 _KEY_RANGE = 1 << 48
+_CAMERA_BIT, _RADAR_BIT = 1, 2
 
 
 class Condition(NamedTuple):
@@ -153,18 +155,20 @@ def _list_seen_objects(
 ) -> int:
     """Write the objects in the camera's or the radar's field to sources; return their count."""
     axis_x, axis_y = rotate_vector(1.0, 0.0, pole.heading_rad - pole.error_rad)
-    count = 0
-    for view_index in range(len(views)):
-        view = views[view_index]
-        box = objects[view.object_index]
-        in_camera_field = view.range_m < get_camera_range(box.object_class)
+    for view in views:
+        in_camera_field = view.range_m < get_camera_range(objects[view.object_index].object_class)
         is_ahead = axis_x * view.unit_x + axis_y * view.unit_y >= math.cos(RADAR_HALF_FIELD_RAD)
-        in_radar_field = is_ahead and view.range_m <= RADAR_RANGE_M
-        if in_camera_field or in_radar_field:
+        in_radar_field = is_ahead & (view.range_m <= RADAR_RANGE_M)
+        view.sensor_mask = in_camera_field * _CAMERA_BIT | in_radar_field * _RADAR_BIT
+    mark_hidden_samples(views)
+    count = 0
+    for view in views:
+        if view.sensor_mask:
             source = sources[count]
-            _describe_object(source, pole, box)
-            source.in_camera_field, source.in_radar_field = in_camera_field, in_radar_field
-            source.visible_fraction = compute_visible_fraction(views, view_index)
+            _describe_object(source, pole, objects[view.object_index])
+            source.in_camera_field = view.sensor_mask & _CAMERA_BIT != 0
+            source.in_radar_field = view.sensor_mask & _RADAR_BIT != 0
+            source.visible_fraction = compute_visible_fraction(view)
             count += 1
     return count
 
