@@ -59,9 +59,10 @@ def test_silent_pole_keeps_its_full_grant_and_delays_no_close():
     assert np.median(result.close_offsets_ns) <= TARGET_CLOSE_NS
 
 
-def test_returning_poles_are_served_within_two_seconds_without_hellos():
+@pytest.mark.parametrize(("bundle", "budget_mbit_s"), [("dense", 7), ("compact", 0.7)])
+def test_returning_poles_are_served_within_two_seconds_without_hellos(bundle, budget_mbit_s):
     cut = {"kind": "cut_poles", "at_s": 0, "duration_s": 5, "fraction": 1, "pattern": "random"}
-    replay, _ = run_replay(7, "dense", events=[cut])
+    replay, _ = run_replay(budget_mbit_s, bundle, events=[cut])
     is_served = np.array([plan.hint_lengths > 0 for plan, _ in replay.history])
     assert not is_served[select_frames(2, 5)].any()
     assert is_served[select_frames(5, 7)].any(axis=0).all()

@@ -110,12 +110,26 @@ def run_overload(cluster, upload_lag_ms, frame_lag_ms):
     return normal_bytes, outcomes
 
 
+def assert_recovery(cluster, bundle):
+    """Check that the usual load is back 4 s after the end of run_overload."""
+    cluster.timer_lags_ns = dict.fromkeys(range(3), 0)
+    recovered = cluster.run_frames(60)[-20:]
+    assert not any(item.abstain_reasons.any() for item in recovered)
+    # Grants follow the traffic, so the reference is the same frames without an overload.
+    expected = start_cluster(bundle=bundle).run_frames(120)[-20:]
+    token_bytes = [
+        sum(item.tokens.rates.sum() for item in items) for items in (recovered, expected)
+    ]
+    assert token_bytes[0] > 0.8 * token_bytes[1]
+
+
 @pytest.mark.parametrize("bundle", ["compact", "dense"])
 def test_workers_that_thinning_relieves_stop_abstaining(bundle):
     cluster = start_cluster(bundle=bundle)
     _, outcomes = run_overload(cluster, upload_lag_ms=130, frame_lag_ms=0)
-    assert not any(item.abstain_reasons.any() for item in outcomes[15:45])
+    assert not any(item.abstain_reasons.any() for item in outcomes[15:])
     assert max(list(cluster.latencies_ns.values())[5:]) < DEADLINE_NS
+    assert_recovery(cluster, bundle)
 
 
 def test_overloaded_workers_abstain_on_time_and_recover():
@@ -129,15 +143,7 @@ def test_overloaded_workers_abstain_on_time_and_recover():
     assert max(item.tokens.rates.sum() for item in outcomes[-30:]) < normal_bytes / 2
     onset_frame_count = 5
     assert max(list(cluster.latencies_ns.values())[onset_frame_count:]) < DEADLINE_NS
-    cluster.timer_lags_ns = dict.fromkeys(range(3), 0)
-    recovered = cluster.run_frames(60)[-20:]
-    assert not any(item.abstain_reasons.any() for item in recovered)
-    # Grants follow the traffic, so the reference is the same frames without an overload.
-    expected = start_cluster(bundle="dense").run_frames(120)[-20:]
-    token_bytes = [
-        sum(item.tokens.rates.sum() for item in items) for items in (recovered, expected)
-    ]
-    assert token_bytes[0] > 0.8 * token_bytes[1]
+    assert_recovery(cluster, "dense")
 
 
 @pytest.mark.parametrize("lag_ms", [30, 60, 100])

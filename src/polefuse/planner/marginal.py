@@ -169,14 +169,15 @@ class MarginalPolicy(Policy):
         """Return the rules for the budget and the load of request, and put them in the hints."""
         rules = self._rules
         scarce_bytes = rules.scarce_token_count * self._min_rate * self._layout.intersection_count
-        factors = max(scarce_bytes / max(request.budget_bytes, 1), 1.0), request.upload_fraction
-        if factors != self._scale_factors:
-            self._scale_factors = factors
+        scarcity = max(scarce_bytes / max(request.budget_bytes, 1), 1.0)
+        if (scarcity, request.upload_fraction) != self._scale_factors:
+            self._scale_factors = scarcity, request.upload_fraction
             self._scaled_rules = rules = rules._replace(
-                novelty_value=factors[0] * rules.novelty_value,
-                min_gain_per_byte=rules.min_gain_per_byte / factors[1] ** _PRICE_EXPONENT,
+                novelty_value=scarcity * rules.novelty_value,
+                min_gain_per_byte=rules.min_gain_per_byte
+                / request.upload_fraction**_PRICE_EXPONENT,
             )
-            if factors[0] > _LOW_RATE_SCARCITY:
+            if scarcity > _LOW_RATE_SCARCITY:
                 rules = rules._replace(min_retained_information=rules.scarce_retained_information)
             self._rates, self._rate_table = _select_rates(self._bundle, rules)
             header = self._hint_bytes.view(HINT_HEADER)

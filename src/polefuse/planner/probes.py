@@ -14,7 +14,7 @@ EARLY_PROBE_AGES: Final = (4, 15)
 MAX_EARLY_PROBE_BUDGET_FRACTION: Final = 0.1
 # It is also probed at this period, from spare budget and a reserved fraction.
 PROBE_PERIOD_FRAMES: Final = 5
-MAX_PERIODIC_PROBE_BUDGET_FRACTION: Final = 0.005
+MAX_PERIODIC_PROBE_BUDGET_FRACTION: Final = 0.012
 
 
 @kernel

@@ -1,6 +1,6 @@
 """What the planner has measured of a sector's uplink: loss, delays and capacity."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -54,14 +54,20 @@ _CLOSED_FRAME: Final = np.dtype(
     ],
     align=True,
 )
-# By frame % _RING_FRAMES: its _CLOSED_FRAME, each pole's UPLOAD, and each datagram's SAMPLE.
-_Ring = tuple[Records, Records, Records]
+
+
+class _Ring(NamedTuple):
+    """The newest closed frames, each at position frame % _RING_FRAMES."""
+
+    frames: Records  # [position], _CLOSED_FRAME
+    uploads: Records  # [position, pole], UPLOAD
+    samples: Records  # [position, datagram], SAMPLE
 
 
 @kernel
 def _add_arrivals(ring: _Ring, histograms: Records, frame: int, arrivals: Arrivals) -> None:
     position = frame % _RING_FRAMES
-    closed, uploads, samples = ring[0][position], ring[1][position], ring[2][position]
+    closed, uploads, samples = ring.frames[position], ring.uploads[position], ring.samples[position]
     for row, pole in enumerate(arrivals.pole_rows):
         upload, arrival_ns = uploads[pole], arrivals.offsets_ns[row]
         if not upload["has_arrived"]:
@@ -83,12 +89,12 @@ def _open_frame(
     uploads: Records,
     arrivals: Arrivals,
 ) -> None:
-    closed, min_delay_ns = ring[0][frame % _RING_FRAMES], LATEST_CLOSE_NS
+    closed, min_delay_ns = ring.frames[frame % _RING_FRAMES], LATEST_CLOSE_NS
     for row, pole in enumerate(arrivals.pole_rows):
         min_delay_ns = min(min_delay_ns, arrivals.offsets_ns[row] - uploads[pole]["send_offset_ns"])
     closed["frame"], closed["is_measured"] = frame, False
     closed["sample_count"] = closed["expected_count"] = closed["first_datagram_count"] = 0
-    expected = ring[1][frame % _RING_FRAMES]
+    expected = ring.uploads[frame % _RING_FRAMES]
     for pole, upload in enumerate(uploads):
         expected[pole] = upload
         expected[pole]["value"] *= not links[pole]["is_silent"]
@@ -109,14 +115,16 @@ def _observe_frame(
 ) -> tuple[float, float]:
     """Return the sector's loss and its limit in bytes per frame."""
     sector = sector_table[0]
-    for position, closed in enumerate(ring[0]):
+    for position, closed in enumerate(ring.frames):
         if closed["frame"] <= frame - _LATE_FRAMES and not closed["is_measured"]:
             loss = max(1 - closed["first_datagram_count"] / max(closed["expected_count"], 1), 0.0)
-            update_capacity(sector["capacity"], ring[2][position][: closed["sample_count"]], loss)
+            update_capacity(
+                sector["capacity"], ring.samples[position][: closed["sample_count"]], loss
+            )
             closed["is_measured"] = True
     _open_frame(ring, histograms, links, frame, uploads, arrivals)
     _add_arrivals(ring, histograms, frame, arrivals)
-    answered = ring[1][frame % _RING_FRAMES]
+    answered = ring.uploads[frame % _RING_FRAMES]
     sector["newest_frame"], sector["loss"] = frame, update_losses(links, answered, sector["loss"])
     update_silence(links, answered, sector["loss"], frame)
     for pole in arrivals.pole_rows:
@@ -130,7 +138,7 @@ def _observe_late(
 ) -> None:
     for pole in arrivals.pole_rows:
         record_answer(links[pole])
-    if ring[0][frame % _RING_FRAMES]["frame"] == frame:
+    if ring.frames[frame % _RING_FRAMES]["frame"] == frame:
         _add_arrivals(ring, histograms, frame, arrivals)
 
 
@@ -178,7 +186,7 @@ class RadioEstimate:
         self._histograms = np.zeros(HISTOGRAM_COUNT, DELAY_HISTOGRAM)
         closed_frames = np.zeros(_RING_FRAMES, _CLOSED_FRAME)
         closed_frames["frame"], closed_frames["is_measured"] = _NO_FRAME, True
-        self._ring = (
+        self._ring = _Ring(
             closed_frames,
             np.zeros((_RING_FRAMES, pole_count), UPLOAD),
             np.zeros((_RING_FRAMES, _SAMPLES_PER_POLE * pole_count), SAMPLE),

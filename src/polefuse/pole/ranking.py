@@ -53,17 +53,17 @@ def _match_mutually_nearest(distances: NDArray[np.float64], gate: float) -> NDAr
     matches = np.full(token_count, _UNMATCHED)
     is_taken = np.zeros(prediction_count, np.bool_)
     for _ in range(_MATCHING_ROUND_COUNT):
-        bidders = np.full(prediction_count, _UNMATCHED)
+        nearest_rows = np.full(prediction_count, _UNMATCHED)
         for row in range(token_count):
             nearest, nearest_distance = _UNMATCHED, gate
             for column in range(prediction_count if matches[row] == _UNMATCHED else 0):
                 if distances[row, column] < nearest_distance and not is_taken[column]:
                     nearest, nearest_distance = column, distances[row, column]
             if nearest != _UNMATCHED:
-                rival = bidders[nearest]
-                if rival == _UNMATCHED or nearest_distance < distances[rival, nearest]:
-                    bidders[nearest] = row
-        for column, row in enumerate(bidders):
+                other_row = nearest_rows[nearest]
+                if other_row == _UNMATCHED or nearest_distance < distances[other_row, nearest]:
+                    nearest_rows[nearest] = row
+        for column, row in enumerate(nearest_rows):
             if row != _UNMATCHED:
                 matches[row], is_taken[column] = column, True
     return matches

@@ -227,9 +227,10 @@ def _select_tokens(
             )
     count = _sort_by_value(indices, values, min_value)
     if min_value:
+        _, _, wildcard_rate, _ = limits
         datagram_value = weights[0].datagram_cost * min_value
         count = _count_profitable(
-            indices[:count], values, token_rates, limits[2], min_value, datagram_value
+            indices[:count], values, token_rates, wildcard_rate, min_value, datagram_value
         )
     return _fill_grant(header, states, indices[:count], values[:count], token_rates, limits, frame)
 
