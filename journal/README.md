@@ -9,6 +9,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Nested scalar quantizers instead of residual VQ](scalar-or-vector.md)
 - [Reading a nonlinear encoder's tokens](nonlinear-encoder.md)
 - [Fusion: a Kalman filter per slot, corrected by two small networks](fusion.md)
+- [Fusion CPU: explicit SIMD inside Numba](fusion-cpu.md)
 - [Gaussian slots instead of learned Slot Attention](slot-attention.md)
 - [Finding frozen and misaligned poles](degraded-poles.md)
 - [What a token is worth](token-value.md)

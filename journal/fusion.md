@@ -134,7 +134,7 @@ nothing.
 A frame is about 26 MFLOP of matrix products and about 3 MFLOP of scalar
 filter arithmetic, over 2 MB of slot state. The remaining profile is flat: no instruction has more
 than 4% of the samples. Going much further would need the filter vectorized across slots, which
-conflicts with fusing one pole after another.
+seemed to conflict with fusing one pole after another. [It does not](fusion-cpu.md).
 
 Fitting first used JAX. Hand-written gradients are 170 lines, checked by finite differences, and
 removed the dependency. The shipped weights come from the JAX version, run step by step with an

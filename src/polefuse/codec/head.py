@@ -7,7 +7,15 @@ import numpy as np
 from numba import literal_unroll
 from numpy.typing import NDArray
 
-from polefuse.codec.measurements import Measurements
+from polefuse.codec.measurements import (
+    HEADING_COLUMN,
+    POSITION_COLUMN,
+    SPEED_COLUMN,
+    XX,
+    XY,
+    YY,
+    Measurements,
+)
 from polefuse.codec.readout import (
     BEARING_COS_SCORE,
     BEARING_SIN_SCORE,
@@ -209,9 +217,9 @@ def _average_class_noise(prior: Block, class_noise: Block, values: Block, noise:
 def _add_covariance(covariance: Block, along: Vector, across: Vector, angle_rad: Vector) -> None:
     """Add the variances along and across a direction to xx, xy and yy."""
     cosine, sine = compute_direction(angle_rad)
-    covariance[0] += along * cosine * cosine + across * sine * sine
-    covariance[1] += (along - across) * cosine * sine
-    covariance[2] += along * sine * sine + across * cosine * cosine
+    covariance[XX] += along * cosine * cosine + across * sine * sine
+    covariance[XY] += (along - across) * cosine * sine
+    covariance[YY] += along * sine * sine + across * cosine * cosine
 
 
 @internal_kernel
@@ -249,6 +257,20 @@ def _store_values(out: Measurements, rows: Vector, groups: Vector, values: Block
 
 
 @internal_kernel
+def _store_variance_rows(
+    out: Measurements, rows: Vector, covariance: Block, range_m: Vector, added: Block, floors: Block
+) -> None:
+    covariance[XX] += floors[RANGE_FIELD]
+    covariance[XY] *= floors[RANGE_FIELD] == 0
+    covariance[YY] += floors[RANGE_FIELD]
+    store_block(out.position_covariance_m2, rows, covariance)
+    variances = allocate_rows(3)
+    variances[POSITION_COLUMN] = (added[RANGE_FIELD] + added[BEARING_FIELD] * range_m**2) / 2
+    variances[HEADING_COLUMN], variances[SPEED_COLUMN] = added[HEADING_FIELD], added[SPEED_FIELD]
+    store_block(out.quantization_variances, rows, variances)
+
+
+@internal_kernel
 def _prefetch_measurements(out: Measurements, start: int) -> None:
     """Stores retire in order, so without this they would miss the cache one at a time."""
     for column in literal_unroll(out):
@@ -277,18 +299,14 @@ def fill_measurements(
         objectness = _compute_objectness(head.objectness_by_range, groups, values)
         scatter_vector(out.objectness_log_ratio, rows, objectness)
 
-        noise, triple = allocate_rows(CLASS_NOISE_COUNT), allocate_rows(3)
+        noise = allocate_rows(CLASS_NOISE_COUNT)
         prior = load_rows(head.class_prior, groups, CLASS_COUNT)
         class_noise = load_rows(head.class_noise, groups, _CLASS_NOISE_WIDTH)
         _average_class_noise(prior, class_noise, values, noise)
         range_noise = load_rows(head.range_noise, groups, _RANGE_NOISE_WIDTH)
-        _compute_covariance(range_noise, noise, values, added, triple)
-        triple[0], triple[2] = triple[0] + floors[RANGE_FIELD], triple[2] + floors[RANGE_FIELD]
-        triple[1] *= has_range
-        store_block(out.position_covariance_m2, rows, triple)
-        triple[0] = (added[RANGE_FIELD] + added[BEARING_FIELD] * values[RANGE_FIELD] ** 2) / 2
-        triple[1], triple[2] = added[HEADING_FIELD], added[SPEED_FIELD]
-        store_block(out.quantization_variances, rows, triple)
+        covariance = allocate_rows(3)
+        _compute_covariance(range_noise, noise, values, added, covariance)
+        _store_variance_rows(out, rows, covariance, values[RANGE_FIELD], added, floors)
         floors[BEARING_FIELD] = select_lanes(has_range, math.inf, floors[BEARING_FIELD])
         for variances, column, field in (
             (out.heading_variance_rad2, HEADING_NOISE, HEADING_FIELD),

@@ -5,6 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+# Columns of position_covariance_m2, and of quantization_variances.
+XX, XY, YY = range(3)
+POSITION_COLUMN, HEADING_COLUMN, SPEED_COLUMN = range(3)
+
 
 class Measurements(NamedTuple):
     """One row per token, in pole-local coordinates.

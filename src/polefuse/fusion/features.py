@@ -9,6 +9,7 @@ from typing import Final
 
 import numpy as np
 
+from polefuse.codec.measurements import XX, XY, YY
 from polefuse.constants import CLASS_COUNT
 from polefuse.fusion.geometry import (
     clip_magnitude,
@@ -125,8 +126,8 @@ def _describe_motion(features: Block, baseline: Block, slot: Block) -> None:
 def _describe_residual(features: Block, slot: Block) -> None:
     """Describe the precision-weighted mean of this frame's tokens, relative to the filter."""
     precision, information = slot.sums.precision, slot.sums.information
-    has_tokens = precision[0] > 0
-    xx, xy, yy = invert_covariance(precision[0], precision[1], precision[2])
+    has_tokens = precision[XX] > 0
+    xx, xy, yy = invert_covariance(precision[XX], precision[XY], precision[YY])
     x_m = slot.rest_xy_m[0] - slot.state[X] + xx * information[0] + xy * information[1]
     y_m = slot.rest_xy_m[1] - slot.state[Y] + xy * information[0] + yy * information[1]
     x_m, y_m = select_lanes(has_tokens, x_m, 0.0), select_lanes(has_tokens, y_m, 0.0)
@@ -139,7 +140,7 @@ def _describe_rest_position(features: Block, baseline: Block, slot: Block) -> No
     x_m, y_m = slot.rest_xy_m[0] - slot.state[X], slot.rest_xy_m[1] - slot.state[Y]
     baseline.rest_along_m, baseline.rest_across_m = rotate_vector(x_m, y_m, slot.cosine, -slot.sine)
     features.rest_along, features.rest_across = _resolve_vector(slot, x_m, y_m, 2.0)
-    variance = slot.rest_covariance_m2[0] + slot.rest_covariance_m2[2]
+    variance = slot.rest_covariance_m2[XX] + slot.rest_covariance_m2[YY]
     features.rest_sigma = 2 * math.sqrt(math.sqrt(variance)) - 1
 
 

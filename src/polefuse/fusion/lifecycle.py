@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.codec.measurements import XX, YY
 from polefuse.fusion.grid import TRACKED_RADIUS_M, SlotGrid, clear_grid, insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.motion import UNKNOWN_HEADING_VARIANCE, constrain_sideslip, predict_motion
@@ -70,7 +71,7 @@ def _initialize_slot(slot: Record, frame: int, x_m: float, y_m: float) -> None:
         slot.covariance[ENTRY[row, row]] = _BIRTH_VARIANCES[row]
     slot.state[X] = slot.rest_xy_m[0] = slot.estimate.x_m = x_m
     slot.state[Y] = slot.rest_xy_m[1] = slot.estimate.y_m = y_m
-    slot.rest_covariance_m2[0] = slot.rest_covariance_m2[2] = _BIRTH_VARIANCES[X]
+    slot.rest_covariance_m2[XX] = slot.rest_covariance_m2[YY] = _BIRTH_VARIANCES[X]
     start_frame(slot)
 
 

@@ -3,6 +3,7 @@
 import math
 from typing import Final
 
+from polefuse.codec.measurements import XX, XY, YY
 from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.geometry import (
     invert_covariance,
@@ -220,8 +221,8 @@ def update_rest_position(slot: Block, parameters: Record) -> None:
     travel_m2 = max(0.0, squared_speed - 2 * velocity_variance) * FRAME_PERIOD_S**2
     noise = frame_count * (parameters.rest_noise + parameters.rest_travel_noise * travel_m2)
     covariance, precision = slot.rest_covariance_m2, slot.sums.precision
-    xx, xy, yy = invert_covariance(covariance[0] + noise, covariance[1], covariance[2] + noise)
-    xx, xy, yy = invert_covariance(xx + precision[0], xy + precision[1], yy + precision[2])
-    covariance[0], covariance[1], covariance[2] = xx, xy, yy
+    xx, xy, yy = invert_covariance(covariance[XX] + noise, covariance[XY], covariance[YY] + noise)
+    xx, xy, yy = invert_covariance(xx + precision[XX], xy + precision[XY], yy + precision[YY])
+    covariance[XX], covariance[XY], covariance[YY] = xx, xy, yy
     slot.rest_xy_m[0] += xx * slot.sums.information[0] + xy * slot.sums.information[1]
     slot.rest_xy_m[1] += xy * slot.sums.information[0] + yy * slot.sums.information[1]

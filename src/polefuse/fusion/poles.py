@@ -21,8 +21,7 @@ PADDED_BIN_COUNT: Final = 2 * LANE_COUNT
 POLE_DTYPE: Final = np.dtype(
     [
         ("sent_mask", np.int64),  # bit i is set if this frame's batch has token index i
-        *((name, np.int64) for name in ("token_start", "token_end")),
-        ("intersection_row", np.int32),
+        *((name, np.int64) for name in ("intersection_row", "token_start", "token_end")),
         ("weight", np.float32),
         # The estimated pose.
         *((name, np.float32) for name in ("x_m", "y_m", "heading_rad", "cosine", "sine")),

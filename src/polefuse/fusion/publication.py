@@ -153,20 +153,32 @@ def list_token_slots(
     return token_slots
 
 
-@kernel
-def _flatten_rows(
-    listed: NDArray[np.int32], counts: NDArray[np.int64]
-) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """Return the offsets and values of listed[i, :counts[i]], joined. The last count is 0."""
-    offsets, total = np.empty(len(counts), np.int64), 0
-    for row in range(len(counts)):
-        offsets[row] = total
-        total += counts[row]
-    values = np.empty(total, np.int64)
-    for row in range(len(counts)):
-        for column in range(counts[row]):
-            values[offsets[row] + column] = listed[row, column]
-    return offsets, values
+@internal_kernel
+def _append_row(ends: NDArray[np.int64], rows: NDArray[np.int64], result: int, row: int) -> None:
+    if len(rows):
+        rows[ends[result]] = row
+    ends[result] += 1
+
+
+@internal_kernel
+def _append_pole_tokens(
+    pole: Record,
+    publications: tuple[NDArray[np.int64], ...],
+    ends: NDArray[np.int64],
+    rows: NDArray[np.int64],
+) -> None:
+    """Advance the ends of the results that list the pole's tokens. Fill rows unless it is empty."""
+    first_objects, next_objects, object_results = publications
+    own_result, remaining_mask = pole.intersection_row, pole.sent_mask
+    while remaining_mask:
+        index = find_lowest_bit(remaining_mask)
+        remaining_mask &= remaining_mask - 1
+        _append_row(ends, rows, own_result, pole.batch_rows[index])
+        row = first_objects[pole.slot_indices[index]]
+        while row != _NO_ROW:
+            result, row = object_results[row], next_objects[row]
+            if result != own_result:
+                _append_row(ends, rows, result, pole.batch_rows[index])
 
 
 @kernel
@@ -176,11 +188,10 @@ def list_result_tokens(
     pole_order: NDArray[np.int64],
     object_offsets: NDArray[np.int64],
     slot_indices: NDArray[np.int32],
-    listed: NDArray[np.int32],
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return FusedFrame's result_token_offsets and result_token_rows.
 
-    pole_order sorts the poles by ID. listed is scratch space of shape [intersection, token].
+    pole_order sorts the poles by ID.
     """
     # A linked list per slot of the object rows that publish it. NO_SLOT indexes the extra element.
     first_objects = np.full(slot_count + 1, _NO_ROW, np.int64)
@@ -190,20 +201,15 @@ def list_result_tokens(
         for row in range(object_offsets[result], object_offsets[result + 1]):
             next_objects[row], object_results[row] = first_objects[slot_indices[row]], result
             first_objects[slot_indices[row]] = row
-    counts = np.full(len(object_offsets), 0, np.int64)
-    for pole_row in pole_order:
-        pole = poles[pole_row]
-        own_result, remaining_mask = pole.intersection_row, pole.sent_mask
-        while remaining_mask:
-            index = find_lowest_bit(remaining_mask)
-            remaining_mask &= remaining_mask - 1
-            batch_row = pole.batch_rows[index]
-            listed[own_result, counts[own_result]] = batch_row
-            counts[own_result] += 1
-            row = first_objects[pole.slot_indices[index]]
-            while row != _NO_ROW:
-                result, row = object_results[row], next_objects[row]
-                if result != own_result:
-                    listed[result, counts[result]] = batch_row
-                    counts[result] += 1
-    return _flatten_rows(listed, counts)
+    # The first pass counts each result's tokens, and the second writes them.
+    offsets, rows = np.full(len(object_offsets), 0, np.int64), np.empty(0, np.int64)
+    publications = first_objects, next_objects, object_results
+    for is_counting in (True, False):
+        for pole_row in pole_order:
+            _append_pole_tokens(poles[pole_row], publications, offsets[1:], rows)
+        if is_counting:
+            total = 0
+            for result in range(len(offsets)):
+                offsets[result], total = total, total + offsets[result]
+            rows = np.empty(total, np.int64)
+    return offsets, rows

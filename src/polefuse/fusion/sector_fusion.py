@@ -112,7 +112,6 @@ class SectorFusion:
         self._candidates = np.zeros(candidate_count, CANDIDATE_DTYPE)
         self._indices = np.empty(max(token_count, self.slot_count), np.int32)
         self._values = np.empty(TOKENS_PER_POLE + self.slot_count)
-        self._listed_tokens = np.empty((intersection_count, token_count), np.int32)
         self._is_recorded, recorded_count = is_recorded, self.slot_count * is_recorded
         self.recording = SlotRecording(
             np.zeros(recorded_count, FEATURE_DTYPE), np.zeros(recorded_count, BASELINE_DTYPE)
@@ -170,7 +169,7 @@ class SectorFusion:
             self._find_hazards(offsets, members),
             list_token_slots(poles, pole_rows, token_indices),
             *list_result_tokens(
-                len(slots), poles, self._pole_order, offsets, members, self._listed_tokens
+                int(self._counters["slot_limit"]), poles, self._pole_order, offsets, members
             ),
         )
 

@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.codec.measurements import XY
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import CLASS_LENGTHS_M, CLASS_WIDTHS_M
 from polefuse.fusion.interface import NO_SLOT
@@ -74,7 +75,7 @@ def seed_objects(
             slot.object_id = objects.object_ids[row]
             for entry in range(3):
                 slot.rest_covariance_m2[entry] = objects.position_covariance_m2[row, entry]
-            slot.covariance[ENTRY[X, Y]] = slot.rest_covariance_m2[1]
+            slot.covariance[ENTRY[X, Y]] = slot.rest_covariance_m2[XY]
             for axis in range(2):
                 slot.covariance[ENTRY[X + axis, X + axis]] = slot.rest_covariance_m2[2 * axis]
                 slot.state[VX + axis] = objects.velocity_xy_m_s[row, axis]

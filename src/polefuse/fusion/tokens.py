@@ -6,7 +6,15 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.codec.measurements import Measurements
+from polefuse.codec.measurements import (
+    HEADING_COLUMN,
+    POSITION_COLUMN,
+    SPEED_COLUMN,
+    XX,
+    XY,
+    YY,
+    Measurements,
+)
 from polefuse.constants import CAMERA, CLASS_COUNT, RADAR, TOKENS_PER_POLE
 from polefuse.fusion.geometry import clip_magnitude, rotate_covariance, rotate_vector
 from polefuse.fusion.interface import NO_SLOT
@@ -143,8 +151,8 @@ def _convert_position(token: Block, pole: Block, measurements: Measurements, row
     token.x_m, token.y_m = pole.x_m + x_m, pole.y_m + y_m
     token.unit_x, token.unit_y = x_m / token.range_m, y_m / token.range_m
     covariance = load_rows(measurements.position_covariance_m2, rows, 3)
-    xx, yy = max(covariance[0], _MIN_VARIANCE), max(covariance[2], _MIN_VARIANCE)
-    xy = clip_magnitude(covariance[1], _MAX_CORRELATION * math.sqrt(xx * yy))
+    xx, yy = max(covariance[XX], _MIN_VARIANCE), max(covariance[YY], _MIN_VARIANCE)
+    xy = clip_magnitude(covariance[XY], _MAX_CORRELATION * math.sqrt(xx * yy))
     token.xx_m2, token.xy_m2, token.yy_m2 = rotate_covariance(xx, xy, yy, pole.cosine, pole.sine)
     _extend_signature(token, position[0] + 3 * position[1])
 
@@ -190,7 +198,9 @@ def convert_tokens(
         _convert_position(token, pole, measurements, rows)
         _convert_motion(token, pole, measurements, rows)
         quantization = load_rows(measurements.quantization_variances, rows, 3)
-        token.position_share = max(0.0, 1 - 2 * quantization[0] / (token.xx_m2 + token.yy_m2))
-        token.heading_share = max(0.0, 1 - quantization[1] / token.heading_variance)
-        token.speed_share = max(0.0, 1 - quantization[2] / token.speed_variance)
+        token.position_share = max(
+            0.0, 1 - 2 * quantization[POSITION_COLUMN] / (token.xx_m2 + token.yy_m2)
+        )
+        token.heading_share = max(0.0, 1 - quantization[HEADING_COLUMN] / token.heading_variance)
+        token.speed_share = max(0.0, 1 - quantization[SPEED_COLUMN] / token.speed_variance)
         store_block(out, token_rows, token)

@@ -8,6 +8,7 @@ differencing), so repeated tokens sharpen the velocity without overstating the p
 import math
 from typing import Final
 
+from polefuse.codec.measurements import XX, XY, YY
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.geometry import (
     clip_magnitude,
@@ -127,12 +128,12 @@ def _update_position(
 
     # Measure x, then the part of y whose noise is independent of x.
     indices, zero, slope = (X, VX, Y, VY), convert_to_floats(0.0), token.xy_m2 / token.xx_m2
-    before = state[X], state[VX], state[Y], state[VY]
+    prior_x, prior_vx, prior_y, prior_vy = state[X], state[VX], state[Y], state[VY]
     weights = (position_weight, velocity_weight, zero, zero)
     apply_measurement(state, covariance, indices, weights, x, noise_scale * token.xx_m2)
     residual = y - slope * x
-    residual -= position_weight * (state[Y] - before[2] - slope * (state[X] - before[0]))
-    residual -= velocity_weight * (state[VY] - before[3] - slope * (state[VX] - before[1]))
+    residual -= position_weight * (state[Y] - prior_y - slope * (state[X] - prior_x))
+    residual -= velocity_weight * (state[VY] - prior_vy - slope * (state[VX] - prior_vx))
     weights = (-slope * position_weight, -slope * velocity_weight, position_weight, velocity_weight)
     variance = noise_scale * (token.yy_m2 - slope * token.xy_m2)
     apply_measurement(state, covariance, indices, weights, residual, variance)
@@ -255,9 +256,9 @@ def add_token_evidence(
 def _add_rest_information(slot: Block, token: Block, weight: Vector) -> None:
     xx, xy, yy = invert_covariance(token.xx_m2, token.xy_m2, token.yy_m2)
     offset_x, offset_y = token.x_m - slot.rest_xy_m[0], token.y_m - slot.rest_xy_m[1]
-    slot.sums.precision[0] += weight * xx
-    slot.sums.precision[1] += weight * xy
-    slot.sums.precision[2] += weight * yy
+    slot.sums.precision[XX] += weight * xx
+    slot.sums.precision[XY] += weight * xy
+    slot.sums.precision[YY] += weight * yy
     slot.sums.information[0] += weight * (xx * offset_x + xy * offset_y)
     slot.sums.information[1] += weight * (xy * offset_x + yy * offset_y)
 
