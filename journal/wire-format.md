@@ -16,7 +16,7 @@ Bytes per datagram of 15 tokens, counted rather than measured.
 | Boot ID | 8 | 0 | The plan names it, and the key is derived from it |
 | Rates | 15 | 0 | Fixed by the grant |
 | Indices | 15 | 7 | Enumerative code. A bit mask takes 8 for any count; this takes 4 for 4 tokens and 1 for none |
-| Tag | 16 | 8 | Truncated GCM tag, with a new key every 410 s |
+| Tag | 16 | 8 | AES-CCM; at first a truncated GCM tag, with a new key every 410 s |
 
 The tag is the only saving that costs security margin, so we measured it alone, at 0.25 Mbit/s on six
 seeds of 20 s: mAP 98.78 against 98.69 with 16 bytes, and accuracy 96.2 against 96.1, which is within
@@ -29,7 +29,11 @@ budget, and a forgery still needs of the order of 2^57 attempts.
 |---|---|
 | Full tag | 1.1 |
 | Short tag through the `Cipher` API | 8.6 |
-| Short tag through two `AESGCM.encrypt` calls (chosen; a test compares it with the `Cipher` API) | 2.8 |
+| Short tag through two `AESGCM.encrypt` calls (the first choice) | 2.8 |
+
+A review objected that the two calls were a construction of our own, and that nothing enforced NIST's
+limit on decryptions under short GCM tags. AES-CCM takes an 8-byte tag in one library call, needs no key
+rotation, and replaced it at the same wire size.
 
 ## Nonces
 

@@ -69,6 +69,17 @@ def test_hellos_are_still_answered_while_a_replica_is_dead(dead_node):
     assert cluster.read_clocks().monotonic_ns - oldest_reply_ns < 9 * SECOND_NS
 
 
+def test_grant_at_an_implausible_time_causes_a_clock_sample_within_two_seconds():
+    cluster = start_cluster()
+    old_grant = next(item for item in cluster.downlink if item.datagram[0] == GRANT_TYPE)
+    agent = cluster.agents[old_grant.pole]
+    for _ in range(3):
+        start_ns = cluster.read_clocks().monotonic_ns
+        cluster.deliver_downlink(old_grant.pole, old_grant.datagram)
+        cluster.run_frames(22)
+        assert agent.reply_monotonic_ns > start_ns
+
+
 @pytest.mark.parametrize(("arrival_ms", "is_spent"), [(10, True), (110, True), (125, False)])
 def test_grant_that_arrives_after_capture_is_usable_until_the_latest_close(arrival_ms, is_spent):
     cluster, sealer = start_cluster(), DownlinkSealer(0)

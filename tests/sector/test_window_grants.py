@@ -51,9 +51,12 @@ def test_lost_window_grant_is_repeated_before_its_first_frame(lost_count):
     assert not list_overruns(cluster)
 
 
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
 @pytest.mark.parametrize("boot_offset_frames", range(0, 20, 2))
-def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(boot_offset_frames):
-    cluster = start_cluster()
+def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(
+    boot_offset_frames, bundle
+):
+    cluster = start_cluster(bundle=bundle)
     cluster.run_frames(boot_offset_frames)
     granted_boots = {parse_downlink_header(item.datagram).boot_id for item in cluster.downlink}
 
@@ -75,7 +78,8 @@ def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(boot
     cluster.filter_uplink, cluster.filter_downlink = open_path, lose_first_grant
     for pole in ALL_POLES:
         cluster.boot_pole(pole)
-    assert_all_poles_fused(cluster.run_frames(2 * FRAMES_PER_SECOND)[-1:])
+    cluster.run_frames(2)  # the uploads of the earlier boots
+    assert list_fused_poles(cluster.run_frames(2 * FRAMES_PER_SECOND - 2)) == ALL_POLES
     assert max(sum_granted_bytes(cluster).values()) <= cluster.settings.sector.budget_bytes
 
 

@@ -12,6 +12,7 @@ from polefuse.constants import (
     FRAME_PERIOD_NS,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
     TOKENS_PER_POLE,
 )
 from polefuse.errors import InputError
@@ -168,7 +169,9 @@ class PoleAgent:
         return True
 
     def _accept_record(self, now: ClockReading, pole_row: int, record: GrantRecord) -> None:
-        grants = self._unspent_grants
+        grants, time_ns = self._unspent_grants, self.clock.read_time_ns(now)
+        if not 0 <= record.receivers_frame - self._get_frame(time_ns) <= PLAN_LEAD_FRAMES:
+            self._hellos.request_clock_sample()  # the group clock may have stepped
         for frame in record.frames:
             if self._claim_frame(frame):
                 grants[frame] = _UnspentGrant(pole_row, self._parse_grant(record.body), record)
@@ -177,7 +180,7 @@ class PoleAgent:
                 grants[frame] = grants[frame]._replace(record=record)
         for frame in [frame for frame in self._views if frame in grants]:
             view, unspent = self._views.pop(frame), grants.pop(frame)
-            self._queue_upload(self.clock.read_time_ns(now), frame, view, unspent)
+            self._queue_upload(time_ns, frame, view, unspent)
         while len(grants) > _REPLAY_WINDOW_FRAMES:
             del grants[min(grants)]
 

@@ -68,6 +68,10 @@ class HelloSchedule:
             return None
         return node
 
+    def request_clock_sample(self) -> None:
+        """Skip no hello until one is answered."""
+        self._answered_frame = 0
+
     def is_uploading(self, frame: int) -> bool:
         """Return whether the pole has uploaded shortly before frame."""
         return any(self._has_uploaded(node, frame) for node in self.upload_frames)

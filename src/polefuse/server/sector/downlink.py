@@ -1,6 +1,7 @@
 """Seals decided grants and hello replies, and collects the datagrams to send to poles."""
 
 from collections.abc import Container, Sequence
+from typing import Final
 
 from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.values import NO_FRAME, Owner
@@ -20,6 +21,9 @@ from polefuse.wire.downlink import (
 )
 from polefuse.wire.hello import Hello
 
+# A boot's first grant is planned for at most this many frames after its hello.
+_NEW_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + GRANT_WINDOW_FRAMES
+
 Datagrams = list[tuple[bytes, Address]]
 # Frames, their grants, the pole rows to include, and the collection whose receivers apply.
 _Part = tuple[range, GrantSet, Container[int], FrameCollection]
@@ -35,13 +39,6 @@ def _collect_records(parts: list[_Part]) -> dict[tuple[int, int], list[GrantReco
             record = GrantRecord(first_frame, frame_count, receivers_frame, receivers, body)
             records.setdefault((row, boots[row].boot_id), []).append(record)
     return records
-
-
-def _select_new_boots(window: Window) -> set[int]:
-    """Return the rows whose grant may be a boot's first, whose loss the pole cannot report."""
-    oldest_frame = window.frames.start - PLAN_HORIZON_FRAMES - GRANT_WINDOW_FRAMES
-    boots = decode_boots(window.grants.boots)
-    return {row for row, boot in boots.items() if boot.boot_frame > oldest_frame}
 
 
 class Downlink:
@@ -73,18 +70,13 @@ class Downlink:
     ) -> None:
         """Queue this replica's share of the newly decided grants of collection.
 
-        windows are those that cover its frame, then that of its plan. The receivers send in
-        rotation. All replicas send a boot's first window, twice: only one may have its address.
+        windows are those that cover its frame, then that of its plan. Receivers send in rotation.
         """
         frame, receivers = collection.frame, collection.plan.receivers
         previous, self._newest = self._newest, collection
         if previous and receivers != previous.plan.receivers:
             self._rerouted_frame = frame
-        parts: list[_Part] = [
-            (window.frames, window.grants, _select_new_boots(window), collection)
-            for window in windows
-            if window.is_changed and window.frames.start >= frame
-        ]
+        parts = self._list_new_boot_parts(collection, windows)
         if receivers[frame % len(receivers)] == self._node:
             parts += self._list_regular_parts(collection, previous, windows)
         if parts and time_ns < collection.capture_ns + LATEST_CLOSE_NS:
@@ -113,7 +105,7 @@ class Downlink:
         self._repeated_replies.clear()
 
     def announce_addresses(self, settings: SectorSettings) -> None:
-        """Use settings in hello replies, and send every pole two now if the addresses differ."""
+        """Use settings in hello replies. Announce changed addresses to every pole, twice."""
         previous, self._settings = self._settings, settings
         if settings is previous or settings.addresses == previous.addresses:
             return
@@ -124,6 +116,25 @@ class Downlink:
         ]
         self._datagrams += announcements
         self._repeated_replies += announcements
+
+    def _list_new_boot_parts(
+        self, collection: FrameCollection, windows: Sequence[Window]
+    ) -> list[_Part]:
+        """Return the first grants of new boots, which every replica sends, windows twice.
+
+        Only one replica may know such a pole's address, and the pole cannot yet report a loss.
+        """
+        frame, oldest_frame = collection.frame, collection.frame - _NEW_BOOT_FRAMES
+        if self._sessions.newest_boot_frame <= oldest_frame:
+            return []
+        grant_sets = [(range(frame, frame + 1), collection.plan.frame_grants)]
+        grant_sets += [(item.frames, item.grants) for item in windows if item.frames.start >= frame]
+        parts: list[_Part] = []
+        for frames, grants in grant_sets:
+            boots = decode_boots(grants.boots).items()
+            rows = {row for row, boot in boots if boot.boot_frame > oldest_frame}
+            parts.append((frames, grants, rows, collection))
+        return parts
 
     def _list_regular_parts(
         self,

@@ -139,4 +139,6 @@ class PlanBuilder:
 
     def _choose_receivers(self, settings: SectorSettings, owner_node: int) -> tuple[int, ...]:
         granted_count = self._draft.granted_count if self._draft else 0
-        return self.receivers.choose_receivers(settings, owner_node, granted_count)
+        # Poles that skip frames to relieve a busy worker are no reason to add a relay to its load.
+        unshed_count = round(granted_count / self.shedder.upload_fraction)
+        return self.receivers.choose_receivers(settings, owner_node, unshed_count)

@@ -59,6 +59,7 @@ class SessionTable:
 
     def __init__(self, bundle: ModelBundle) -> None:
         self.by_pole: dict[int, PoleSession] = {}
+        self.newest_boot_frame = 0
         self._bundle = bundle
         self._fingerprint = bundle.hash_bytes[:BUNDLE_FINGERPRINT_BYTES]
         self._hello_poles: set[int] = set()
@@ -157,5 +158,6 @@ class SessionTable:
 
     def _set_boot(self, session: PoleSession, boot_id: int, boot_frame: int) -> None:
         session.boot_id, session.boot_frame, self._roster = boot_id, boot_frame, None
+        self.newest_boot_frame = max(self.newest_boot_frame, boot_frame)
         has_boot = boot_id != NO_BOOT_ID
         session.upload_cipher = session.key.derive_upload_cipher(boot_id) if has_boot else None
