@@ -1,7 +1,8 @@
 """Distorts generated traffic, so that the networks cannot rely on the generator's regularities.
 
 The generator has straight lanes, well-spaced pedestrians and drivers who always brake in time.
-Distorted traffic has curved roads, other speeds, tight groups and real collisions.
+Distorted traffic has curved roads, other and uneven speeds, crowds, pedestrians next to moving
+vehicles, and real collisions.
 """
 
 from pathlib import Path
@@ -22,6 +23,13 @@ DELAYED_FRACTION = 0.04
 MAX_DELAY_S = 2.5
 GROUPED_PEDESTRIAN_FRACTION = 0.25
 GROUP_SPACING_RANGE_M = (0.5, 1.0)
+MAX_GROUPING_PASSES = 4
+DISPLACED_PEDESTRIAN_FRACTION = 0.5
+DISPLACEMENT_SIGMA_M = 1.2
+# Each track sways at these periods, with a velocity amplitude of up to this share of its speed.
+SWAY_PERIODS_S = np.array([0.5, 1.2, 3.0])
+MAX_SWAY_SHARE = 0.08
+SWAY_SATURATION_M_S = 1.5
 
 Columns = dict[str, np.ndarray]
 
@@ -53,6 +61,29 @@ def _add_companions(tracks: Columns, generator: np.random.Generator) -> Columns:
     return {name: np.concatenate([tracks[name], companions[name]]) for name in tracks}
 
 
+def _displace_pedestrians(tracks: Columns, generator: np.random.Generator) -> None:
+    """Move some pedestrians off their paths, so that vehicles pass them closely."""
+    id_count = tracks["id"].max() + 1
+    offsets_m = generator.normal(0, DISPLACEMENT_SIGMA_M, (2, id_count))
+    offsets_m *= generator.random(id_count) < DISPLACED_PEDESTRIAN_FRACTION
+    for name, values in zip(("x_m", "y_m"), offsets_m, strict=True):
+        tracks[name] = tracks[name] + values[tracks["id"]] * (tracks["class"] == PEDESTRIAN)
+
+
+def _add_sway(tracks: Columns, generator: np.random.Generator) -> None:
+    """Make speeds uneven, and the directions of pedestrians too."""
+    shape = tracks["id"].max() + 1, 2, len(SWAY_PERIODS_S)
+    rates_rad_s = (2 * np.pi / SWAY_PERIODS_S * generator.uniform(0.7, 1.4, shape))[tracks["id"]]
+    phases = generator.uniform(0, 2 * np.pi, shape)[tracks["id"]]
+    waves_s = np.sin(phases + rates_rad_s * tracks["time_s"][:, None, None]) / rates_rad_s
+    along_s, across_s = waves_s.sum(axis=2).T
+    speeds_m_s = np.hypot(tracks["velocity_x_m_s"], tracks["velocity_y_m_s"])
+    speeds_m_s = np.minimum(speeds_m_s, SWAY_SATURATION_M_S) * generator.uniform(0, MAX_SWAY_SHARE)
+    offsets_m = speeds_m_s * (along_s + 1j * across_s * (tracks["class"] == PEDESTRIAN))
+    offsets_m *= np.exp(1j * tracks["heading_rad"])
+    tracks["x_m"], tracks["y_m"] = tracks["x_m"] + offsets_m.real, tracks["y_m"] + offsets_m.imag
+
+
 def _bend_roads(tracks: Columns, generator: np.random.Generator) -> None:
     """Apply the conformal map z -> a z + b z^2 to each intersection, with random a and b."""
     count, rows = tracks["intersection"].max() + 1, tracks["intersection"]
@@ -70,8 +101,10 @@ def write_distorted_traffic(scenario: Scenario, path: Path) -> None:
     speed_scale = generator.uniform(*SPEED_SCALE_RANGE)
     frame_count = round(speed_scale * (WARM_UP_FRAMES + scenario.recorded_frame_count)) + 5
     tracks = _generate_tracks(scenario, frame_count, generator)
-    for _ in range(generator.integers(3)):
+    _displace_pedestrians(tracks, generator)
+    for _ in range(generator.integers(MAX_GROUPING_PASSES + 1)):
         tracks = _add_companions(tracks, generator)
+    _add_sway(tracks, generator)
     _bend_roads(tracks, generator)
     id_count = tracks["id"].max() + 1
     is_delayed = generator.random(id_count) < DELAYED_FRACTION
