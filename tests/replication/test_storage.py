@@ -11,6 +11,7 @@ from polefuse.errors import InputError
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.framing import RECORD_HEADER_BYTES, decode_record, encode_record
+from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.limits import SEGMENT_FRAMES
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
@@ -285,3 +286,12 @@ def test_copy_is_written_again_after_a_failed_index_sync():
     disk.is_failing, byte_count = False, count_bytes(disk)
     assert execute_request(storage, request).error is None
     assert count_bytes(disk) == 2 * byte_count
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_single_frames_are_found_in_any_index_order(file_system, order):
+    history = HistoryFiles(file_system)
+    entries = [HistoryEntry(frame, frame + 1, b"%d" % frame) for frame in range(FRAME, FRAME + 200)]
+    history.write_entries(entries[::order])
+    assert [history.read_entries(item.start, item.stop)[0] for item in entries] == entries
+    assert history.read_entries(FRAME + 200, FRAME + 201) == []

@@ -24,6 +24,8 @@ _INDEX_ROW: Final = np.dtype(
     [("start", "<i8"), ("stop", "<i8"), ("offset", "<u8"), ("size", "<u4")]
 )
 _Row = tuple[int, int, int, int]
+# Rows on either side of a frame's position in a segment that was written in order.
+_PROBE_ROW_COUNT: Final = 32
 # Bounds on what a corrupt index row can make a reader request.
 _MAX_RECORD_BYTES: Final = 2**24
 _MAX_OFFSET: Final = 2**40
@@ -58,6 +60,8 @@ class HistoryFiles:
         self, start: int, stop: int, max_bytes: int = MAX_READ_BYTES
     ) -> list[HistoryEntry]:
         """Return consecutive entries from start, up to stop, max_bytes or a damaged record."""
+        if stop == start + 1 and (entry := self._probe_entry(start)):
+            return [entry]
         entries: list[HistoryEntry] = []
         previous_start = None
         while start != previous_start:
@@ -114,6 +118,17 @@ class HistoryFiles:
         )
         self._file_system.sync(index_name)
 
+    def _probe_entry(self, frame: int) -> HistoryEntry | None:
+        """Return frame if its index row is near the expected position, which spares a scan."""
+        segment, row_bytes = _get_segment(frame), _INDEX_ROW.itemsize
+        offset = max(frame % SEGMENT_FRAMES - _PROBE_ROW_COUNT, 0) * row_bytes
+        data = self._file_system.read(f"{segment}.index", offset, 2 * _PROBE_ROW_COUNT * row_bytes)
+        position = data.find(_ENTRY_HEADER.pack(frame, frame + 1))
+        if not 0 <= position <= len(data) - row_bytes:
+            return None
+        rows = np.frombuffer(data, _INDEX_ROW, 1, position).tolist()
+        return next(self._read_rows(segment, rows, 0), None)
+
     def _load_rows(self, segment: str, start: int, stop: int) -> list[_Row]:
         """Return the index rows of segment that overlap [start, stop), in frame order."""
         name = f"{segment}.index"
@@ -125,7 +140,11 @@ class HistoryFiles:
         self, segment: str, start: int, stop: int, read_ahead_bytes: int = 0
     ) -> Iterator[HistoryEntry]:
         """Yield the intact entries of segment that overlap [start, stop), in frame order."""
-        rows = self._load_rows(segment, start, stop)
+        return self._read_rows(segment, self._load_rows(segment, start, stop), read_ahead_bytes)
+
+    def _read_rows(
+        self, segment: str, rows: list[_Row], read_ahead_bytes: int
+    ) -> Iterator[HistoryEntry]:
         read_ahead_bytes = min(read_ahead_bytes, MAX_READ_BYTES, sum([row[-1] for row in rows]))
         data, data_offset = b"", 0
         for row_start, row_stop, offset, size in rows:
