@@ -1,8 +1,11 @@
 """Confines all servers of a real run to one core for a while, and prints each second's outcomes.
 
-python benchmarks/overload.py OUTPUT_DIRECTORY [--set KEY=VALUE]...
+    python benchmarks/overload.py OUTPUT_DIRECTORY [--competitors COUNT] [--set KEY=VALUE]...
+
+The default site fits on one core, so COUNT busy processes compete with the servers for it.
 """
 
+import argparse
 import contextlib
 import json
 import os
@@ -12,6 +15,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pyarrow.parquet as pq
 
 from polefuse.constants import DEADLINE_NS, FRAMES_PER_SECOND
@@ -25,6 +29,23 @@ def set_server_cores(cluster, cores):
         with contextlib.suppress(ProcessLookupError):
             if os.getpgid(int(task.name)) in groups:
                 os.sched_setaffinity(int(task.name), cores)
+
+
+def read_worker_cpu_s(cluster):
+    workers = [item for node in cluster["nodes"] for item in psutil.Process(node["pid"]).children()]
+    return sum(worker.cpu_times().user + worker.cpu_times().system for worker in workers)
+
+
+@contextlib.contextmanager
+def run_competitors(count, core):
+    script = (
+        f"import os\nos.sched_setaffinity(0, [{core}])\nwhile os.getppid() == {os.getpid()}: pass"
+    )
+    with contextlib.ExitStack() as stack:
+        for _ in range(count):
+            process = subprocess.Popen([sys.executable, "-c", script])
+            stack.callback(stack.enter_context(process).kill)
+        yield
 
 
 def print_timeline(records_directory):
@@ -50,11 +71,15 @@ def print_timeline(records_directory):
 
 
 def main():
-    output_directory, cores = Path(sys.argv[1]), sorted(os.sched_getaffinity(0))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--competitors", type=int, default=2)
+    options, run_options = parser.parse_known_args()
+    output_directory, cores = options.output_directory, sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[1:])
     command = [sys.executable, "-m", "polefuse", "run", "--output", output_directory]
     command += ["--set", "site.intersections=100", "--set", f"duration_s={DURATION_S}"]
-    with subprocess.Popen([*command, *sys.argv[2:]]) as process:
+    with subprocess.Popen([*command, *run_options]) as process:
         while not (output_directory / "cluster.json").exists():
             if process.poll() is not None:
                 sys.exit(process.returncode)
@@ -62,9 +87,13 @@ def main():
         cluster = json.loads((output_directory / "cluster.json").read_text())
         time.sleep(OVERLOAD_START_S)
         set_server_cores(cluster, cores[:1])
-        time.sleep(OVERLOAD_S)
+        with run_competitors(options.competitors, cores[0]):
+            start_cpu_s = read_worker_cpu_s(cluster)
+            time.sleep(OVERLOAD_S)
+            core_share = (read_worker_cpu_s(cluster) - start_cpu_s) / OVERLOAD_S
         set_server_cores(cluster, cores)
     print_timeline(output_directory / "records")
+    print(f"the workers used {core_share:.0%} of the core")
 
 
 if __name__ == "__main__":

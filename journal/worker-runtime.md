@@ -51,3 +51,59 @@ builds its `Result` from the rows with `struct`, and uses that stream by default
 survivor sent 2,800 result packets a second instead of 9,200.
 
 Each result still costs one ACK, since Linux delays an ACK by 40 ms and results are 100 ms apart.
+
+## Result
+
+`benchmarks/server_stages.py` on four sectors and three workers, in ms per sector and frame. Its
+timers add about 1 ms to the total, most of it to these rows. The fall includes the messages that the
+link and the register no longer send, and the first run was on a slower host.
+
+| Stage | Before | After, JSON | After, binary |
+|---|---|---|---|
+| Send to peers | 1.24 | 0.69 | 0.72 |
+| Decode and render | 1.01, without decoding | 0.79 | 0.55 |
+| Send 75 messages | 1.53 | 1.24 | 1.14 |
+| Dispatch and timers | 2.73 | 1.60 | 1.63 |
+| Status | 0.14 | 0.17 | 0.18 |
+| Event loop, TLS receive, HTTP | 4.04 | 2.03 | 2.24 |
+| These stages | 10.7 | 6.5 | 6.5 |
+| All stages | 30.0 | 14.9 | 15.1 |
+| Sleeps of the event loop | 13.8 | 8.4 | 8.5 |
+
+The aim of 3.6 was missed, and was below the floor of this design. `perf` gave about 2.1 ms to the
+kernel's TCP calls and polling, 0.5 to uvloop and 0.5 to OpenSSL, before any decoding, rendering or
+Python. Going lower needs fewer than 75 sends, such as one stream per sector instead of per
+intersection, and that is not how controllers subscribe.
+
+## Rereads
+
+A reread costs about 2 ms of cold CPU, most of it interpreted code on the event loop. An HTTP parser
+of our own for that one route might halve it; that was not worth a second parser on a public port.
+
+The read thread scanned a segment's whole index of 115 kB, and released the GIL about ten times. It
+now first reads 64 rows around the frame's expected position: 0.69 to 0.52 ms of CPU from a cold page
+cache. The effect on latency could not be separated from the host's. A probe of `/healthz` shows that:
+
+| Index | Steal time of the VM | Reread p50, p99 | `/healthz` p99 | Late results |
+|---|---|---|---|---|
+| Probed | 0.8% | 3.3, 17.4 ms | 8.3 ms | 0 |
+| Probed | 3.0% | 4.9, 27.5 ms | 12.4 ms | 0 |
+| Scanned | 4.4% | 9.9, 78.7 ms | 56.5 ms | 25 |
+| Scanned, two earlier runs | Not recorded | 4.0, 21.0 and 6.9, 46.4 ms | | 0 |
+
+## Memory
+
+Resident memory had risen in steps during overloads, so the soak now pauses one or two nodes every
+15 s. Workers went from 167-169 MiB to 176-178 within six minutes. Two then gained 0.3 MiB in twelve
+more minutes, and the third took a last step of 1.4 MiB to the same level. `mallinfo2` and
+`sys.getallocatedblocks` showed live memory constant within 1 MiB meanwhile. The largest step follows
+the replacement of one 3.7 MB block: the first copy was mapped, and its successors come from the heap,
+which keeps room for two. The steps are high-water marks, so nothing was changed.
+
+## Overload
+
+`benchmarks/overload.py` stopped overloading: three nodes with four sectors now fit on its one core.
+It therefore adds busy processes. With 55% of a core, 73% of frames were fused on time and 4% were
+late; with 42%, 5% and 22%. Its first version put those processes in their own sessions, which
+Linux's autogroups favoured so much that nothing was delivered. Looking for that cause found a real
+flaw, although not the cause: standbys' timers always ran before owners', without a bound.

@@ -56,6 +56,13 @@ def test_standby_finishes_before_an_owner_with_an_earlier_deadline():
     assert events == ["standby", "standby effects", "owner", "owner effects"]
 
 
+def test_long_overdue_owner_precedes_a_standby():
+    def set_deadlines(worker):
+        worker.owner.deadline_ns, worker.standby.deadline_ns = 1, 20 * MILLISECOND_NS
+
+    assert record_events(set_deadlines, lambda worker: worker.events)[0] == "owner"
+
+
 def test_timer_follows_a_deadline_that_moves_later():
     def move_deadline(worker):
         worker.owner.deadline_ns = time.monotonic_ns() + 5 * MILLISECOND_NS

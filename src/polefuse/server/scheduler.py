@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Callable, Mapping
-from operator import attrgetter
 from typing import Final, Protocol
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
@@ -14,8 +13,8 @@ CHECK_INTERVAL_NS: Final = 250 * MILLISECOND_NS
 _CHECK_SLACK_NS: Final = FRAME_PERIOD_NS
 # Once timers have run this long, their messages are sent and the sockets are read.
 _MAX_TIMER_RUN_NS: Final = 3 * MILLISECOND_NS // 2
-
-_get_timer_priority: Final = attrgetter("is_owner", "deadline_ns")
+# A standby's timer precedes an owner's that is up to this much older. More could starve owners.
+_STANDBY_PRIORITY_NS: Final = 5 * MILLISECOND_NS
 
 
 class ScheduledReplica(Protocol):
@@ -32,6 +31,10 @@ class ScheduledReplica(Protocol):
 
     def apply_effects(self) -> None:
         """Carry out the other effects of the inputs since the previous call."""
+
+
+def _compute_timer_order(replica: ScheduledReplica) -> int:
+    return replica.deadline_ns + replica.is_owner * _STANDBY_PRIORITY_NS
 
 
 class Scheduler:
@@ -98,7 +101,7 @@ class Scheduler:
         now_ns = time.monotonic_ns()
         due = [replica for replica in self._replicas if replica.deadline_ns <= now_ns]
         if len(due) > 1:
-            due.sort(key=_get_timer_priority)
+            due.sort(key=_compute_timer_order)
         for replica in due:
             if self.unapplied and replica.is_owner:
                 self._apply_effects()
