@@ -25,7 +25,10 @@ _HEARTBEAT: Final = _HEADER.pack(0, 0)
 _MAX_PAYLOAD_BYTES: Final = 64 << 20
 _MAX_QUEUED_BYTES: Final = 1 << 20
 
-_RECONNECT_INTERVAL_S: Final = 0.1
+# The interval grows by the factor with each failure, since attempts cost a survivor CPU time.
+_MIN_RECONNECT_INTERVAL_S: Final = 0.1
+_MAX_RECONNECT_INTERVAL_S: Final = 0.25
+_RECONNECT_FACTOR: Final = 1.05
 _CONNECT_TIMEOUT_S: Final = 1.0
 # Intervals between calls of check_liveness, so that a pause of this process counts as one.
 # Replicas write to each other more often than this, so only a link without them needs heartbeats.
@@ -151,6 +154,7 @@ class PeerLinks:
         self._connections_by_key: dict[tuple[int, int, bool], _Connection] = {}
         self._unflushed: set[_Connection] = set()
         self._connectors: dict[tuple[Node, int, bool], asyncio.Task[None]] = {}
+        self._peer_connected = asyncio.Event()
         self._interval_count = 0
 
     async def start_server(self, listener: socket.socket) -> asyncio.AbstractServer:
@@ -211,6 +215,8 @@ class PeerLinks:
             previous.transport.abort()
         self._connections_by_key[key] = connection
         if not key.is_bulk:
+            self._peer_connected.set()
+            self._peer_connected.clear()
             log_info("peer_connected", peer=key.node, peer_worker=key.worker)
 
     def remove_connection(self, connection: _Connection) -> None:
@@ -222,8 +228,10 @@ class PeerLinks:
                 log_warning("peer_disconnected", peer=key.node, peer_worker=key.worker)
 
     async def _maintain_connection(self, node: Node, worker: int, is_bulk: bool) -> None:
-        previous_failure = ""
+        previous_failure, interval_s = "", _MIN_RECONNECT_INTERVAL_S
         while True:
+            while is_bulk and not self.is_connected(Replica(node.id, worker)):
+                await self._peer_connected.wait()
             try:
                 async with asyncio.timeout(_CONNECT_TIMEOUT_S):
                     transport, connection = await asyncio.get_running_loop().create_connection(
@@ -237,10 +245,11 @@ class PeerLinks:
                 if repr(error) != previous_failure and not is_bulk:
                     log_warning("peer_unreachable", peer=node.id, error=repr(error))
                 previous_failure = repr(error)
+                interval_s = min(interval_s * _RECONNECT_FACTOR, _MAX_RECONNECT_INTERVAL_S)
             else:
-                previous_failure = ""
+                previous_failure, interval_s = "", _MIN_RECONNECT_INTERVAL_S
                 try:
                     await connection.closed.wait()
                 finally:
                     transport.abort()
-            await asyncio.sleep(_RECONNECT_INTERVAL_S)
+            await asyncio.sleep(interval_s)
