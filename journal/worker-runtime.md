@@ -25,6 +25,7 @@ Cores differ that much. With both nodes' workers on the same core, repeats agree
 | Render JSON in one pass, with constant-length copies and no branch on signs or commas | 176 to 85 us per sector, warm; the same bytes | Yes |
 | Force LLVM to inline those helpers | 85 to 63 us, but compiling takes 6.3 s instead of 3.6 | No |
 | Kernels write complete HTTP chunks, for both formats | 85 to 76 us, and a formatting line that had 1.0% of a sampled profile is gone | Yes |
+| Retry a dead peer 4 times a second instead of 20: back off, and let the bulk link wait for the commit link | 1.25 to 0.40% of a core per dead peer worker | Yes |
 | Fill the holes that Numba's import leaves in both allocators, and collapse heap and code into huge pages (300 MB of them) | None: 0.8% worse | No |
 | Disable the cyclic collector | None: after `gc.freeze`, it takes under 0.01 ms per frame | No |
 | Our own TLS read loop over memory buffers | Not built: uvloop 0.24 already avoids the exception per read that it would have saved | No |
