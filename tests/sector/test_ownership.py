@@ -217,3 +217,15 @@ def test_owner_with_slow_commits_still_waits_for_a_sector_wide_delay_spike(monke
     cluster = start_cluster()
     cluster.filter_uplink = lambda item: 100 * MILLISECOND_NS
     assert_fresh_results(cluster, cluster.run_frames(8))
+
+
+def test_thinned_sector_moves_to_a_member_with_spare_time():
+    cluster = start_cluster()
+    cluster.timer_lags_ns = dict.fromkeys(range(3), 120 * MILLISECOND_NS)
+    cluster.run_frames(8)
+    cluster.timer_lags_ns = dict.fromkeys(range(3), 50 * MILLISECOND_NS)
+    assert len(list_fused_poles(cluster.run_frames(60)[-1:])) < 8
+    busy_node = cluster.owner_node
+    cluster.timer_lags_ns = dict.fromkeys(range(3), 0) | {busy_node: 50 * MILLISECOND_NS}
+    assert len(list_fused_poles(cluster.run_frames(120)[-1:])) == 8
+    assert cluster.owner_node != busy_node

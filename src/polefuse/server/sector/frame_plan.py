@@ -50,7 +50,7 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     receivers: tuple[int, ...]
     first_batch_offset_ns: int  # from capture; the frame does not close before that batch
     load_level: LoadLevel = LoadLevel()
-    is_shed: bool = False  # an overloaded proposer granted nothing, and the frame is an abstain
+    is_shed: bool = False  # the proposer was overloaded, and the frame is an abstain
     revision: int | None = None  # of the settings assumed for the window's last frame
     hello_bytes: int = 0  # reserved for the hellos of all poles
     frame_grants: GrantSet = NO_GRANTS

@@ -30,6 +30,10 @@ class _Draft:
     def granted_count(self) -> int:
         return len(self._rows)
 
+    @property
+    def has_windows(self) -> bool:
+        return any(self._window_contents.values())
+
     def build_frame_grants(self, frame: int, ledger: GrantLedger) -> GrantSet:
         """Return the frame grants of the plan of frame."""
         rows = ledger.select_frame_rows(frame, self.settings, self._rows, self._byte_limits)
@@ -85,7 +89,10 @@ class PlanBuilder:
     ) -> FramePlan:
         """Plan frame for the poles of pipeline. get_settings returns the settings of a frame."""
         settings, last_settings = get_settings(frame), get_settings(frame + GRANT_WINDOW_FRAMES)
-        if not self.shedder.admit_frame():
+        is_admitted = self.shedder.admit_frame()
+        # Renewing a window costs less than the frame grants that would have to replace it.
+        has_windows = self._draft is not None and self._draft.has_windows
+        if not is_admitted and (self.shedder.skips_most_frames or not has_windows):
             self._skipped_frame = frame
             return self.build_empty_plan(settings, owner_node)
         if pipeline.pole_ids != settings.pole_ids[: len(pipeline.pole_ids)]:
@@ -100,9 +107,12 @@ class PlanBuilder:
             receivers=self._choose_receivers(settings, owner_node),
             first_batch_offset_ns=self.close_predictor.choose_first_batch_offset_ns(frame),
             load_level=self.shedder.level,
+            is_shed=not is_admitted,
             revision=last_settings.revision,
             hello_bytes=settings.get_hello_bytes(frame),
-            frame_grants=draft.build_frame_grants(frame, self._ledger),
+            frame_grants=draft.build_frame_grants(frame, self._ledger)
+            if is_admitted
+            else NO_GRANTS,
             window_content=draft.build_window_content(frame) if has_window else b"",
             excluded_nodes=self.receivers.excluded_nodes,
         )

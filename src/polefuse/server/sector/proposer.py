@@ -120,13 +120,15 @@ class FrameProposer:
     ) -> tuple[bytes, bytes, Owner]:
         collection, plans, pipeline = closing.collection, self._plans, self.pipeline
         collection.is_closed = True
-        plans.receivers.observe_frame(collection)
+        if not collection.plan.is_shed:  # Its uploads are not relayed.
+            plans.receivers.observe_frame(collection)
+        frame = collection.frame + PLAN_LEAD_FRAMES
         # An owner that is starved of uploads or of CPU time lets a peer try.
         next_owner = self._replica.choose_next_owner(
             now,
             collection.frame,
             plans.receivers.is_starved and not is_takeover,
-            plans.shedder.is_at_onset and not is_takeover,
+            plans.shedder.prefers_other_owner(frame) and not is_takeover,
         )
         is_on_time = plans.shedder.can_fuse(time_ns - collection.capture_ns)
         is_overload = plans.shedder.is_shedding or collection.plan.is_shed
@@ -143,7 +145,6 @@ class FrameProposer:
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
-        frame = collection.frame + PLAN_LEAD_FRAMES
         plans.shedder.update_level(frame)
         if is_on_time:
             plan = plans.build_plan(frame, self.get_settings, pipeline, next_owner.node)

@@ -34,7 +34,7 @@ _OVERLOAD_BACKLOG_NS: Final = 100 * MILLISECOND_NS
 _IDLE_BATCH_COUNT: Final = 15
 _IDLE_LAG_NS: Final = 12 * MILLISECOND_NS
 
-# The load fraction thins the uploads down to this value, and below it the frames that are granted.
+# The load fraction thins the uploads down to this value, and below it the frames that are fused.
 _SKIPPING_FRACTION: Final = 0.5
 _MIN_FRACTION: Final = _SKIPPING_FRACTION / 20
 _DECREASE_FACTOR: Final = 0.7
@@ -45,6 +45,8 @@ _IDLE_RECOVERY_RATE: Final = 0.1
 _RECOVERY_RATE_PER_FRAME: Final = 0.0005
 # Thinning costs little accuracy, so it outlasts its cause.
 _THINNING_HOLD_FRAMES: Final = 3 * FRAMES_PER_SECOND
+# After a decrease, peers need this long to report whether they are busy too.
+_HANDOVER_DELAY_FRAMES: Final = 2 * FRAMES_PER_SECOND
 
 
 class LoadLevel(NamedTuple):
@@ -56,7 +58,7 @@ class LoadLevel(NamedTuple):
 
 
 class LoadShedder:
-    """While batches start late, plans fewer poles and bytes, and then frames without grants."""
+    """While batches start late, plans fewer poles and bytes, and then skips frames."""
 
     def __init__(self) -> None:
         self.level = LoadLevel()
@@ -77,13 +79,16 @@ class LoadShedder:
 
     @property
     def is_skipping(self) -> bool:
-        """Whether some frames get no grants."""
+        """Whether some frames are planned as abstains."""
         return self.level.fraction < _SKIPPING_FRACTION
 
     @property
-    def is_at_onset(self) -> bool:
-        """Whether this worker is overloaded and the sector has not shed anything yet."""
-        return self._is_overloaded and self.level.fraction == 1
+    def skips_most_frames(self) -> bool:
+        return self.level.fraction < _SKIPPING_FRACTION / 2
+
+    @property
+    def _is_lagging(self) -> bool:
+        return sum(self._is_late) >= _LAGGING_BATCH_COUNT
 
     @property
     def _is_overloaded(self) -> bool:
@@ -92,7 +97,13 @@ class LoadShedder:
         )
 
     def _is_behind(self, limit_ns: int) -> bool:
-        return self._decision_offset_ns > limit_ns and sum(self._is_late) >= _LAGGING_BATCH_COUNT
+        return self._decision_offset_ns > limit_ns and self._is_lagging
+
+    def prefers_other_owner(self, frame: int) -> bool:
+        """Return whether a member with spare time should own frame, so that it need not shed."""
+        if self.level.fraction == 1:
+            return self._is_overloaded
+        return self._is_lagging and frame >= self.level.decrease_frame + _HANDOVER_DELAY_FRAMES
 
     def adopt_level(self, level: LoadLevel) -> None:
         """Continue from another proposer's level, unless this worker has long had spare time."""
@@ -152,7 +163,7 @@ class LoadShedder:
         )
 
     def admit_frame(self) -> bool:
-        """Return whether the frame being planned gets grants. Call it once per plan."""
+        """Return whether the frame being planned will be fused. Call it once per plan."""
         self._frame_credit += min(self.level.fraction / _SKIPPING_FRACTION, 1.0)
         is_admitted = self._frame_credit >= 1
         self._frame_credit -= is_admitted
