@@ -39,3 +39,8 @@ On the virtual clock a halved link costs 0.0 (`dense` 20), 1.8 (`compact` 1) and
 0.24 Mbit/s where that site sends 0.22. The likely cause is that the limit grows until a queue of 12
 ms stands, and a close at 120 ms has no room for that queue. Capping the growth at the measured link
 rate is the next thing to try.
+
+It was tried later: the limit stops growing at the measured rate whenever the delay grows within a
+frame, which shows that the link and not the pacing set that rate. The loss at 0.5 Mbit/s fell to 1.2
+points, at 0.23 Mbit/s sent. The fusion weights and the order of uploads changed in between, so not
+all of that need be the cap's.

@@ -43,3 +43,25 @@ Protection was expected to matter at 15% loss and does not: four poles see most 
 next token has nearly the same error as the lost one. Parity equals a repeat when an upload is one
 datagram. At 40% loss repeats do pay (97.06 to 97.58 at `compact` 20, tuning seeds), so they stay
 for poles with heavy loss. The planner never grants parity.
+
+## Why `dense` closed late
+
+Its median latency was 130 ms against 89 for `compact`. 123 KB take 49 ms of a 20 Mbit/s link, so the
+last uploads arrived 69 to 74 ms after capture, around the batch at 72. Once the rule pays for passing
+75 ms, waiting until 115 is nearly free. The replay loop, which looks at 75 ms, shows the edge: 95% of
+frames closed by then at 9.7 Mbit/s, and 68% at 10.6. With [fewer bytes](planner-cpu.md) the median is
+89 ms, and late bytes on the straggler radio fell from 7.9% to 4.1%. The rule did not change.
+
+## A blank frame after lowering a budget
+
+The fault matrix showed one blank frame when a `dense` site went from 20 to 2 Mbit/s, and we suspected
+the change of epoch. The frame came 5 s later. A sector-wide spike of 97 ms lasted three frames, so only
+uploads sent in the first 15 ms arrived. Those were the largest uploads of the same busy intersections
+each time, and 13 others abstained. Any site with a binding budget had this fault.
+
+Now each intersection sends its smallest upload first in one frame of three. The case passes, with 16
+abstains instead of 48. By itself, on 32 seeds, abstains fell from 0.08% to 0.02% with `dense` at 3.5
+Mbit/s and from 0.31% to 0.28% with `compact` at 0.25, with no loss of accuracy.
+
+An audit on slow machines found a related fault. An owner with slow commits closed by 95 ms to avoid a
+takeover, even when a spike had delayed every upload. It now waits if three quarters are missing.

@@ -40,7 +40,56 @@ has no abstain. The handover costs some results when every node is overloaded, a
 single slow node is the fault that the promises cover. The test that required shedding at a constant
 30 ms lag encoded the same mistake, and was replaced by one for each direction.
 
+## Thinning before skipping
+
+At 5,000 intersections this shedder turned 29% of frames into abstains on servers that were 80% busy.
+Reading it again gave three causes:
+
+- Its first step, a smaller budget, did nothing. `compact` uses 8% of its budget.
+- It cut by 40% in every frame, although a plan takes effect three frames later.
+- Once it shed, a decision after 140 ms counted as an overload, and fast recovery needed 15 punctual
+  batches in a row. A busy server never left that state.
+
+Now a lagging owner first uses three and then two poles of each intersection, which costs 0.5 and 1.7
+points with `compact`. It skips frames only near the deadline, waits four frames between cuts, and
+recovers faster the longer it has been since the last one.
+
+`benchmarks/overload.py` with three workers on one core of an 8-core VM, old and new on the same VM.
+Each cell is the percentages of on-time results, overload abstains and late outcomes while confined.
+This was the first version of the new shedder.
+
+| Site | Old | New |
+|---|---|---|
+| `compact`, 150 intersections (73% of the core) | 100 / 0 / 0 | 100 / 0 / 0 |
+| 200 | 59 / 33 / 9 | 60 / 35 / 5 |
+| 250 | 5 / 65 / 30 | 81 / 16 / 3 |
+| 350 | 0 / 0 / 100 | 0 / 0 / 100 |
+| `dense`, 125 | 62 / 34 / 4 | 84 / 9 / 6 |
+| 150 | 33 / 65 / 1 | 87 / 11 / 2 |
+| 225 | 21 / 76 / 3 | 23 / 68 / 9 |
+
+The VMs' speed varies a lot. A later version, run while they took up to 20% more CPU time per result,
+gave 40 / 52 / 8 at 200 and 4 / 18 / 78 at 250 with `compact`, and 92 / 5 / 3 and 65 / 30 / 5 with `dense`.
+
+What went wrong on the way:
+
+| Observation | Change |
+|---|---|
+| Thinned full grants grew back to their old size. A lagging owner misses relays, took that for radio loss, and granted repeats. | No repeats while thinning |
+| A worker that stayed busy kept renewing the four-frame wait, so it never cut further | Separate times for the last cut and the last late decision |
+| Skipping a frame ended the window grants, and sending grants for each frame cost about as much as skipping a quarter of them saved | Windows continue until half the frames are skipped |
+| A sector stayed thinned for 20 s on a slow server while another was half idle | A lagging owner keeps offering the sector |
+| Offering it at once moved sectors between servers that were all overloaded, and made frames late | Offers resume 2 s after a cut |
+
+On-time results without and with the windows, in simultaneous runs: 80% and 87% at 150 intersections
+(84% of a slower core), 57% and 77% and then 31% and 54% at 175, but 32% and 18% at 200. Those runs also
+renewed windows from proposals that were too late to fuse, which we dropped because it lengthened
+the onset in the scripted tests.
+
 ## Limit
 
-Outcomes are late at the onset of an overload and whenever recovery overshoots. If committing and
-publishing abstains alone exceeds the cores, nothing is on time.
+Outcomes are late at the onset of an overload and whenever recovery overshoots. Since fusion became
+cheap, committing and publishing are about two thirds of a frame's cost, so shedding has little range.
+From about 1.2 times the capacity, decisions can fall more than three frames behind. Frames then have no
+owner, the register's cost triples, and latency stays near 750 ms until the load falls. Deciding many
+abstains in one round as soon as that state begins might end it; that was not built.

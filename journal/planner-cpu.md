@@ -31,8 +31,56 @@ Mbit/s and gets the greedy.
 Within full grants, on 24 seeds: 8 bytes instead of 5 gave +0.01, no confidence filter 0.00, and
 repeats at intersections with a forecast hazard +0.03 (16 seeds) for 12% more datagrams.
 
-## Result
+## First result
 
-Planning, observing and the close rule together take 1.5 ms per sector-frame with full grants, 3.0
+Planning, observing and the close rule together took 1.5 ms per sector-frame with full grants, 3.0
 with `dense` at 20 Mbit/s and 3.3 with `compact` at 0.5 (replay loop, 32-core AMD EPYC VM). The greedy
-therefore misses the allowance by a factor of 2.
+therefore missed the allowance by a factor of 2.
+
+## Cold caches
+
+In real workers, observing and planning still took 1.4 ms with full grants, where there is nothing to
+decide, and 4.1 ms with `dense`. The loss, delay and capacity estimates made dozens of NumPy calls on
+arrays of 100 elements, and token histories were kept that full grants never read.
+
+`benchmarks/server_stages.py`, 100 intersections, ms per sector-frame. The host's speed drifts by 30%
+between runs.
+
+| Change | Stage | Before | After |
+|---|---|---|---|
+| Radio estimates in one kernel call; one constant plan and no token history with full grants | Observe and plan, `compact` | 1.4 | 0.09 |
+| The same estimates, inlined helper kernels, and the smaller uploads and hints below | Observe and plan, `dense` | 4.1 | 2.4 |
+| Branch-free range filter, and tables for the two exponentials | Candidates | 0.52 | 0.37 |
+| Cached rules, repeats in a kernel | Python around the greedy | 0.37 | 0.27 |
+| Keep the policy's tables when a standby takes over (warm loop) | New planner | 3.1 | 0.2 |
+
+A constant plan cannot name the tokens that a summary should report on. Reporting on all of them
+scored 98.32 and on none 98.30, so full grants report on all, for 2% more bytes. They also stay with
+a silent pole, which is then served from the first frame after its return.
+
+## Fewer tokens, datagrams and hint bytes
+
+Small servers pay per packet, and `dense` sent 150 uploads and about 31 KB of hints a frame. Replay
+loop, 32 tuning seeds, 20 Mbit/s, each change alone; differences of 0.1 are noise. The start already
+has 5-byte predictions instead of 8 and refitted fusion weights, which were not measured apart. Before
+both it scored 97.54.
+
+| `dense` | Accuracy | Mbit/s | Datagrams | Hint KB | Kept |
+|---|---|---|---|---|---|
+| Start | 98.04 | 9.7 | 148 | 20.1 | |
+| A second datagram costs five tokens | 98.07 | 8.3 | 106 | 20.1 | Yes |
+| Twice the minimum price | 97.98 | 7.0 | 119 | 20.0 | Yes |
+| Four times | 97.76 | 5.0 | 106 | 20.0 | No |
+| No novelty beyond 60 m, so hints omit cheap distant slots | 98.07 | 9.5 | 146 | 16.0 | Yes |
+| The same at 45 m | 97.85 | 9.4 | 145 | 14.9 | No: it lost 1.5 at 3.5 Mbit/s |
+| Hints omit slots detected with probability under 0.25 | 98.17 | 10.6 | 159 | 17.1 | Yes |
+| Radar range 80 m instead of 105 | 97.81 | 9.6 | 147 | 15.2 | No |
+| One rate of 112 bytes | 97.93 | 9.0 | 133 | 20.1 | No |
+| All that were kept | 97.99 | 6.8 | 103 | 13.8 | |
+
+We expected omitted slots to cost accuracy. The pole takes a token of one for a new object and sends
+it, and a detection that the server thought unlikely seems to be worth sending.
+
+With `compact` nothing was free, so its 2,490 tokens stay. From 98.32, a minimum confidence of 0.35
+saved 12% of them for 0.06 points, and 0.55 saved 20% for 0.12. A range of 90 m saved 6% for 0.03, and
+4-byte tokens 14% of the bytes for 0.09. By then a token cost fusion under 0.5 us.

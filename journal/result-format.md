@@ -17,3 +17,29 @@ sector of 25 results with warm caches, packing took 164 µs, decoding 55 µs and
 rendering 302 µs. Inside a real worker rendering took about twice that.
 
 The cost is that one reread decompresses its whole sector: 92 µs instead of 12.
+
+## Bit-packed columns instead of Zstandard
+
+A profile of real workers gave Zstandard 2% of all CPU time, plus some 60 Python calls per outcome to
+give each byte plane its own entropy table. Every replica also decoded every outcome for its status.
+
+Version 2 packs each column in one kernel call: a base value, and either one width or a flag bit that
+selects one of two. Most scores, speeds and correlations are near one value, so this is as small as
+Huffman coding of byte planes. On 20 recorded outcomes of 25 results, in us with warm caches:
+
+| | Bytes per result, `compact` / `dense` | Encode | Decode |
+|---|---|---|---|
+| Zstandard | 332 / 311 | 160 | 70 |
+| One kernel call per table | 335 / 307 | 60 to 120 | 73 to 87 |
+| One call for all tables (chosen) | 335 / 307 | 70 to 90 | 46 to 64 |
+
+We had estimated 30 us for each direction. In the assembly, LLVM had turned the choice between the
+two widths into a branch on the flag bit. A shift of both widths packed into one integer avoids it;
+the host was too noisy to show that change alone.
+
+Two further changes skip decoding. A proposer keeps the rows that it has just encoded, which saves one
+decode of three. Replicas read evidence ages and alarms only on demand or every 32 frames, and then
+only the first two tables; recording a decision takes 7 us instead of a full decode.
+
+One bug reached the main branch: the padding word after the last column came from `np.empty`, so heap
+bytes were stored and two identical virtual runs differed. A test now fills the buffer both ways.

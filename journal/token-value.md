@@ -83,3 +83,26 @@ Mbit/s from 95.2 to 96.0, and the ratio fell to 1.93. The other points were not 
 
 What remains is mostly fixed cost. At 0.22 Mbit/s, 33 datagrams take about 1,500 of 2,750 bytes in
 headers and hellos take 130, which leaves about a third for tokens.
+
+## A second attempt at the two misses
+
+After fusion was refitted, on 32 tuning seeds.
+
+**The ratio.** Halving or doubling eight parameters one at a time moved `compact` at 0.25 Mbit/s by
+between -0.14 and +0.02. The same search found better settings for the baselines: a range of 110 m
+gave `filling` 0.16 to 0.19, and a minimum confidence of 30% gave `sector_top_k` 0.10 with 5% fewer
+bytes. They are shipped, so the ratio fell further.
+
+**`dense` at 0.25 Mbit/s**, where `rotating` scores 35.7:
+
+| Change | Accuracy | Kept |
+|---|---|---|
+| None | 32.4 | |
+| Allow 80-byte tokens | 31.6 | No |
+| Allow 96-byte tokens | 34.3 | At the smallest budgets only; it costs 0.5 at 1 Mbit/s |
+| And a fifth of the value for all radar-only tokens | 37.5 | No: a pole does not know the budget |
+| Or 0.4 of the value for unmatched radar-only tokens | 35.0 | No: it costs 1.7 at 1 Mbit/s |
+| Or 4.7 times the weight on class doubt | 35.6 | No |
+
+With 15 tokens a frame, most objects get one token, and a radar's carries little class evidence. No policy is
+usable there, so we did not add a field to the hint for it.

@@ -52,6 +52,10 @@ ROUNDS = {
     "same-frame round": {"replay_type": variants.SameFrameRound},
     "same-frame round at no cost": {"replay_type": variants.FreeSameFrameRound},
 }
+THINNINGS = {
+    "three quarters": {"replay_type": variants.ThreeQuarterUploads},
+    "half": {"replay_type": variants.HalfUploads},
+}
 STRAGGLER_TRIALS = [
     Trial(*site, scenario_keys={"radio": STRAGGLER_RADIO})
     for site in ((20, "compact"), (20, "dense"), (1, "compact"))
@@ -60,9 +64,10 @@ STUDIES = {
     "ablations": ([Trial(0.25), Trial(0.5), Trial(3.5, "dense")], ABLATIONS),
     "close": ([Trial(20), *STRAGGLER_TRIALS], CLOSE_RULES),
     "protection": (STRAGGLER_TRIALS, PROTECTIONS),
+    "thinning": ([Trial(20), Trial(20, "dense")], THINNINGS),
     "rounds": ([Trial(0.5), Trial(1), Trial(5, "dense"), Trial(20, "dense")], ROUNDS),
 }
-COLUMNS = ("accuracy", "sent_mbit_s", "late_percent", "median_close_ms")
+COLUMNS = ("accuracy", "sent_mbit_s", "datagrams_per_frame", "late_percent", "median_close_ms")
 
 
 def main() -> None:

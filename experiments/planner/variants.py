@@ -1,5 +1,7 @@
 """Replays in which one part of the planner is removed or replaced by an alternative."""
 
+import copy
+from functools import partial
 from unittest import mock
 
 import numpy as np
@@ -48,6 +50,21 @@ class TwoWildcards(Replay):
         return plan
 
 
+class ThreeQuarterUploads(Replay):
+    """The plans of a server that sheds load."""
+
+    upload_fraction = 0.75
+
+    def run_frames(self):
+        planner = self.planner
+        planner.plan_frame = partial(planner.plan_frame, upload_fraction=self.upload_fraction)
+        return super().run_frames()
+
+
+class HalfUploads(ThreeQuarterUploads):
+    upload_fraction = 0.5
+
+
 class WaitForEverything(Replay):
     timeout_ns = LATEST_CLOSE_NS
 
@@ -80,7 +97,7 @@ class AlwaysRepeat(Replay):
     protection, spacing_ns = PROTECTION_REPEAT, 0
 
     def get_plan(self, frame):
-        plan = super().get_plan(frame)
+        plan = copy.deepcopy(super().get_plan(frame))  # Full grants reuse one plan.
         if 2 * plan.byte_limits.sum() < self.budget_bytes:
             plan.byte_limits[:] *= 2
         is_affordable = plan.byte_limits >= 2 * (marginal.HEADER_BYTES + plan.wildcard_rates)
