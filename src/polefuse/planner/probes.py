@@ -13,7 +13,7 @@ from polefuse.wire.plan import Plan
 EARLY_PROBE_AGES: Final = (4, 15)
 MAX_EARLY_PROBE_BUDGET_FRACTION: Final = 0.1
 # It is also probed at this period, from spare budget and a reserved fraction.
-PROBE_PERIOD_FRAMES: Final = 5
+PROBE_PERIOD_FRAMES: Final = 4
 MAX_PERIODIC_PROBE_BUDGET_FRACTION: Final = 0.012
 
 
