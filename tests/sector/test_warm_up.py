@@ -3,6 +3,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from numba.core.dispatcher import Dispatcher
 
 from polefuse.pole.upload_builder import compile_pole_kernels
@@ -20,20 +21,22 @@ def list_loaded_kernels():
     }
 
 
-def print_kernels_loaded_after_warm_up():
-    compile_kernels(get_bundle("dense"))
-    compile_pole_kernels(get_bundle("dense"))
+def print_kernels_loaded_after_warm_up(bundle):
+    compile_kernels(get_bundle(bundle))
+    compile_pole_kernels(get_bundle(bundle))
     loaded = list_loaded_kernels()
-    cluster = start_cluster(bundle="dense")
+    cluster = start_cluster(bundle=bundle)
     del cluster.agents[0], cluster.replicas[cluster.owner_node]
     cluster.run_frames(60)
     print(sorted(name for name, _ in list_loaded_kernels() - loaded))
 
 
-def test_no_kernel_is_compiled_after_warm_up():
-    command, root = [sys.executable, "-m", "tests.sector.test_warm_up"], Path(__file__).parents[2]
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
+def test_no_kernel_is_compiled_after_warm_up(bundle):
+    command = [sys.executable, "-m", "tests.sector.test_warm_up", bundle]
+    root = Path(__file__).parents[2]
     assert subprocess.check_output(command, cwd=root, text=True).strip() == "[]"
 
 
 if __name__ == "__main__":
-    print_kernels_loaded_after_warm_up()
+    print_kernels_loaded_after_warm_up(sys.argv[1])

@@ -49,6 +49,7 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
         outcome = _add_object(pipeline.fuse_frame(collection, plan, AbstainReason.NONE))
         collection.log += pack_log_entry((1, 0, True, _EMPTY_BODY))
         outcomes.add_outcome(frame, outcome, is_own=False)
+        outcomes.list_intersections()
         render_results(outcome, frame)
         split_rows(decode_rows(outcome), frame)
 
