@@ -14,7 +14,14 @@ from polefuse.constants import CLASS_COUNT, MODALITY_NAMES, PLAN_LEAD_FRAMES, co
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.sector_planner import SectorPlanner
 from polefuse.pole.upload_builder import compile_pole_kernels
+from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
+from polefuse.results.rendering import render_results
+from polefuse.results.row_stream import split_rows
+from polefuse.results.rows import decode_rows
+from polefuse.results.tables import AbstainReason
 from polefuse.simulation.real.watchdog import Watchdog
+from polefuse.wire.plan import allocate_plan
+from polefuse.wire.upload_batch import parse_upload_log
 
 _NO_INDICES = np.zeros(0, np.int64)
 _MEASUREMENT_WIDTHS = {
@@ -33,6 +40,8 @@ def compile_in_background(layout: SectorLayout, bundle: ModelBundle, policy: str
             watchdog.fork_process("fusion", _compile_fusion, layout, bundle),
             watchdog.fork_process("planner", _compile_planner, layout, bundle, policy),
             watchdog.fork_process("codec", _compile_codec, bundle),
+            watchdog.fork_process("uploads", _compile_uploads),
+            watchdog.fork_process("results", _compile_results, layout, bundle),
         ]
         yield
         for process in processes:
@@ -55,3 +64,14 @@ def _compile_planner(layout: SectorLayout, bundle: ModelBundle, policy: str) -> 
 def _compile_codec(bundle: ModelBundle) -> None:
     decode_measurements(bundle, np.zeros(0, np.uint8), _NO_INDICES, _NO_INDICES)
     compile_pole_kernels(bundle)
+
+
+def _compile_uploads() -> None:
+    parse_upload_log(bytearray(), 0, allocate_plan(1))
+
+
+def _compile_results(layout: SectorLayout, bundle: ModelBundle) -> None:
+    abstain = pack_abstain(bundle.hash, 0, layout.intersection_ids, AbstainReason.OUTAGE)
+    outcome = pack_outcome(unpack_outcome(abstain))
+    render_results(outcome, 0)
+    split_rows(decode_rows(outcome), 0)

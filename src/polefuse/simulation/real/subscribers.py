@@ -65,6 +65,7 @@ class _SectorSubscribers:
         self._intersections: list[int] = context.layout.intersection_ids.tolist()
         self._read_time_ns = context.read_time_ns
         self._subscriptions: dict[tuple[int, Endpoint], asyncio.Task[None]] = {}
+        self._connect_locks: dict[Endpoint, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._latest_messages: dict[int, bytes] = defaultdict(bytes)
         self._deliveries: list[Delivery] = []
 
@@ -104,14 +105,24 @@ class _SectorSubscribers:
         return []
 
     async def _keep_subscribed(self, intersection: int, endpoint: Endpoint) -> None:
-        url = f"{endpoint.base_url}/v1/intersections/{intersection}/results"
-        headers = {"Accept": self._format.live_media_type}
         while True:
             with contextlib.suppress(*TRANSIENT_ERRORS):
-                async with self._session.get(url, headers=headers) as response:
-                    response.raise_for_status()
-                    await self._receive_stream(response, intersection, endpoint.node)
+                async with await self._request_stream(intersection, endpoint) as response:
+                    if response.ok:
+                        await self._receive_stream(response, intersection, endpoint.node)
             await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _request_stream(
+        self, intersection: int, endpoint: Endpoint
+    ) -> aiohttp.ClientResponse:
+        """Retry until endpoint answers. Concurrent attempts would stall the other streams."""
+        url = f"{endpoint.base_url}/v1/intersections/{intersection}/results"
+        headers = {"Accept": self._format.live_media_type}
+        async with self._connect_locks[endpoint]:
+            while True:
+                with contextlib.suppress(*TRANSIENT_ERRORS):
+                    return await self._session.get(url, headers=headers)
+                await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _receive_stream(
         self, response: aiohttp.ClientResponse, intersection: int, node: int

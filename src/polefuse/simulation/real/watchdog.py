@@ -17,9 +17,6 @@ from typing import TypeVarTuple
 
 Arguments = TypeVarTuple("Arguments")
 
-# More than a batch of records allocates, so that batches trigger no collection.
-_YOUNG_OBJECT_LIMIT = 20_000
-
 
 def signal_group(group_id: int, signal_number: int) -> None:
     """Send signal_number to the process group group_id if it still exists."""
@@ -53,7 +50,6 @@ class Watchdog:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             # The collector would otherwise traverse, and thereby copy, the inherited objects.
             gc.freeze()
-            gc.set_threshold(_YOUNG_OBJECT_LIMIT)
             function(*arguments)
 
         process = multiprocessing.get_context("fork").Process(target=run_child, name=name)
