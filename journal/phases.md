@@ -46,3 +46,11 @@ A strong preference alone put four primaries on one worker of the large site. It
 because that worker had fewer standbys. A weak one did not find the two groups of the small site.
 Both are computed, and the lower peak of fusions wins; 200 sectors take 1.4 s instead of 0.7. The
 search is local: 200 sectors on 16 × 5 workers reach four fusions after a death, where three could do.
+
+## After a drain
+
+Draining one of four nodes used to append each new replica last and keep every other priority. On
+2-core VMs, the next node failure then gave one survivor six of eight sectors, and 515 results were
+late. Now any change that places a replica may reorder all groups. In 24 such drains, the most
+sectors on one worker after a further failure fell from 3 to 2. Phases cannot change, so two of them
+may still fuse at the same instant; the search only prefers orders that avoid it.

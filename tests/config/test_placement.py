@@ -82,6 +82,19 @@ def test_rebalance_fills_a_new_node_with_few_moves():
     assert len(moved) <= 24
 
 
+@pytest.mark.parametrize("drained", ["n0", "n1", "n2", "new"])
+def test_drain_evens_out_priorities_and_moves_only_the_drained_replicas(drained):
+    site = site_edits.add_node(build_test_site(8, 1, build_nodes(3)), "new", "127.0.0.1", 1000, 2)
+    site = site_edits.rebalance_sectors(site, {})
+    target = site_edits.set_drained(site, drained, True)
+    for old, new in zip(site.sectors, target.sectors, strict=True):
+        moved_nodes = {replica.node for replica in set(old.replicas) - set(new.replicas)}
+        assert moved_nodes <= {site.get_node(drained).id}
+    for dead_node in site.nodes:
+        groups = ([r for r in s.replicas if r.node != dead_node.id] for s in target.sectors)
+        assert max(Counter(group[0] for group in groups).values()) == 2
+
+
 def test_three_nodes_cannot_be_drained_to_two():
     with pytest.raises(InputError, match="at least 3 nodes"):
         site_edits.set_drained(build_test_site(), "n0", True)

@@ -24,6 +24,8 @@ from polefuse.errors import InputError
 STANDBY_COST: Final = 0.3
 # Moving a replica copies its history, so it must gain this much, in squared sector loads.
 _MOVE_COST: Final = 0.15
+# Phases never change, so a later placement avoids fusing two sectors of one phase on a worker.
+_QUEUED_FUSION_COST: Final = 0.3
 _MAX_IMPROVEMENT_PASSES: Final = 12
 # Tolerances of choose_replica, in sector loads. The first that gives the most even load is used.
 _INDEX_TOLERANCES: Final = (1.0, 0.001)
@@ -135,7 +137,8 @@ def place_sectors(
     """Return sectors with full replica groups on the nodes that are not drained.
 
     Existing replicas on such nodes stay, unless rebalance is set and a change evens out the load.
-    A sector without any replica also gets a phase and a hello period.
+    Priorities may change whenever a replica is added. A sector without any replica also
+    gets a phase and a hello period.
     """
     active_nodes = {node.id: node for node in nodes if not node.drained}
     if len(active_nodes) < REPLICA_COUNT:
@@ -176,7 +179,8 @@ def _fill_groups(
             replica = loads.choose_replica(group, tolerance_share * load)
             loads.add_replica(load, group, replica)
             group.append(replica)
-    _improve_groups([item for item in sectors if rebalance or not item.replicas], groups, loads)
+    if rebalance or any(tuple(groups[sector.id]) != sector.replicas for sector in sectors):
+        _improve_groups(sectors, groups, loads, rebalance)
     return loads.compute_peaks(), groups
 
 
@@ -186,7 +190,10 @@ def _choose_hello_period(sector: Sector) -> int:
 
 
 def _improve_groups(
-    sectors: Sequence[Sector], groups: dict[int, list[Replica]], loads: _WorkerLoads
+    sectors: Sequence[Sector],
+    groups: dict[int, list[Replica]],
+    loads: _WorkerLoads,
+    rebalance: bool,
 ) -> None:
     """Reorder the groups of sectors and move single replicas, until no such change pays."""
     for _ in range(_MAX_IMPROVEMENT_PASSES):
@@ -194,21 +201,41 @@ def _improve_groups(
         for sector in sectors:
             load = compute_sector_load(sector)
             loads.add_group(-load, groups[sector.id])
-            groups[sector.id] = _choose_group(sector, groups[sector.id], loads)
+            simultaneous = [
+                groups[other.id]
+                for other in sectors
+                if sector.replicas and other.replicas and other.phase_ms == sector.phase_ms
+                if other is not sector
+            ]
+            groups[sector.id] = _choose_group(
+                sector, groups[sector.id], simultaneous, loads, rebalance
+            )
             loads.add_group(load, groups[sector.id])
         if groups == previous_groups:
             return
 
 
-def _choose_group(sector: Sector, group: list[Replica], loads: _WorkerLoads) -> list[Replica]:
+def _choose_group(
+    sector: Sector,
+    group: list[Replica],
+    simultaneous: list[list[Replica]],
+    loads: _WorkerLoads,
+    rebalance: bool,
+) -> list[Replica]:
+    """Return the best variant of group, given the groups of the sectors with the same phase.
+
+    Only rebalance may move a replica that already runs.
+    """
     load = compute_sector_load(sector)
-    pairs = itertools.combinations(group, REPLICA_COUNT - 1)
+    fixed = set() if rebalance else set(group) & set(sector.replicas)
+    pairs = filter(fixed.issubset, itertools.combinations(group, REPLICA_COUNT - 1))
     member_sets = [group, *([*pair, loads.choose_replica(pair)] for pair in pairs)]
 
     def compute_cost(candidate: Sequence[Replica]) -> float:
         move_count = len(set(candidate) - set(sector.replicas))
         cost = loads.compute_group_cost(load, candidate) / load**2 + move_count * _MOVE_COST
-        return round(cost, 6)
+        queued_count = sum(_can_share_primary(candidate, other) for other in simultaneous)
+        return round(cost + queued_count * _QUEUED_FUSION_COST, 6)
 
     candidates = itertools.chain.from_iterable(map(itertools.permutations, member_sets))
     return list(min(candidates, key=compute_cost))
@@ -239,6 +266,15 @@ def _choose_phases(sectors: Sequence[Sector], groups: dict[int, list[Replica]]) 
     return phases
 
 
+def _can_share_primary(group: Sequence[Replica], other: Sequence[Replica]) -> bool:
+    """Return whether one worker is the primary of both groups, with at most one node dead."""
+    return (
+        group[0] in other[:2]
+        or group[1] == other[0]
+        or (group[1] == other[1] and group[0].node == other[0].node)
+    )
+
+
 def _compute_phase_costs(group: Sequence[Replica], other: Sequence[Replica]) -> list[int]:
     """Return the costs of two sectors by phase distance, or none if they share no node."""
     terms: list[tuple[int, ...]] = [
@@ -248,10 +284,6 @@ def _compute_phase_costs(group: Sequence[Replica], other: Sequence[Replica]) -> 
     ]
     if group[0] == other[0]:
         terms.append(_SAME_PRIMARY_COSTS)
-    elif (
-        group[0] == other[1]
-        or group[1] == other[0]
-        or (group[1] == other[1] and group[0].node == other[0].node)
-    ):
+    elif _can_share_primary(group, other):
         terms.append(_FAILOVER_PRIMARY_COSTS)
     return list(map(sum, zip(*terms, strict=True)))
