@@ -53,4 +53,5 @@ Draining one of four nodes used to append each new replica last and keep every o
 2-core VMs, the next node failure then gave one survivor six of eight sectors, and 515 results were
 late. Now any change that places a replica may reorder all groups. In 24 such drains, the most
 sectors on one worker after a further failure fell from 3 to 2. Phases cannot change, so two of them
-may still fuse at the same instant; the search only prefers orders that avoid it.
+may still fuse at the same instant, as in 18 of those drains. A cost term against that left 15, and
+unbalanced one drain, so it was removed.

@@ -24,8 +24,6 @@ from polefuse.errors import InputError
 STANDBY_COST: Final = 0.3
 # Moving a replica copies its history, so it must gain this much, in squared sector loads.
 _MOVE_COST: Final = 0.15
-# Phases never change, so a later placement avoids fusing two sectors of one phase on a worker.
-_QUEUED_FUSION_COST: Final = 0.3
 _MAX_IMPROVEMENT_PASSES: Final = 12
 # Tolerances of choose_replica, in sector loads. The first that gives the most even load is used.
 _INDEX_TOLERANCES: Final = (1.0, 0.001)
@@ -201,31 +199,16 @@ def _improve_groups(
         for sector in sectors:
             load = compute_sector_load(sector)
             loads.add_group(-load, groups[sector.id])
-            simultaneous = [
-                groups[other.id]
-                for other in sectors
-                if sector.replicas and other.replicas and other.phase_ms == sector.phase_ms
-                if other is not sector
-            ]
-            groups[sector.id] = _choose_group(
-                sector, groups[sector.id], simultaneous, loads, rebalance
-            )
+            groups[sector.id] = _choose_group(sector, groups[sector.id], loads, rebalance)
             loads.add_group(load, groups[sector.id])
         if groups == previous_groups:
             return
 
 
 def _choose_group(
-    sector: Sector,
-    group: list[Replica],
-    simultaneous: list[list[Replica]],
-    loads: _WorkerLoads,
-    rebalance: bool,
+    sector: Sector, group: list[Replica], loads: _WorkerLoads, rebalance: bool
 ) -> list[Replica]:
-    """Return the best variant of group, given the groups of the sectors with the same phase.
-
-    Only rebalance may move a replica that already runs.
-    """
+    """Return the best variant of group. Only rebalance may move a replica that already runs."""
     load = compute_sector_load(sector)
     fixed = set() if rebalance else set(group) & set(sector.replicas)
     pairs = filter(fixed.issubset, itertools.combinations(group, REPLICA_COUNT - 1))
@@ -234,8 +217,7 @@ def _choose_group(
     def compute_cost(candidate: Sequence[Replica]) -> float:
         move_count = len(set(candidate) - set(sector.replicas))
         cost = loads.compute_group_cost(load, candidate) / load**2 + move_count * _MOVE_COST
-        queued_count = sum(_can_share_primary(candidate, other) for other in simultaneous)
-        return round(cost + queued_count * _QUEUED_FUSION_COST, 6)
+        return round(cost, 6)
 
     candidates = itertools.chain.from_iterable(map(itertools.permutations, member_sets))
     return list(min(candidates, key=compute_cost))
