@@ -1,4 +1,4 @@
-"""Compares the two routings of uploads in virtual time, in steady state and when a primary dies.
+"""Compares the routings of uploads in virtual time, in steady state and when a primary dies.
 
 One sector runs without faults. Once a second, at a different instant of the frame each time, the
 simulation is forked and the copy's primary is killed. The following second is scored in both.
@@ -102,7 +102,7 @@ def measure_seed(overrides):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103])
-    parser.add_argument("--routings", nargs="+", default=["spread", "owner"])
+    parser.add_argument("--routings", nargs="+", default=["pair", "spread", "owner"])
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
     overrides = ["site.intersections=25", "duration_s=20", *options.set]

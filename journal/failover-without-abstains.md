@@ -29,7 +29,8 @@ without it. Restarting the node within one run, our first method, needed nine si
 The CPU figures are single pairs of real runs on a shared host. Another plain run gave 1.14, and its
 partner was invalid; both `dense` runs missed deadlines. So we put the cost between 1 and 8%.
 
-Spread and relay is the default. It also needs no handover when a primary loses only its poles.
+Spread and relay became the default. It also needs no handover when a primary loses only its poles.
+The default later [dropped to two receivers](link-roofline.md#two-receivers).
 
 ## What went wrong on the way
 
