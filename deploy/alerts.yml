@@ -51,11 +51,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} read records that failed their checksum"
       - alert: PolefuseClockOffset
-        expr: max by (instance) (abs(polefuse_clock_offset_seconds)) > 0.05
+        expr: max by (instance) (abs(polefuse_clock_offset_seconds)) > 0.02
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The clock of {{ $labels.instance }} is off by over 50 ms"
+          summary: "The clock of {{ $labels.instance }} is off by over 20 ms"
+      - alert: PolefuseClockSpread
+        expr: max(polefuse_clock_offset_seconds) - min(polefuse_clock_offset_seconds) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clocks of two nodes are over 20 ms apart"
       - alert: PolefuseFaultyPoles
         expr: max by (sector, fault) (polefuse_faulty_poles) > 0
         for: 5m

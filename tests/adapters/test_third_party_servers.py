@@ -3,6 +3,7 @@
 import asyncio
 import json
 import subprocess
+import time
 from pathlib import Path
 
 import aiomqtt
@@ -46,8 +47,11 @@ def test_detectors_follow_traffic_and_fail_safe(cluster, tmp_path):
         controller_path.write_text(
             f'intersection = 0\nhost = "127.0.0.1"\nport = {port}\ncommunity = "secret"{ZONES}'
         )
-        with run_polefuse("ntcip", controller_path):
+        with run_polefuse("ntcip", controller_path) as adapter:
             wait_until(lambda: read_bits() == 0b01)
+            while adapter.poll() is None:
+                adapter.terminate()
+                time.sleep(0.001)
         assert read_bits() == 0b11
         with run_polefuse("ntcip", controller_path) as adapter:
             wait_until(lambda: read_bits() == 0b01)

@@ -38,6 +38,7 @@ TokenFileOption = Annotated[
         help="File with the bearer token. Default: $POLEFUSE_TOKEN, then subscriber.token.",
     ),
 ]
+_SIGTERM_EXIT_STATUS = 128 + signal.SIGTERM
 FRAME_HELP = "Frame number, or ISO 8601 time with UTC offset, such as 2027-01-08T14:03:20-08:00."
 
 
@@ -52,6 +53,15 @@ def parse_frame(text: str) -> int:
     if time.tzinfo is None:
         raise InputError(f"time {text!r} has no UTC offset; append Z or one such as -08:00")
     return round(time.timestamp() * 1000) * MILLISECOND_NS // FRAME_PERIOD_NS
+
+
+def _cancel_on_sigterm() -> None:
+    """Make the first SIGTERM cancel the current task. Another must not interrupt its clean-up."""
+    task = asyncio.current_task()
+    assert task is not None
+    asyncio.get_running_loop().add_signal_handler(
+        signal.SIGTERM, lambda: task.cancelling() or task.cancel()
+    )
 
 
 def run_with_client(
@@ -70,12 +80,13 @@ def run_with_client(
     ca_path = directory.ca_path if directory.ca_path.exists() else None
 
     async def run_action() -> Value:
+        _cancel_on_sigterm()
         async with Client(node_urls, token, ca_path) as client:
             return await action(client)
 
-    # SIGTERM then runs the same clean-up as Ctrl-C.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         return asyncio.run(run_action())
+    except asyncio.CancelledError:
+        raise SystemExit(_SIGTERM_EXIT_STATUS) from None
     except ServiceUnavailableError as error:
         raise SystemExit(f"error: {error}") from None

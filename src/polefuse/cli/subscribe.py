@@ -1,5 +1,6 @@
 """polefuse subscribe"""
 
+import signal
 import sys
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
@@ -52,6 +53,8 @@ def command(
     """Print an intersection's results as JSON Lines. Gaps and outages go to standard error."""
 
     async def print_results(client: Client) -> None:
+        # There is nothing to clean up, and a full pipe blocks the event loop.
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
         if start is None:
             await _print_events(client.subscribe(intersection), count)
         else:

@@ -8,6 +8,8 @@ from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.sector.status import SectorStatus
 
 LATENCY_BOUNDS_S: Final = (0.05, 0.075, 0.1, 0.125, 0.15, 0.175, 0.2, 0.225, 0.25, 0.5, 1.0)
+# The deadline survives a wrong clock only if the other two agree this well.
+MAX_CLOCK_OFFSET_MS: Final = 20
 
 
 class ServingStatus(msgspec.Struct, frozen=True):

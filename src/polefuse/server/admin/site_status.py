@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
-from typing import Final
 from urllib.parse import urlsplit
 
 import msgspec
@@ -13,10 +12,7 @@ from polefuse.config.topology import NodeTopology, SectorTopology, Topology, bui
 from polefuse.constants import MILLISECOND_NS, REPLICA_COUNT
 from polefuse.server.admin.cluster_client import ClusterClient, Failure
 from polefuse.server.sector.status import SectorStatus
-from polefuse.server.status import NodeStatus
-
-# 50 ms is 0.75 m at 15 m/s. One wrong clock is outvoted, but a second one would not be.
-_MAX_CLOCK_OFFSET_MS: Final = 50
+from polefuse.server.status import MAX_CLOCK_OFFSET_MS, NodeStatus
 
 
 class NodeSummary(msgspec.Struct):
@@ -70,9 +66,19 @@ def _add_node(summary: SiteSummary, node: Node, status: NodeStatus | Failure) ->
     reasons = {replica.disk_error or replica.unready_reason or "" for replica in replicas} - {""}
     if not (status.is_ready or reasons):
         reasons.add("a worker is starting")
-    if abs(offset_ms) > _MAX_CLOCK_OFFSET_MS:
+    if abs(offset_ms) > MAX_CLOCK_OFFSET_MS:
         reasons.add(f"the clock is off by {offset_ms:+g} ms")
     summary.problems += [f"node {node.name}: {reason}" for reason in sorted(reasons)]
+
+
+def check_clock_spread(summary: SiteSummary) -> None:
+    """Report clocks on opposite sides of the median, neither of which is reported by itself."""
+    offsets = [(node.clock_offset_ms or 0.0, node.name) for node in summary.nodes]
+    (lowest_ms, slow_name), (highest_ms, fast_name) = min(offsets), max(offsets)
+    if max(-lowest_ms, highest_ms) <= MAX_CLOCK_OFFSET_MS < highest_ms - lowest_ms:
+        summary.problems.append(
+            f"the clocks of {slow_name} and {fast_name} are {highest_ms - lowest_ms:g} ms apart"
+        )
 
 
 def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> Iterator[str]:
@@ -151,6 +157,7 @@ def _summarize_site(
         _add_node(summary, node, status)
         for hosted in [] if isinstance(status, Failure) else status.sectors:
             replicas_by_sector[hosted.id].append((node, hosted.state))
+    check_clock_spread(summary)
     for sector in sectors:
         _add_sector(summary, sector, replicas_by_sector[sector.id])
     return summary

@@ -20,7 +20,7 @@ from polefuse.constants import (
 )
 from polefuse.fusion.publication import PUBLISHED_RADIUS_M
 from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD
-from polefuse.server.status import LATENCY_BOUNDS_S
+from polefuse.server.status import LATENCY_BOUNDS_S, MAX_CLOCK_OFFSET_MS
 
 _CONTENT_TYPES: Final = {
     ".css": "text/css",
@@ -35,6 +35,7 @@ _SHARED_CONSTANTS: Final = {
     "DEADLINE_MS": DEADLINE_NS // MILLISECOND_NS,
     "FRAME_PERIOD_MS": FRAME_PERIOD_NS // MILLISECOND_NS,
     "LATENCY_BOUNDS_MS": [round(1000 * bound_s) for bound_s in LATENCY_BOUNDS_S],
+    "MAX_CLOCK_OFFSET_MS": MAX_CLOCK_OFFSET_MS,
     "PUBLISHED_RADIUS_M": PUBLISHED_RADIUS_M,
     "TOKENS_PER_POLE": TOKENS_PER_POLE,
 }

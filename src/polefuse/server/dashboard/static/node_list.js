@@ -1,11 +1,11 @@
 // Node health, with the worst node first.
 
+import { MAX_CLOCK_OFFSET_MS } from "./constants.js";
 import { fillStatusRow, getElement, updateRows } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 import { STATES } from "./ranking.js";
 
-// The same limits as in the example alert rules.
-const MAX_CLOCK_OFFSET_MS = 50;
+// The same limit as in the example alert rules.
 const MAX_LAG_FRAMES = 100;
 
 function listProblems(status) {
