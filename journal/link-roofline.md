@@ -131,13 +131,13 @@ frame halves 100 packets and 2.2 ms, but loses ten times as many grants. With a 
 one seed gave mAP 94.2 at 0.5 m instead of 95.1, and one abstain in 20,000 results instead of none. So
 only a busy survivor of a failure does it.
 
-### Not kept, or not built
+### Options that gained too little
 
 | Option | Result |
 |---|---|
 | Calling OpenSSL's EVP functions from a kernel | 31 uploads in 53 µs instead of 99, cold. That is 0.15 ms a frame, for raw pointers and a dependency on how Python was linked. |
 | Parsing headers and checking replays in kernels | Not built. Two more cold kernel calls per batch would take back much of an estimated 0.5 ms. |
-| Decoding index sets without branches | No measurable gain; the whole parse takes 40 µs warm, and five times that cold |
+| Decoding index sets without branches | Kept, without a measurable gain. The whole parse takes 40 µs warm, and five times that cold |
 | One kernel for the pole's packing and encoding | 0.3 of 10 ms per 100 poles, for 4.7 s more compilation |
 
 ### Bugs
