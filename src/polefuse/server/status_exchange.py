@@ -1,7 +1,6 @@
 """Assembly of a node's status from the reports of its processes."""
 
 import resource
-import sys
 import time
 from typing import Final
 
@@ -11,7 +10,7 @@ from polefuse.config.site import Node
 from polefuse.server.status import HostedSectorStatus, NodeStatus, ProcessUsage, WorkerStatus
 from polefuse.server.status_board import StatusBoard
 
-_MAXRSS_UNIT_BYTES: Final = 1 if sys.platform == "darwin" else 1024
+_MAXRSS_UNIT_BYTES: Final = 1024
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
