@@ -50,9 +50,51 @@ cycles between packages.
 ## Style
 
 As in aioquic and etcd's raft, state machines take the time and return effects. As in TigerBeetle,
-production logic runs under seeded faults with separate checkers. The median source file has 88
-lines and the largest 328. One exception remains: `server/sector/sessions.py` logs a refused bundle
+production logic runs under seeded faults with separate checkers. No source file has more than
+400 lines. One exception remains: `server/sector/sessions.py` logs a refused bundle
 directly instead of returning it as an effect.
+
+## The rewritten hot path
+
+Window grants, in-place vote writes, one timer per worker, bit-packed outcomes and vector kernels
+replaced most of the path above, so a model that wrote none of it followed a token again. It read the
+wire, sector, replication, scheduling and rendering code. Of fusion and the planner it read slot
+management, association, the radio estimate and the top-level policy, but not the filter, the
+networks, hazards, the token head or the allocator; those rest on their tests and on accuracy.
+
+| Finding | Change |
+|---|---|
+| With one replica down, poles got no hello reply: 0 in 30 s against 40. The dead node took every hello, and that counted as a clock sample. | Only an answered hello counts |
+| The upload tag was verified by a construction of our own | [AES-CCM](external-assumptions.md#the-8-byte-upload-tag) |
+| `grant_id` was equal for all frames of a window | It includes the frame |
+| The client sent its token to any `http://` URL | Loopback only |
+| One scratch array was quadratic: 268 MB at 2,048 poles | Linear |
+| Row layouts were written twice, and four tuples were indexed by number | One table; named fields |
+
+The P4 argument in `server/sector/grant_ledger.py` holds for takeovers, restarts, dropped plans and
+epoch changes. No nonce repeats. A held disk completion is always delivered before the reply that needs
+it.
+
+Kernels do not check indices, and `simd` uses Numba's internals. The tests of fusion, codec, simd,
+results, wire, planner and sector passed with `NUMBA_BOUNDSCHECK=1`, which does not cover vector loads,
+and on Numba 0.61.0 with NumPy 2.0, the declared minimum. The first four also passed with
+`NUMBA_CPU_NAME=generic`.
+
+### Changed fault tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| Planted "votes are not synced" | An unsynced append replaces the synchronous write | As strict: the same checker must fire |
+| Planted early pruning of votes | Its schedule gained slow disks | As strict: unmodified code must pass that schedule |
+| Spin, `corrupt_frame_fence` | Larger bounds | As strict: they lie within an exhaustive check that passes |
+| Overloaded workers | A heavier load, because thinning now relieves the old one | The old load had lost its recovery check and its last 15 frames; both were restored |
+| Returning poles | `dense` only, because full grants never drop a silent pole | `compact` was restored, at a binding budget |
+| Silent poles lose their bytes | `compact` at 0.7 Mbit/s instead of 7 | Intended: at 7 they keep their grants, which a new test checks |
+| A busy worker sheds nothing | It may thin uploads once decisions take over 150 ms | Intended: it still skips no frame |
+| Ungranted and late-granted poles | They wait 10 frames for earlier grants to end, not 5 | As strict, for the longer horizon |
+| Power loss on real processes | A vote is one `O_DSYNC` write, so a killed node's last vote survives unless its disk is stalled | Weaker. Virtual time still tears and drops it, and a unit test checks the flag. |
+
+The fault matrix kept its cases, seeds and limits, and still reads Server-Sent Events.
 
 ## Commands, configuration and adapters
 
@@ -71,6 +113,7 @@ again with an old copy, a hand edit and a second administrator in mind.
 | `status` listed the local file's nodes and sectors | "No problems" could omit newer ones | It asks the site |
 | `--servers` had two parsers | Port 0 became 7400; IPv6 worked in one command | One parser |
 | `--bundle dense` beside a directory `dense` | The site pointed at that directory | Shipped names win |
+| A second SIGTERM interrupted the NTCIP adapter's last write | Detectors could stay uncalled | The first one cancels the task |
 | An empty `ca.pem` selected the system's authorities | Tokens could go to any publicly certified host of that name | Refused |
 
 Of 65 variants of `examples/poles.csv`, as spreadsheets and people save them, none was misread. Two

@@ -1,7 +1,6 @@
 """The file operations that Storage needs, and their implementation on a local directory."""
 
 import os
-import sys
 import weakref
 from pathlib import Path
 from typing import Protocol
@@ -89,8 +88,6 @@ class LocalFileSystem:
         byte_count = os.pwrite(descriptor, data, offset)
         while byte_count < len(data):
             byte_count += os.pwrite(descriptor, data[byte_count:], offset + byte_count)
-        if sys.platform == "darwin":
-            sync_file(descriptor)  # O_DSYNC does not flush the drive's write cache there.
         if name not in self._linked_names:
             self._sync_entry(name)
 
