@@ -71,9 +71,20 @@ frame, and the lag wrongly included the early hand-over of views. With staggered
 lag measured at captures and sends, as it was before the redesign, it is 10 to 21 ms. The two were not
 measured apart.
 
-When stalled subscribers resumed, their process lagged by 184 ms and 119 results were late, half of
-them before the resumption. This did not reproduce on the large machine. We suspect first touches of
+When stalled subscribers resumed, their process lagged by 184 ms and 60 results were late.
+ This did not reproduce on the large machine. We suspect first touches of
 memory, which are slow in that VM. With the backlog paced as well, two runs had no miss.
+
+## A dead node stalled the subscribers
+
+In a run of 5,000 intersections with a power loss, subscribers lagged by 45 to 110 ms, but only in
+some sectors of each machine, while the radios beside them stayed near 10 ms. So it was not the
+machine. The 25 streams of a dead replica retried their TLS connections together, four times a second.
+We had also raised the garbage collector's threshold in every load process, for the recorder's sake.
+
+Now one stream at a time probes a replica, and only the recorder has the high threshold. With one of
+three TLS nodes stopped, the lag fell from 23 to 4 ms at p99, and from 36 to 7 ms at most. The two
+changes were not measured apart.
 
 ## The final reread
 
@@ -85,3 +96,4 @@ rereads during the run still compare the servers' own JSON. The fault matrix kee
 
 The cluster tests mostly wait, and took five minutes in sequence. They now run one file per four
 cores. Every pytest worker used to compile the same kernels, so `make test` compiles them first.
+Compiling upload parsing and result rendering in two more processes took a first run from 75 to 62 s.

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
 
+from polefuse.config.site import Routing
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, REPLICA_COUNT, SECOND_NS
 
 POLES_PER_INTERSECTION = 4
@@ -37,7 +38,7 @@ class SiteSettings(_Table, frozen=True):
 class ClusterSettings(_Table, frozen=True):
     nodes: Annotated[int, Meta(ge=REPLICA_COUNT, le=MAX_NODE_COUNT)] = 3
     workers_per_node: Annotated[int, Meta(ge=1, le=64)] = 2
-    routing: Literal["pair", "spread", "owner"] = "pair"
+    routing: Routing = "pair"
 
 
 class ModelSettings(_Table, frozen=True):
