@@ -29,6 +29,7 @@ class HistoryCopier:
         self._is_writing = False
         self._batch_count = 0
         self._batch_start_ns = 0
+        self._is_source_busy = False
 
     def resume_copy(self) -> None:
         """Look for missing history, unless a batch is in flight."""
@@ -49,6 +50,7 @@ class HistoryCopier:
         if offers:
             self._batch_count += 1
             node, start, stop = offers[self._batch_count % len(offers)]
+            self._is_source_busy = self._group.peers[node].summary.health.is_busy
             self.deadline_ns = self._group.now.monotonic_ns + PEER_TIMEOUT_NS
             self._sources.fetch_entries(node, start, stop, self._write_batch)
         else:
@@ -69,6 +71,8 @@ class HistoryCopier:
         self._is_writing = False
         now_ns, (shortest_ns, longest_ns) = self._group.now.monotonic_ns, COPY_PAUSE_RANGE_NS
         pause_ns = COPY_PAUSE_FACTOR * (now_ns - self._batch_start_ns)
+        if self._is_source_busy:
+            pause_ns = longest_ns
         self.deadline_ns = now_ns + min(max(pause_ns, shortest_ns), longest_ns)
 
     def _write_batch(self, entries: list[HistoryEntry]) -> None:
