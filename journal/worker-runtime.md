@@ -87,6 +87,7 @@ cache. The effect on latency could not be separated from the host's. A probe of 
 
 | Index | Steal time of the VM | Reread p50, p99 | `/healthz` p99 | Late results |
 |---|---|---|---|---|
+| Probed, three runs | 0.2% | 2.8 to 3.2, 12.2 to 15.6 ms | 6.2 to 9.3 ms | 0 |
 | Probed | 0.8% | 3.3, 17.4 ms | 8.3 ms | 0 |
 | Probed | 3.0% | 4.9, 27.5 ms | 12.4 ms | 0 |
 | Scanned | 4.4% | 9.9, 78.7 ms | 56.5 ms | 25 |
