@@ -90,5 +90,8 @@ would save about 0.1 ms, and Numba optimizes a callee again inside every caller.
 
 ## What is left
 
+In three real runs of 100 intersections on a busy machine (`benchmarks/server_stages.py`), decoding
+and fusion took 2.56 to 2.80 ms with `compact`, just over the aim, and 1.77 to 2.04 ms with `dense`.
+
 A cold frame still costs about twice a warm one, spread over every stage. Half of the remaining time
 depends on the token count, and `dense` shows that a third of the tokens can give the same accuracy.

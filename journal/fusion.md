@@ -90,12 +90,12 @@ loss to 0.2 (worst of 8 seeds: 0.9). They were not measured separately.
 
 ## Bologna
 
-The mAP target of 88 was met by the very first filter. Hazard AP stays near 55. We guessed that
+The mAP target of 88 was met by the very first filter. Hazard AP stayed near 55. We guessed that
 SUMO's smaller pedestrians were the cause, but true states with our nominal sizes score 98.8, so the
 cause is state error. Four fifths of the correct alarms, and 93% of the false ones, are between a
 vehicle and a pedestrian, in crowds where a quarter of the pedestrians are within 0.8 m of another.
 The scores are too confident there: of the hazards scored above 0.8, 66% are true, against 96% or
-more on generated traffic. Nothing was fitted or changed in response.
+more on generated traffic. "Later fits" has the response.
 
 ## Time
 
@@ -121,10 +121,7 @@ sectors per column.
 | 32, 16 | 97.88 | 97.56 | 94.44 | 6% |
 | 64, 32, the earlier fit on 36 episodes | 97.90 | 97.36 | 94.90 | |
 
-Saving 4% of fusion time was not worth 0.2 to 0.5 points, so the widest was kept. The shipped
-weights are still those of the last row. The fit in the first row passed the same tests, but came
-too late for the measurement of the documented figures, so its gain of 0.4 to 0.8 is measured and
-not shipped.
+Saving 4% of fusion time was not worth 0.2 to 0.5 points, so the widest was kept.
 
 The 2.5 ms target is met only at about 2,000 tokens with warm caches (2.2 ms at best). With all
 2,900 tokens a frame takes 3.3 ms warm and 4.2 ms after the caches are flushed, and up to 8 ms on a
@@ -137,10 +134,42 @@ than 4% of the samples. Going much further would need the filter vectorized acro
 seemed to conflict with fusing one pole after another. [It does not](fusion-cpu.md).
 
 Fitting first used JAX. Hand-written gradients are 170 lines, checked by finite differences, and
-removed the dependency. The shipped weights come from the JAX version, run step by step with an
-earlier planner, so `python -m tools.fit_fusion` does not reproduce them bit for bit.
-Run from scratch with `--scale 0.5`, it scored 98.1 at 20 Mbit/s and 97.5 at 0.5 on six sectors,
-against 97.7 and 97.0 for the shipped weights.
+removed the dependency.
+
+## Later fits
+
+Each row is scored on the same recorded uploads: six sectors of 30 s with seeds 101 to 106, and two
+runs of Bologna. The choice was made on twelve other sectors, with seeds from 1,900,000 (last column,
+the mean of six conditions).
+
+| Fit | 20 Mbit/s | Dense | 0.5 Mbit/s | Night, cut | New owner every 2 s | Bologna hazard AP | Tuning seeds |
+|---|---|---|---|---|---|---|---|
+| JAX, 36 episodes | 98.10 | 97.94 | 97.61 | 94.59 | 97.64 | | |
+| 128 episodes, the same filter | 98.33 | 98.50 | 98.09 | 95.93 | 98.30 | 57.9 | 97.16 |
+| The whole tool from scratch | 98.48 | 98.41 | 98.31 | 96.06 | 98.39 | 59.3 | 97.12 |
+| Plus crowds in a fifth of the episodes | 98.57 | 98.48 | 98.41 | 96.33 | 98.38 | 60.0 | 97.16 |
+| Crowds in a third | 98.42 | 98.30 | 98.25 | 95.87 | 98.28 | 62.3 | 97.06 |
+| A fifth, 224 episodes, over twice the steps (shipped) | 98.71 | 98.74 | 98.47 | 96.61 | 98.62 | 64.4 | 97.42 |
+
+"Crowds" are larger groups, pedestrians displaced towards the lanes, and uneven speeds. They were
+designed after looking at Bologna's errors and accelerations, so that column is no longer a blind
+test. We expected them to fix its hazards. They gave 1 to 3 points, and simply training longer gave 4.
+
+## A stationary object that one camera sees
+
+An example camera-only encoder lost a waiting pedestrian for good. The simulated false
+candidates look exactly like that, and the network had never seen one camera's token with a high
+objectness at short range. Existence now has a floor that follows the mean objectness.
+
+| Floor | Accuracy at 20 Mbit/s, against none |
+|---|---|
+| For every slot | -0.31: duplicates of distant vehicles became certain, and raised alarms |
+| Not for slots with a camera-and-radar token, or inside another body | -0.26 |
+| Also rising with the first 1.5 s of evidence | 0.00, and at most -0.03 in any condition |
+
+With the floor alone, a stationary bus was published as a cyclist: the other outputs are fitted on
+real objects only, and are arbitrary for apparent clutter. Where the floor binds, they are now 0. The
+shipped weights were fitted before the floor was added.
 
 ## Not tried
 

@@ -1,11 +1,13 @@
 """Tracking and hazards in scripted scenes."""
 
+import math
+
 import pytest
 
-from polefuse.constants import CYCLIST, PEDESTRIAN
+from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN, RADAR
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD, HazardKind
-from tests.fusion.scenes import Actor, Scene
+from tests.fusion.scenes import FIRST_FRAME, Actor, Scene
 
 
 @pytest.mark.parametrize("stride", [1, 4])
@@ -32,6 +34,28 @@ def test_object_that_every_pole_misses_is_withdrawn():
     scene = Scene([Actor(2 + 2j)])
     scene.advance_frames(20)
     assert not len(scene.advance_frames(40, [], scene.create_coverage(1)).objects.scores)
+
+
+@pytest.mark.parametrize("class_index", range(CLASS_COUNT))
+@pytest.mark.parametrize("has_heading", [False, True])
+@pytest.mark.parametrize(("objectness", "is_real"), [(6.0, True), (-1.0, False)])
+def test_objectness_decides_a_stationary_candidate_of_one_camera(
+    class_index, has_heading, objectness, is_real
+):
+    scene = Scene([Actor(2 + 2j, class_index=class_index)])
+    for scene.step in range(100):
+        pole_rows, indices, measurements = scene.measure_actors([0])
+        measurements.modalities[:, RADAR] = False
+        measurements.radial_speed_variance_m2_s2[:] = math.inf
+        measurements.heading_variance_rad2[:] += 0 if has_heading else math.inf
+        measurements.objectness_log_ratio[:] = objectness
+        batch = FIRST_FRAME + scene.step, pole_rows, indices, measurements
+        objects = scene.fusion.fuse_frame(*batch, scene.create_coverage(1)).objects
+        if scene.step >= 15:
+            is_confirmed = objects.scores > 0.5
+            assert objects.class_indices[is_confirmed].tolist() == [class_index] * is_real
+            assert (abs(objects.position_xy_m[is_confirmed] - 2) < 0.7).all()
+    assert not len(scene.advance_frames(20, [], scene.create_coverage(1)).objects.scores)
 
 
 def test_slots_expire_during_a_long_gap():

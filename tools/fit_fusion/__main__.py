@@ -22,7 +22,7 @@ class Round(NamedTuple):
 
 # The networks' outputs steer association and the planner, and so change their own inputs. Each
 # round therefore records its episodes with the previous round's networks.
-ROUNDS = (Round(36, 0, 3_000, 2_000), Round(48, 40, 6_000, 4_000), Round(128, 0, 20_000, 20_000))
+ROUNDS = (Round(36, 0, 3_000, 2_000), Round(48, 40, 6_000, 4_000), Round(224, 0, 50_000, 40_000))
 
 
 def run_round(workspace: Workspace, executor: Executor, settings: Round) -> None:

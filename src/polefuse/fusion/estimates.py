@@ -16,7 +16,7 @@ from polefuse.fusion.geometry import (
     rotate_vector,
     wrap_angle,
 )
-from polefuse.fusion.networks import MEMORY_WIDTH, Networks, apply_slot_network
+from polefuse.fusion.networks import MEMORY_WIDTH, OUTPUT_COUNT, Networks, apply_slot_network
 from polefuse.fusion.slots import (
     ACROSS_ERROR,
     ALONG_ERROR,
@@ -51,6 +51,14 @@ from polefuse.simd.vectors import LANE_COUNT, Vector, select_lanes
 PRECISE_BASE_LOG_ODDS: Final = 3.0
 REST_BASE_LOG_ODDS: Final = -4.0
 MAX_LOG_SIGMA_RATIO: Final = 3.0
+# The existence floor is 0.5 at this mean objectness, where 1 token in 290 is false.
+_CERTAIN_OBJECTNESS: Final = 4.0
+# About 1.5 s of one pole's tokens. Duplicates of other slots rarely live that long.
+_MIN_EVIDENCE_WEIGHT: Final = 4.0
+# Log-odds per unit of mean objectness, silence and proximity to a stronger slot.
+_OBJECTNESS_WEIGHT: Final = 3.0
+_SILENCE_WEIGHT: Final = 3.0
+_PROXIMITY_WEIGHT: Final = 12.0
 
 
 class SlotRecording(NamedTuple):
@@ -111,6 +119,33 @@ def _estimate_motion(slot: Block, baseline: Block, output: Block) -> None:
     estimate.cosine, estimate.sine = compute_direction(estimate.heading_rad)
 
 
+@internal_kernel
+def _compute_existence_floor(slot: Block, features: Block) -> Vector:
+    """Return the least log-odds of a slot whose tokens the head considers certainly real.
+
+    The network takes a stationary candidate that one sensor of one pole sees for clutter. That is
+    wrong for an encoder that makes almost no false candidates.
+    """
+    weight = slot.camera_weight + slot.radar_weight + slot.dual_weight
+    margin = slot.objectness_evidence / max(weight, _MIN_EVIDENCE_WEIGHT) - _CERTAIN_OBJECTNESS
+    # Two slots that one pole sees at the same time are not duplicates.
+    proximity = features.context.stronger_proximity * (features.context.shared_pole_count == 0)
+    proximity += features.context.body_overlap
+    penalty = _SILENCE_WEIGHT * features.silence + _PROXIMITY_WEIGHT * proximity
+    floor = _OBJECTNESS_WEIGHT * margin - penalty - slot.missed_detections
+    return select_lanes(slot.dual_weight == 0, floor, -math.inf)
+
+
+@internal_kernel
+def _apply_existence_floor(floor: Vector, baseline: Block, output: Block) -> None:
+    """Where floor binds, use the filter alone: no other output is fitted on apparent clutter."""
+    correction, columns = floor - baseline.existence_log_odds, view_columns(output)
+    is_binding = correction > output.existence_log_odds
+    for column in range(OUTPUT_COUNT):
+        columns[column] = select_lanes(is_binding, 0.0, columns[column])
+    output.existence_log_odds = select_lanes(is_binding, correction, output.existence_log_odds)
+
+
 @kernel
 def estimate_slots(
     table: SlotTable,
@@ -141,6 +176,7 @@ def estimate_slots(
             prefetch_rows(table.slots, index, 1)
             prefetch_rows(memories, index, 1)
         apply_slot_network(networks, view_columns(features), memory, view_columns(output))
+        _apply_existence_floor(_compute_existence_floor(slot, features), baseline, output)
         _estimate_motion(slot, baseline, output)
         log_odds = baseline.existence_log_odds + output.existence_log_odds
         estimate.existence = compute_probability(log_odds)
