@@ -13,7 +13,7 @@ from polefuse.config.site_builder import build_site
 from polefuse.config.site_directory import write_site_directory
 
 # Measured at 20 objects per intersection; see docs/performance.md.
-STORED_BYTES_PER_RESULT = 320
+STORED_BYTES_PER_RESULT = 330
 
 
 def _resolve_bundle(bundle: str) -> str:
