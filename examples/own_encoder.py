@@ -24,7 +24,7 @@ application = typer.Typer(add_completion=False)
 
 
 def run_network(positions_xy_m: np.ndarray, classes: np.ndarray, seed: int) -> np.ndarray:
-    """Stands in for your sensors and network: return one feature vector per object."""
+    """Stands in for your camera and network: return one feature vector per object."""
     features = np.column_stack([positions_xy_m / 20, np.eye(len(CLASS_NAMES))[classes]])
     noise_sigmas = [0.01, 0.01] + [0.3] * len(CLASS_NAMES)
     return np.random.default_rng(seed).normal(features, noise_sigmas) @ WEIGHTS
@@ -56,9 +56,8 @@ def record_labels(label_path: Path, token_count: int = 20_000) -> None:
     classes = random.integers(len(CLASS_NAMES), size=token_count)
     columns = {
         "token": list(run_network(positions_xy_m, classes, seed=3)),
-        # Fusion may discard a stationary object that only one sensor of one pole detects.
         "camera": [True] * token_count,
-        "radar": [True] * token_count,
+        "radar": [False] * token_count,
         "microphone": [False] * token_count,
         "is_object": [True] * token_count,
         "class": [CLASS_NAMES[index] for index in classes],
