@@ -128,9 +128,9 @@ then costs 0.3 to 0.4 points for a second instead of 0.1, with about as few abst
 
 With `dense`, a datagram holds a frame's grant and a copy of the previous one. Sending it every other
 frame halves 100 packets and 2.2 ms, but loses ten times as many grants. With a dead node and 15% loss,
-one seed gave mAP 94.2 at 0.5 m instead of 95.1, and one abstain in 20,000 results instead of none. So
-only a busy survivor of a failure does it. Its gain on small VMs is unmeasured: in the next run there,
-survivors at 66 to 71% CPU missed no deadline and never counted as busy.
+one seed gave mAP 94.2 at 0.5 m instead of 95.1, and one abstain in 20,000 results instead of none.
+We tried it for survivors of a failure whose timers ran late. It never triggered on small VMs, where
+survivors at 66 to 71% CPU missed no deadline, so it was removed with its gain unmeasured.
 
 ### Options that gained too little
 

@@ -1,7 +1,6 @@
 import pytest
 
 from polefuse.constants import MILLISECOND_NS
-from polefuse.wire.downlink import GRANT_TYPE
 from tests.sector.cluster import list_fused_poles, start_cluster
 
 
@@ -37,19 +36,3 @@ def test_two_late_standbys_are_not_both_excluded():
     for node in cluster.settings.members[1:]:
         cluster.timer_lags_ns[node] = 90 * MILLISECOND_NS
     assert min(map(len, list_receivers(cluster, 30))) == 2
-
-
-@pytest.mark.parametrize(
-    ("is_peer_dead", "lag_ms", "expected_count"), [(False, 12, 8), (True, 0, 8), (True, 12, 4)]
-)
-def test_only_busy_survivors_halve_their_grant_datagrams(is_peer_dead, lag_ms, expected_count):
-    cluster = start_cluster(bundle="dense")
-    if is_peer_dead:
-        del cluster.replicas[cluster.settings.members[-1]]
-    cluster.timer_lags_ns = dict.fromkeys(range(3), lag_ms * MILLISECOND_NS)
-    cluster.run_frames(30)
-    cluster.downlink.clear()
-    outcomes = cluster.run_frames(10)
-    assert {len(list_fused_poles([outcome])) for outcome in outcomes} == {8}
-    datagram_count = sum(item.datagram[0] == GRANT_TYPE for item in cluster.downlink)
-    assert datagram_count == expected_count * len(outcomes)

@@ -224,13 +224,6 @@ class Replica:
         """Whether the replica has learned a live frame that is above its fence."""
         return self._heartbeats.is_ready
 
-    @property
-    def is_busy_survivor(self) -> bool:
-        """Whether a member is unreachable and this worker's timers have recently run late."""
-        group, frame = self._group, self._group.get_current_frame()
-        has_all_members = all(map(group.is_reachable, group.epochs.get_members(frame)))
-        return not has_all_members and self._ownership.build_health(frame, self.is_ready).is_busy
-
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""
         self._group.now = now

@@ -6,7 +6,7 @@ from typing import Final
 from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.values import NO_FRAME, Owner
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.frame_plan import FramePlan, GrantSet, decode_boots
+from polefuse.server.sector.frame_plan import GrantSet, decode_boots
 from polefuse.server.sector.grant_ledger import GrantLedger, Window
 from polefuse.server.sector.sessions import Address, SessionTable
 from polefuse.server.sector.settings import SectorSettings
@@ -23,18 +23,10 @@ from polefuse.wire.hello import Hello
 
 # A boot's first grant is planned for at most this many frames after its hello.
 _NEW_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + GRANT_WINDOW_FRAMES
-# With fewer granted poles per intersection, grants that are sent only once would cause abstains.
-_MIN_ALTERNATING_POLES: Final = 3.8
 
 Datagrams = list[tuple[bytes, Address]]
 # Frames, their grants, the pole rows to include, and the collection whose receivers apply.
 _Part = tuple[range, GrantSet, Container[int], FrameCollection]
-
-
-def can_alternate(plan: FramePlan, settings: SectorSettings) -> bool:
-    """Return whether plan grants enough poles for each to get a datagram every other frame."""
-    min_count = _MIN_ALTERNATING_POLES * settings.layout.intersection_count
-    return len(plan.frame_grants.pole_rows) >= min_count
 
 
 def _collect_records(parts: list[_Part]) -> dict[tuple[int, int], list[GrantRecord]]:
@@ -74,17 +66,11 @@ class Downlink:
         return datagrams
 
     def queue_grants(
-        self,
-        time_ns: int,
-        collection: FrameCollection,
-        windows: Sequence[Window],
-        is_alternating: bool,
+        self, time_ns: int, collection: FrameCollection, windows: Sequence[Window]
     ) -> None:
         """Queue this replica's share of the newly decided grants of collection.
 
         windows are those that cover its frame, then that of its plan. Receivers send in rotation.
-        With is_alternating, half of the poles get two frame grants and the others none, so each
-        grant is sent once. It relieves a busy survivor of a failure: see journal/link-roofline.md.
         """
         frame, receivers = collection.frame, collection.plan.receivers
         previous, self._newest = self._newest, collection
@@ -92,10 +78,7 @@ class Downlink:
             self._rerouted_frame = frame
         parts = self._list_new_boot_parts(collection, windows)
         if receivers[frame % len(receivers)] == self._node:
-            pole_count = len(collection.pole_ids)
-            rows = range(frame % 2, pole_count, 2) if is_alternating else range(pole_count)
-            parts += self._list_frame_parts(collection, previous, rows)
-            parts += self._list_window_parts(collection, windows)
+            parts += self._list_regular_parts(collection, previous, windows)
         if parts and time_ns < collection.capture_ns + LATEST_CLOSE_NS:
             self._queue_parts(parts, collection.pole_ids)
 
@@ -153,31 +136,26 @@ class Downlink:
             parts.append((frames, grants, rows, collection))
         return parts
 
-    def _list_frame_parts(
-        self, collection: FrameCollection, previous: FrameCollection | None, pole_rows: range
+    def _list_regular_parts(
+        self,
+        collection: FrameCollection,
+        previous: FrameCollection | None,
+        windows: Sequence[Window],
     ) -> list[_Part]:
-        """Return the frame grants of pole_rows in collection, and in previous if it is adjacent."""
-        sources = [collection]
-        if previous and (previous.frame + 1, previous.pole_ids) == (
-            collection.frame,
-            collection.pole_ids,
-        ):
-            sources.append(previous)
-        return [
-            (range(source.frame, source.frame + 1), source.plan.frame_grants, pole_rows, source)
-            for source in sources
-            if source.plan.frame_grants.pole_rows
-        ]
+        """Return the plan's grants and a copy of the previous frame grants.
 
-    def _list_window_parts(
-        self, collection: FrameCollection, windows: Sequence[Window]
-    ) -> list[_Part]:
-        """Return the plan's window; all of windows in two plans after a change of receivers."""
-        frame, all_rows, parts = collection.frame, range(len(collection.pole_ids)), list[_Part]()
+        After a change of receivers, two plans also repeat the windows that are in effect.
+        """
+        frame, all_rows = collection.frame, range(len(collection.pole_ids))
+        parts = [(range(frame, frame + 1), collection.plan.frame_grants, collection)]
+        if previous and previous.frame == frame - 1 and previous.pole_ids == collection.pole_ids:
+            parts.append((range(frame - 1, frame), previous.plan.frame_grants, previous))
         for window in windows if frame <= self._rerouted_frame + 1 else windows[-1:]:
             frames = range(max(window.frames.start, frame), window.frames.stop)
-            parts.append((frames, window.grants, all_rows, collection))
-        return parts
+            parts.append((frames, window.grants, collection))
+        return [
+            (frames, grants, all_rows, item) for frames, grants, item in parts if grants.pole_rows
+        ]
 
     def _queue_parts(self, parts: list[_Part], pole_ids: Sequence[int]) -> None:
         """Queue one datagram per pole with grants in parts; more if they do not fit."""

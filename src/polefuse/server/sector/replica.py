@@ -15,7 +15,7 @@ from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
 from polefuse.server.sector.batching import find_next_batch_ns, get_newest_batch_ns
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.downlink import Datagrams, Downlink, can_alternate
+from polefuse.server.sector.downlink import Datagrams, Downlink
 from polefuse.server.sector.frame_plan import FramePlan, decode_frame_plan
 from polefuse.server.sector.grant_ledger import GrantLedger
 from polefuse.server.sector.ingest import Ingest, ReceivedDatagram
@@ -274,8 +274,7 @@ class SectorReplica:
         windows.append(self._ledger.add_window(frame, plan.window_content))
         if windows[-1].is_changed:
             self._sessions.merge_boots(collection.pole_ids, windows[-1].grants.boots)
-        is_alternating = can_alternate(plan, self._settings) and self._replica.is_busy_survivor
-        self._downlink.queue_grants(time_ns, collection, windows, is_alternating)
+        self._downlink.queue_grants(time_ns, collection, windows)
 
     def _schedule_batch(self, time_ns: int) -> None:
         previous_ns = min(self._batch_ns, time_ns)  # the group clock can step backwards
