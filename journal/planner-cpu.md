@@ -84,3 +84,18 @@ it, and a detection that the server thought unlikely seems to be worth sending.
 With `compact` nothing was free, so its 2,490 tokens stay. From 98.32, a minimum confidence of 0.35
 saved 12% of them for 0.06 points, and 0.55 saved 20% for 0.12. A range of 90 m saved 6% for 0.03, and
 4-byte tokens 14% of the bytes for 0.09. By then a token cost fusion under 0.5 us.
+
+## Window grants for `dense`
+
+The greedy needs a grant datagram per pole and frame, where full grants need a quarter of that. Equal
+shares that the pole fills by confidence and age could be repeated, so we measured them through the
+`rotating` policy: 10 tuning seeds of 20 s on a 20 Mbit/s link, the best of three to five settings each.
+
+| Design | Accuracy | Mbit/s | Upload datagrams | Median close, ms |
+|---|---|---|---|---|
+| Greedy (kept) | 98.47 | 6.8 | 103 | 75 |
+| About 1,200 bytes a pole | 97.41 | 9.6 | 121 | 115 |
+| The whole equal share | 98.38 | 17.0 | 197 | 115 |
+
+The first loses a point. The second saves about 75 grants, adds 94 uploads and 2.5 times the relayed
+bytes, and closes 40 ms later.
