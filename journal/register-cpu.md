@@ -43,6 +43,8 @@ frame, two runs each. Each row adds to the rows above.
   It caches the next takeover time, scans votes only if one can overlap, and builds its objects in C.
 - **Larger flushes** needed heartbeats to list known frames rather than stored ones. Peers can then
   copy from the cache, and no longer start a round for a frame that is merely not flushed.
+  The longer interval itself, 3.5 s, was taken back: the [audit](audit.md) found results from 2.6 s
+  before a total power failure unreadable with two nodes back, against a documented limit of 2 s.
 - **The last row was a bug.** The 15 ms counted from the start of the input that fuses the frame, so
   they had often passed before the reply could arrive. A trace showed three votes in half of all
   frames. The fault schedules read the clock after fusion, so they could not show it.

@@ -73,7 +73,7 @@ assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_HORIZON_FRA
 
 CHECKPOINT_INTERVAL_NS: Final = 10 * SECOND_NS
 # A checkpoint runs up to this much early if it can follow a history flush, when few votes remain.
-CHECKPOINT_SLACK_NS: Final = 4 * SECOND_NS
+CHECKPOINT_SLACK_NS: Final = 2 * SECOND_NS
 DISK_RETRY_INTERVAL_NS: Final = SECOND_NS // 2
 DISK_STALL_NS: Final = SECOND_NS
 # These bound the memory that a stalled disk can hold.
@@ -82,7 +82,9 @@ MAX_UNSTORED_SPANS: Final = 512
 MAX_PENDING_DISK_READS: Final = 1024
 
 CACHED_FRAMES: Final = 32
-HISTORY_FLUSH_INTERVAL_NS: Final = 7 * SECOND_NS // 2
+# With the heartbeat interval, this bounds the unreadable frames while only two members have
+# returned from a power failure of all three: 2 s.
+HISTORY_FLUSH_INTERVAL_NS: Final = 1400 * MILLISECOND_NS
 # Applies until a replica has stored the frames on which it may have lost votes.
 RECOVERY_FLUSH_INTERVAL_NS: Final = SECOND_NS
 SEGMENT_FRAMES: Final = 4096
