@@ -10,6 +10,8 @@ CLUSTER_COUNT = $(shell echo $$(($(CORE_COUNT) / 4)))
 run: install
 	$(BIN)/polefuse run $(SCENARIO)
 
+# The BLAS threads of concurrent test workers would spin while they wait for each other.
+test: export OPENBLAS_NUM_THREADS = 1
 test: kernels
 	$(BIN)/pytest -q -n $(CORE_COUNT) --maxprocesses 16 -m "not processes"
 	$(BIN)/pytest -q -n $(CLUSTER_COUNT) --dist loadfile -m processes

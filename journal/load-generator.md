@@ -97,3 +97,6 @@ rereads during the run still compare the servers' own JSON. The fault matrix kee
 The cluster tests mostly wait, and took five minutes in sequence. They now run one file per four
 cores. Every pytest worker used to compile the same kernels, so `make test` compiles them first.
 Compiling upload parsing and result rendering in two more processes took a first run from 75 to 62 s.
+
+CI used 102 CPU-minutes on 32 cores and 18 on two. We first blamed compilation, but the training tests
+take 488 s with three workers of eight BLAS threads on eight shared cores, and 29 s with one thread each.
