@@ -75,6 +75,11 @@ The P4 argument in `server/sector/grant_ledger.py` holds for takeovers, restarts
 epoch changes. No nonce repeats. A held disk completion is always delivered before the reply that needs
 it.
 
+Halving a busy survivor's grant datagrams was removed: it cost accuracy, and no run showed a gain.
+The review missed that a longer interval between history flushes broke a documented 2 s limit, which
+the [audit](audit.md) found. After the fix, 300 simulated power failures left at most 16 frames
+unreadable, and a test now holds the limit.
+
 Kernels do not check indices, and `simd` uses Numba's internals. The tests of fusion, codec, simd,
 results, wire, planner and sector passed with `NUMBA_BOUNDSCHECK=1`, which does not cover vector loads,
 and on Numba 0.61.0 with NumPy 2.0, the declared minimum. The first four also passed with

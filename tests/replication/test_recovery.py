@@ -283,3 +283,16 @@ def count_reachable_objects(root):
             objects[id(item)] = item
             pending += gc.get_referents(item)
     return len(objects)
+
+
+@pytest.mark.parametrize("absent_node", [0, 2])
+@pytest.mark.parametrize("failure_s", [8 + index / 2 for index in range(8)])
+def test_two_nodes_serve_all_but_two_seconds_after_a_power_failure(failure_s, absent_node):
+    faults = (
+        build_fault(failure_s, 30 if node == absent_node else 1, FaultKind.CRASH, node)
+        for node in range(3)
+    )
+    cluster = build_cluster(*faults, is_single_fault=False)
+    assert get_status_at(cluster, failure_s + 6, 1).is_ready
+    frame = get_frame(round((failure_s - 2) * SECOND_NS))
+    assert read_frame(cluster, 1, frame).status == ReadStatus.FOUND
