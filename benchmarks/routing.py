@@ -7,6 +7,7 @@ simulation is forked and the copy's primary is killed. The following second is s
 import argparse
 import multiprocessing
 from concurrent.futures import ProcessPoolExecutor
+from unittest import mock
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from polefuse.evaluation.columns import compute_earliest_ns
 from polefuse.evaluation.reading import SectorRecords, open_buffer
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.evaluation.scoring import score_predictions
+from polefuse.server.sector.replica import SectorReplica
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
@@ -63,23 +65,41 @@ def read_frames_after_kill(simulation, frames):
     return tables
 
 
+def run_counting_messages(simulation, end_ns):
+    """Run simulation until end_ns, and return the size of each message between replicas."""
+    sizes, receive_message = [], SectorReplica.receive_message
+
+    def count_message(replica, now, node, payload):
+        sizes.append(len(payload))
+        receive_message(replica, now, node, payload)
+
+    with mock.patch.object(SectorReplica, "receive_message", count_message):
+        simulation.run_until(end_ns)
+    return sizes
+
+
 def play_seed(overrides):
     """Return the tables without a kill, and the concatenated tables after each kill."""
     scenario = load_scenario(None, overrides)
     bundle = prepare_scenario(scenario, ProgressDisplay(is_quiet=True))
     context = build_virtual_contexts(scenario, bundle)[0]
     simulation = SectorSimulation(context, SectorWorld(scenario, 0), RecordBuffer())
-    parts = []
+    parts, sizes, start_ns = [], [], context.layout.get_capture_ns(context.recorded_frames[0] - 1)
+    simulation.run_until(start_ns)
     for index, frame in enumerate(context.recorded_frames[::FRAMES_PER_SECOND]):
         # The kill comes less than one frame period before frame would be decided.
         offset_ns = int(((scenario.seed + index) * GOLDEN_RATIO % 1 - 0.1) * FRAME_PERIOD_NS)
-        simulation.run_until(context.layout.get_capture_ns(frame) + offset_ns)
+        kill_ns = context.layout.get_capture_ns(frame) + offset_ns
+        sizes += run_counting_messages(simulation, kill_ns)
         parts.append(read_frames_after_kill(simulation, range(frame, frame + FRAMES_PER_SECOND)))
     killed = {
         name: {key: np.concatenate([part[name][key] for part in parts]) for key in table}
         for name, table in parts[0].items()
     }
-    return read_frames(simulation, context.recorded_frames), killed
+    steady = read_frames(simulation, context.recorded_frames)
+    frame_count = (kill_ns - start_ns) / FRAME_PERIOD_NS
+    steady["peers"] = {"messages": len(sizes) / frame_count, "bytes": sum(sizes) / frame_count}
+    return steady, killed
 
 
 def measure_seed(overrides):
@@ -90,6 +110,8 @@ def measure_seed(overrides):
         "accuracy": before.accuracy,
         "p50 latency, ms": np.median(steady["results"]["latency_ms"]),
         "results without own tokens, %": 100 - 100 * steady["results"]["has_own_tokens"].mean(),
+        "peer messages per frame": steady["peers"]["messages"],
+        "peer kB per frame": steady["peers"]["bytes"] / 1000,
         "kill: points lost": before.accuracy - after.accuracy,
         "kill: mAP lost": before.mean_ap - after.mean_ap,
         "kill: abstains, %": 100 * results["is_abstain"].mean(),
