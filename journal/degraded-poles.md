@@ -52,3 +52,10 @@ the fitted networks left them "corrected" by 6° to 9°. With a single real obje
 agreed in two pairs, and the object was published twice. All four were reported as misaligned.
 
 The cost in accuracy is in `docs/fusion.md`.
+
+## Fewer dense tokens slowed the repetition test
+
+The final measurement showed frozen poles costing 1.7 points more than cut ones with `dense` (worst
+of five seeds: 2.2), up from 0.6. The planner now sent a third fewer tokens, and an exact repeat at a
+coarse rate counted for little, because a live token may repeat by chance. That holds for a code of
+3 bytes, but not for one of 80. Without the discount for dense codes, the cost is 0.7 (worst: 0.9).

@@ -169,7 +169,9 @@ objectness at short range. Existence now has a floor that follows the mean objec
 
 With the floor alone, a stationary bus was published as a cyclist: the other outputs are fitted on
 real objects only, and are arbitrary for apparent clutter. Where the floor binds, they are now 0. The
-shipped weights were fitted before the floor was added.
+shipped weights were fitted before the floor was added. Fitting again with it gave 98.62, 98.53, 98.58,
+96.53, 98.60 and 62.3 in the columns of "Later fits", so 0.2 points, and 2 of hazard AP on Bologna,
+are within the variation between fits.
 
 ## Not tried
 

@@ -5,11 +5,14 @@ import dataclasses
 import numpy as np
 import pytest
 
+from polefuse.codec.bundle import load_bundle
+from polefuse.constants import CAMERA
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.training.quality import transcode_tokens
 from tests.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
 
 SETTINGS = {"seed": 11, "site": {"intersections": 9}, "traffic": {"hazards_per_minute": 8}}
@@ -134,6 +137,19 @@ def test_frozen_view_with_fresh_noise_is_detected(sector):
         noisy_view = view._replace(position_xy_m=view.position_xy_m + noise_m)
         fusion.fuse_frame(frame + step, pole_rows, indices, noisy_view)
     assert np.flatnonzero(fusion.pole_health.weights == 0).tolist() == [pole_row]
+
+
+def test_frozen_pole_with_few_coarse_dense_tokens_is_detected_within_three_frames(sector):
+    layout, batches, frames = sector
+    bundle = load_bundle("dense")
+    fusion = SectorFusion(layout, bundle)
+    frame, pole_rows, indices, measurements = batches[0]
+    rows = np.flatnonzero((pole_rows == 0) & measurements.modalities[:, CAMERA])[:4]
+    tokens = frames[0].tokens[0, indices[rows]]
+    view = transcode_tokens(bundle.tables, tokens, bundle.rates[0])
+    for step in range(3):
+        fusion.fuse_frame(frame + step, pole_rows[rows], indices[rows], view)
+    assert np.flatnonzero(fusion.pole_health.is_frozen).tolist() == [0]
 
 
 def test_frame_fused_again_after_seeding_is_not_a_frozen_view(sector):

@@ -39,13 +39,15 @@ TOKEN_HISTORY_DTYPE: Final = np.dtype(
 
 
 @internal_kernel
-def _test_repetition(token: Record, previous: Record) -> float:
+def _test_repetition(token: Record, previous: Record, has_dense_codes: bool) -> float:
     quantization_m2 = (1 - token.position_share) * (token.xx_m2 + token.yy_m2)
     tolerance_m2 = _QUANTIZATION_SIGMAS**2 * abs(quantization_m2 - previous.quantization_m2)
     previous.quantization_m2 = quantization_m2
     if token.signature == previous.signature:
-        # The coarser the rate, the more often a live token repeats by chance.
-        return -math.log(min(0.7, 0.01 + 2 * (1 - token.position_share)))
+        # The coarser the rate, the more often a live token repeats by chance. A dense code
+        # does not, because it has several bits for every value of the token.
+        chance = 0.0 if has_dense_codes else 2 * (1 - token.position_share)
+        return -math.log(min(0.7, 0.01 + chance))
     has_moved = (token.range_m - previous.range_m) ** 2 > tolerance_m2
     return -_DECISIVE_EVIDENCE if has_moved else _REQUANTIZED_EVIDENCE
 
@@ -76,7 +78,7 @@ def detect_frozen_pole(pole: Record, tokens: RecordArray, history: RecordArray, 
         previous = history[token.pole_row, token.index]
         if previous.frame >= frame:  # fused again after seed_slots
             continue
-        evidence = _test_repetition(token, previous)
+        evidence = _test_repetition(token, previous, pole.has_dense_codes)
         # A token that was last sent before the pole froze differs, although it is frozen now.
         if not pole.is_frozen or previous.frame >= pole.live_frame:
             pole.repetition_evidence = _add_evidence(pole.repetition_evidence, evidence)

@@ -34,6 +34,7 @@ POLE_DTYPE: Final = np.dtype(
         *((name, np.float32) for name in ("repetition_evidence", "standstill_evidence")),
         ("live_frame", np.int64),  # the newest frame that began with is_frozen false
         ("is_frozen", np.bool_),
+        ("has_dense_codes", np.bool_),
         ("rotation_votes", np.float32, PADDED_BIN_COUNT),
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.

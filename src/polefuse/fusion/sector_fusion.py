@@ -100,6 +100,7 @@ class SectorFusion:
         centres_xy_m = layout.intersection_xy_m - self.origin_xy_m
         self._centres_xy_m = np.ascontiguousarray(centres_xy_m, np.float32)
         self._poles = create_poles(layout, self.origin_xy_m)
+        self._poles["has_dense_codes"] = bundle.objective == "dense"
         self._pole_order = np.argsort(layout.pole_ids)
         self._own_pole_rows = _tabulate_own_poles(layout)
         self._token_history = np.zeros((layout.pole_count, TOKENS_PER_POLE), TOKEN_HISTORY_DTYPE)
