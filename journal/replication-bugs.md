@@ -43,3 +43,15 @@ uses scripted schedules for those.
 The first full run failed 3 seeds, all in the simulator: it took the minimum of an empty list when the
 last fault ended while no node was running. With that fixed, the same seeds all passed. They had not
 found the [differing reread](fault-matrix.md), which needs damage on more than one disk.
+
+After the vote log was rewritten, 100,000 new seeds (`--first-seed 7300000`) failed once, at 7399123.
+A new member founded revision 3, dropped it for revision 1, which had decided frames, and restarted
+before its next checkpoint. Loading the log merged both lists of epochs, and a merge keeps the higher
+revision. With decided frames on its disk, the member never dropped it again: it delivered the same
+outcomes under the wrong revision and never became ready. The last list now replaces earlier ones.
+
+With that fixed, the planted bug "founding by one replica" survived its 500 random seeds: it had only
+been caught through the real one. It now has a scripted schedule, with the same checker. A draft of
+that schedule showed a limit of founding. If one revision replaces two members, the third loses its
+disk, and the three hear each other before any old member, they start a second history.
+`config/migration.py` divides a site change into steps of one member for each sector.

@@ -21,6 +21,7 @@ from polefuse.replication.vote_log import VoteLog
 from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate_schedule
 from tests.replication.scripted_schedules import (
+    EMPTY_MEMBERS_OF_FOUNDED_SECTOR,
     FAST_CLOCK,
     FORGOTTEN_QUORUM,
     LOSSY_NETWORK,
@@ -100,6 +101,7 @@ PLANTED_FAULTS = {
         "not is_founded and agreeing_nodes.issuperset(group.target.members)",
         "True",
         "check_agreement",
+        EMPTY_MEMBERS_OF_FOUNDED_SECTOR,
     ),
     "history is not synced": PlantedFault(
         HistoryFiles._append_to_segment,

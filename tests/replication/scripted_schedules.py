@@ -45,6 +45,21 @@ POWER_FAILURE_AFTER_CHECKPOINT = Schedule(
     ),
     is_single_fault=False,
 )
+# Three empty members hear the old members 0 and 2 before each other, but cannot reach them.
+EMPTY_MEMBERS_OF_FOUNDED_SECTOR = Schedule(
+    0,
+    (
+        build_fault(2, 1.5, FaultKind.CRASH, 1, disk=DiskState.EMPTY),
+        *(
+            build_fault(2, 5 if peer in (0, 2) else 2.5, FaultKind.DROP_TO_PEER, node, peer)
+            for node in (1, 3, 4)
+            for peer in range(5)
+            if peer != node
+        ),
+    ),
+    (build_change(2, (1, 3, 4)),),
+    is_single_fault=False,
+)
 FAST_CLOCK = Schedule(
     0, (build_fault(5, 5, FaultKind.SKEW_CLOCK, 0, 3 * SECOND_NS),), retention_frames=40
 )

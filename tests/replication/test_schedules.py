@@ -22,6 +22,12 @@ def test_random_schedules_keep_the_promises(first_seed):
         assert violations == {}, f"python -m polefuse.simulation.schedules replay {seed}"
 
 
+def test_restart_does_not_restore_a_dropped_founding_epoch():
+    # Node 3 founds revision 3, drops it for revision 1, and restarts before its next checkpoint.
+    violations, _ = check_seed(7399123)
+    assert violations == {}
+
+
 @pytest.mark.parametrize("name", PLANTED_FAULTS)
 def test_planted_fault_is_found(name, monkeypatch):
     fault = PLANTED_FAULTS[name]

@@ -257,6 +257,8 @@ class Replica:
             return
         for record in completion.records:
             if isinstance(record, EpochsRecord):
+                # Each record lists all epochs. A merge would restore a dropped founding epoch.
+                self._group.epochs.clear_epochs()
                 self._group.epochs.merge_epochs(record.epochs)
             elif isinstance(record, ManifestRecord):
                 self._learner.restore_manifest(record)
