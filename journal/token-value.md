@@ -91,7 +91,7 @@ After fusion was refitted, on 32 tuning seeds.
 **The ratio.** Halving or doubling eight parameters one at a time moved `compact` at 0.25 Mbit/s by
 between -0.14 and +0.02. The same search found better settings for the baselines: a range of 110 m
 gave `filling` 0.16 to 0.19, and a minimum confidence of 30% gave `sector_top_k` 0.10 with 5% fewer
-bytes. They are shipped, so the ratio fell further.
+bytes. They are shipped, and the ratio on the report seeds is 1.89.
 
 **`dense` at 0.25 Mbit/s**, where `rotating` scores 35.7:
 
