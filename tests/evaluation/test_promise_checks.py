@@ -217,3 +217,14 @@ def test_shards_are_found_at_any_depth_and_validated(tmp_path):
     os.truncate(shard_directory / "summaries/sector-2.npz", 100)
     with pytest.raises(InputError, match=r"sector-2\.npz is truncated"):
         evaluate_directory(shard_directory)
+
+
+def test_incident_of_an_added_sector_is_timed_from_the_start_of_the_run():
+    rows = build_rows()
+    del rows["deliveries"][ROW]
+    later_rows = rows | {"frames": rows["frames"][100:]}
+    summaries = [
+        summarize_sector(open_buffer(append_tables(RecordBuffer(), tables)), 2)
+        for tables in (rows, later_rows)
+    ]
+    assert [incident.start_s for incident in build_report(summaries).incidents] == [30.5, 30.5]

@@ -143,6 +143,18 @@ def _merge_violations(sectors: Sequence[SectorStatistics]) -> list[Violation]:
     return [merged[key] for key in sorted(merged)]
 
 
+def _merge_incidents(sectors: Sequence[SectorStatistics]) -> list[Incident]:
+    """Return all incidents on one time axis. A sector that is added has a later first frame."""
+    first_frame = min(sector.first_frame for sector in sectors)
+    incidents = []
+    for sector in sectors:
+        offset_s = (sector.first_frame - first_frame) / FRAMES_PER_SECOND
+        for item in sector.incidents:
+            start_s, end_s = round(item.start_s + offset_s, 1), round(item.end_s + offset_s, 1)
+            incidents.append(msgspec.structs.replace(item, start_s=start_s, end_s=end_s))
+    return sorted(incidents, key=lambda incident: incident.start_s)
+
+
 def _merge_lag(sectors: Sequence[SectorStatistics]) -> dict[str, Percentiles]:
     components = sorted({name for sector in sectors for name in sector.lag_by_component})
     return {
@@ -207,8 +219,5 @@ def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsa
             for component, lag in lag_ms.items()
             if lag.p99 > MAX_LAG_P99_MS or lag.max > MAX_LAG_MS
         ],
-        incidents=sorted(
-            (incident for sector in sectors for incident in sector.incidents),
-            key=lambda incident: incident.start_s,
-        ),
+        incidents=_merge_incidents(sectors),
     )

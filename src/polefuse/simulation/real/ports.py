@@ -5,12 +5,13 @@ import random
 import socket
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 
 from polefuse.errors import InputError
 
 LOOPBACK_HOST = "127.0.0.1"
-# Below the ephemeral range, so that no outgoing connection takes the port of a killed node.
 _PORT_RANGE = range(10_000, 32_768)
+_EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _ATTEMPT_COUNT = 100
 
 
@@ -21,7 +22,7 @@ def reserve_ports(port_count: int) -> Iterator[int]:
     The TCP ports stay bound with SO_REUSEADDR, without listening. On Linux a node can still
     listen on them, while another launcher's probe fails and selects other ports.
     """
-    candidates = _PORT_RANGE[: max(len(_PORT_RANGE) - port_count, 0)]
+    candidates = _list_first_ports(port_count)
     for first_port in random.sample(candidates, min(_ATTEMPT_COUNT, len(candidates))):
         with contextlib.ExitStack() as reservations:
             try:
@@ -32,6 +33,16 @@ def reserve_ports(port_count: int) -> Iterator[int]:
             yield first_port
             return
     raise InputError(f"cluster.nodes: found no {port_count} consecutive free ports for the nodes")
+
+
+def _list_first_ports(port_count: int) -> range:
+    """Avoid the ephemeral range, where any socket may take the port of a stopped replica."""
+    first_ports = range(_PORT_RANGE.start, _PORT_RANGE.stop - port_count)
+    with contextlib.suppress(OSError):
+        first_ephemeral_port = int(_EPHEMERAL_RANGE_PATH.read_text().split()[0])
+        stop = min(first_ports.stop, first_ephemeral_port - port_count)
+        return range(first_ports.start, stop) or first_ports
+    return first_ports
 
 
 def _reserve_port(port: int, reservations: contextlib.ExitStack) -> None:

@@ -1,0 +1,17 @@
+import pytest
+
+from polefuse.simulation.real import ports
+
+
+@pytest.mark.parametrize(
+    ("ephemeral_range", "expected_limit"), [("10500\t32767\n", 10_500), ("1024\t65535\n", 32_768)]
+)
+def test_ports_lie_below_the_ephemeral_range_if_possible(
+    tmp_path, monkeypatch, ephemeral_range, expected_limit
+):
+    path = tmp_path / "ip_local_port_range"
+    path.write_text(ephemeral_range)
+    monkeypatch.setattr(ports, "_EPHEMERAL_RANGE_PATH", path)
+    for _ in range(20):
+        with ports.reserve_ports(32) as first_port:
+            assert 10_000 <= first_port <= expected_limit - 32
