@@ -52,3 +52,20 @@ With takeover at 170 ms, 50 intersections on 8 cores had a worst latency of 238 
 150 ms and fusion during phase 1, 226 ms. At 200 intersections, with takeover at 170 ms, nodes and
 load generator nearly filled 12 cores of a busy machine. Five kills then cost `compact` no deadline
 (worst 248 ms) and `dense` 203, and a repeat of `dense` was overloaded before the first fault.
+
+With cheaper servers and a [cheaper load generator](load-generator.md), all cases ran at 200
+intersections on 8 cores. `dense` is at the edge there: ten restart cases passed on one VM with a
+worst latency of 198 ms, and two of them failed half an hour later, when 31 VMs ran at once. The
+stalled subscribers also passed twice and then failed, with a lag of 181 ms when they resumed. So pacing
+their backlog is not a complete fix. The documentation reports the full pass.
+
+## An added sector never served
+
+In one real run, one of three new sectors delivered nothing. We suspected a race in founding, but
+939 virtual foundings with random start times all succeeded. The matrix had deleted the node logs, so
+the scenario was repeated with logs: 38 of 125 runs failed, each because a replica could not bind its
+UDP port until the load generator exited.
+
+The launcher chose node ports below 32,768, to stay out of the ephemeral range. On these VMs that
+range is 16,384 to 32,767, so one of the radio's 800 sockets had taken the port. Founding needs all
+three replicas. The launcher now reads the range, and 28 of 28 runs pass.
