@@ -99,3 +99,13 @@ shares that the pole fills by confidence and age could be repeated, so we measur
 
 The first loses a point. The second saves about 75 grants, adds 94 uploads and 2.5 times the relayed
 bytes, and closes 40 ms later.
+
+## Against the `baseline` tag
+
+Seeds 101 to 105, 200 intersections, 20 s, virtual clock, 20 Mbit/s. Most of the gain is fusion's;
+the changes above spend a little of it.
+
+| | `baseline` | `f98008d` |
+|---|---|---|
+| `compact` | 97.56, 97.79, 97.49, 97.91, 96.97 | 98.44, 98.52, 98.46, 98.59, 98.39 |
+| `dense` | 97.44, 97.54, 97.32, 97.34, 97.08 | 98.00, 98.29, 98.44, 98.17, 97.82 |
