@@ -98,6 +98,7 @@ and on Numba 0.61.0 with NumPy 2.0, the declared minimum. The first four also pa
 | A busy worker sheds nothing | It may thin uploads once decisions take over 150 ms | Intended: it still skips no frame |
 | Ungranted and late-granted poles | They wait 10 frames for earlier grants to end, not 5 | As strict, for the longer horizon |
 | Power loss on real processes | A vote is one `O_DSYNC` write, so a killed node's last vote survives unless its disk is stalled | Weaker. Virtual time still tears and drops it, and a unit test checks the flag. |
+| Planted bug "founding by one replica" | A scripted schedule replaces random ones, which caught it only through a [real bug](replication-bugs.md) | As strict: same planted bug and checker |
 
 The fault matrix kept its cases, seeds and limits, and still reads Server-Sent Events.
 

@@ -49,6 +49,7 @@ A new member founded revision 3, dropped it for revision 1, which had decided fr
 before its next checkpoint. Loading the log merged both lists of epochs, and a merge keeps the higher
 revision. With decided frames on its disk, the member never dropped it again: it delivered the same
 outcomes under the wrong revision and never became ready. The last list now replaces earlier ones.
+The bug was older than the new vote log. With the fix, the same 100,000 seeds pass (704,335 faults).
 
 With that fixed, the planted bug "founding by one replica" survived its 500 random seeds: it had only
 been caught through the real one. It now has a scripted schedule, with the same checker. A draft of
