@@ -65,4 +65,96 @@ The same recorder and checker ran unchanged beside the [2-core runs](../docs/per
 on two intersections per sector, with a new seed, after the takeover and corruption fixes. Both runs at
 100 intersections passed. At 200, finding 3 stands: 452 of 17,600 outcomes were late, and 20 rereads
 were unavailable while the survivors were overloaded. Every final reread was identical. Membership
-changes, retention and the adapters were audited on one machine only.
+changes, retention and the adapters were left for the next audit.
+
+## Final audit on separate machines
+
+The earlier audits left four things unchecked under real load: site changes, failover without abstains,
+expiry, and what the adapters' messages contain. They also checked deadlines on 8% of the intersections
+only. Each now has a check and a planted fault. An abstain meets P1, so a service could pass by
+abstaining; the audit therefore rejects every abstain except `no_evidence`, and every frame published
+without tokens although the radio delivered 20 uploads within 100 ms.
+
+The audit ran while the server's CPU time was being reduced, so most findings were fixed between rows.
+[Guarantees](../docs/guarantees.md#results) describes the runs and has those of `dc978ae`. Every row has
+its own seed, and none was repeated. The recorder adds 16% to the subscriber streams, plus rereads.
+
+| Commit | Run | Intersections | Late | Abstains by the service | Slowest |
+|---|---|--:|--:|--:|--:|
+| `8b01ce1` | Faults | 100 | 0 | 0 | 210 ms |
+| `8b01ce1` | Retention | 100 | 0 | 0 | 206 ms |
+| `943132e` | Site changes | 100 | 0 | 0 | 201 ms |
+| `eb3bfdb` | Faults | 200 | 25 | 0 | 271 ms |
+| `1d46a0d` | Site changes | 200 | 515 | 2,383 | 406 ms |
+| `1d46a0d` | Retention | 200 | 0 | 0 | 192 ms |
+| `2a95585` | Faults | 200 | 0 | 0 | 230 ms |
+| `2a95585` | Faults, `dense` | 200 | 50 | 100 | 307 ms |
+| `2a95585` | Site changes | 200 | 0 | 0 | 190 ms |
+| `2a95585` | Retention | 200 | 0 | 0 | 200 ms |
+| `f98008d` | Faults | 200 | 0 | 0 | 198 ms |
+| `f98008d` | Faults, `dense` | 200 | 655 | 2,819 | 446 ms |
+| `f98008d` | Site changes | 200 | 0 | 0 | 226 ms |
+| `f98008d` | Retention | 200 | 0 | 0 | 192 ms |
+
+No run had differing or lost results, an overrun, a late token in a result, hidden blindness, a
+readable expired frame or a wrong adapter message. The `dense` rows get worse, but so did the shared
+hosts: no two commits were compared on the same machines at the same time, so a regression is not excluded.
+
+These shorter runs, in which one server loses power and stays down for 30 s, guided the optimization.
+[Performance](../docs/performance.md#three-2-core-servers) has the 25 later ones.
+
+| Commit | 200 intersections unless stated | Late | Abstains by the service | Survivors' CPU |
+|---|---|--:|--:|--:|
+| `8b01ce1` | SSE | 3,095 | 5,250 | 86%, 74% |
+| `9b58291` | Binary stream from here on | 0 | 25 | 56%, 73% |
+| `9b58291` | `dense` | 349 | 1,075 | 70%, 81% |
+| `eb3bfdb` | | 0 | 0 | 50%, 61% |
+| `eb3bfdb` | `dense` | 50 | 200 | 53%, 80% |
+| `0feeaf5` | Other VMs | 0 | 0 | 48%, 41% |
+| `0feeaf5` | Other VMs, `dense` | 0 | 0 | 71%, 66% |
+| `0feeaf5` | SSE | 0 | 0 | 62%, 69% |
+| `0feeaf5` | 250 intersections | 92 | 25 | 79%, 62% |
+
+On one machine, six scenarios of `audit/scenarios/` (all but `peak`) and two random schedules ran on
+`e54edfa`, where `outages` failed, and with new seeds on `dc978ae`, where all passed. So did 24 random
+schedules in virtual time on `60b76da`, checked by `polefuse run` alone.
+
+### Fixed
+
+1. **The SSE stream was 57% of a survivor's packets**, at 110 Mbit/s. The client now uses the binary stream.
+2. **The owner back-off moved all eight sectors to one survivor.** A slow owner now yields only to a member
+   with spare time.
+3. **Three takeover frames had no tokens**, although 95 uploads each had arrived by 27 ms. One late relay
+   was enough to exclude a live node from the receivers. Two live receivers now always remain.
+4. **A delay spike blanked a sector.** Three frames closed empty at about 95 ms, just before all uploads
+   arrived. A frame that lacks most uploads now waits until the latest close.
+5. **A drain left uneven priorities.** One node was primary or first standby of every sector, got six of
+   eight when a machine was destroyed, and made 515 results late. A drain now reorders the priorities, and
+   history is copied more slowly from busy peers. The three later runs were on other VMs.
+6. **A longer flush interval broke a documented limit.** After a total power failure, results from 2.6 s
+   before it were unreadable. The interval was shortened again.
+7. **Two small ones.** `site apply` returned before a new retention period was in effect, and a sector
+   without poles changed its primary every second.
+
+### Not fixed
+
+1. **P1 needs the two good clocks within about 20 ms, not 1 s.** Without NTP they had drifted 74 ms apart.
+   Correcting the third moved the median by that much, and one frame took 271 ms. No median is right
+   then, so the assumption changed, and later runs synchronized the clocks first.
+2. **A failover at 200 intersections has no margin.** In the last `compact` run, one worker fell behind for
+   0.3 s after the ninth fault, on a survivor that was 77% busy.
+3. **With `dense`, a node's return makes frames late.** That happened at all six restarts of the last three
+   runs, and at neither of the first run. At 150 intersections it caused both incidents, with the slower
+   survivor 88 to 98% busy for that second. Which work causes the burst was not established: new peer
+   connections, subscribers' route requests and the history copy all begin then. Profile that second next.
+4. **Four isolated frames had no tokens**, in the runs on `2a95585` and `f98008d`, none at the onset
+   of a fault. Three coincided with about 50 to 70 TCP retransmissions on one server, against a few normally.
+   The radio records a delivery before the tunnel carries it, so a tunnel stall would explain them.
+   That is not proven.
+
+### Mistakes in the audit itself
+
+- The first run with site changes reported 58 violations that were the checker's. It expected client
+  events and a budget from before an intersection was added.
+- It compared only the object IDs of the client's results. The client parses the binary stream with its own
+  code, so it now compares every field with the JSON.
