@@ -102,6 +102,12 @@ more minutes, and the third took a last step of 1.4 MiB to the same level. `mall
 the replacement of one 3.7 MB block: the first copy was mapped, and its successors come from the heap,
 which keeps room for two. The steps are high-water marks, so nothing was changed.
 
+Concluding that memory was flat was wrong: that soak had one sector. With four replicas per worker,
+resident memory still rose by 0.2 MiB a minute at the end of an hour. Over 15 minutes of an
+instrumented run it rose by 5.6 MiB, the heap by 4.7 and allocated bytes by 1.1; Python's block count
+stopped rising after five minutes. So most of it is fragmentation, and a small leak is not excluded.
+A periodic `malloc_trim` and fewer arenas for the 20 threads are untried.
+
 ## Overload
 
 `benchmarks/overload.py` stopped overloading: three nodes with four sectors now fit on its one core.
