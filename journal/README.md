@@ -9,7 +9,6 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Nested scalar quantizers instead of residual VQ](scalar-or-vector.md)
 - [Reading a nonlinear encoder's tokens](nonlinear-encoder.md)
 - [Fusion: a Kalman filter per slot, corrected by two small networks](fusion.md)
-- [Fusion CPU: explicit SIMD inside Numba](fusion-cpu.md)
 - [Gaussian slots instead of learned Slot Attention](slot-attention.md)
 - [Finding frozen and misaligned poles](degraded-poles.md)
 - [What a token is worth](token-value.md)
@@ -34,9 +33,14 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [The baseline commit](baseline.md)
 - [Server CPU per result](server-cpu.md)
 - [CPU time between the pole and the register](link-roofline.md)
+- [Fusion CPU: explicit SIMD inside Numba](fusion-cpu.md)
 - [The planner's CPU and plan size](planner-cpu.md)
+- [CPU time of the register and its disk](register-cpu.md)
+- [The worker's event loop and its streams](worker-runtime.md)
+- [Sector phases and placement](phases.md)
 - [The processes of a node, and keeping readers out of the way](node-processes.md)
 - [The stored result](result-format.md)
+- [A load generator that does not disturb what it measures](load-generator.md)
 - [Running on separate machines](separate-machines.md)
 
 ## Verification

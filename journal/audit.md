@@ -146,7 +146,12 @@ schedules in virtual time on `60b76da`, checked by `polefuse run` alone.
 3. **With `dense`, a node's return makes frames late.** That happened at all six restarts of the last three
    runs, and at neither of the first run. At 150 intersections it caused both incidents, with the slower
    survivor 88 to 98% busy for that second. Which work causes the burst was not established: new peer
-   connections, subscribers' route requests and the history copy all begin then. Profile that second next.
+   connections, subscribers' route requests and the history copy all begin then.
+   On loopback, one such restart raised no survivor's worker above its level during the outage, but traffic
+   rose by up to 40% for 0.6 s. On the VMs, the returning node received 5.7 MB in its first 0.7 s, and the
+   slower survivor was already 81% busy in the second before. So bytes through the tunnel are the first
+   suspect: the copy is paced per sector, and all sectors start at once. Pacing it per node was not tried.
+   (Do not use `py-spy --native` here: it pauses the worker, and made results 2.5 s late by itself.)
 4. **Four isolated frames had no tokens**, in the runs on `2a95585` and `f98008d`, none at the onset
    of a fault. Three coincided with about 50 to 70 TCP retransmissions on one server, against a few normally.
    The radio records a delivery before the tunnel carries it, so a tunnel stall would explain them.

@@ -19,12 +19,32 @@ measured apart, and the later run had other VMs.
   the tunnel and steal time the machines were about 80% busy. Frames queue on a worker long before it
   is full, and shedding turned 28% of them into abstains. Twice the cores shed nothing.
 - **An idle sector is cheap.** Without any pole, the same servers were about 30% busy. Replication,
-  timers and fsyncs are the part to attack next, for example with one log and one wake-up per worker
-  instead of per sector. That was not built.
+  timers and fsyncs were the part to attack next.
 - **Machine clocks stay within 20 ms.** One drifted by 112 ms, and a load machine with such a clock
   reported 15% late results. The load generator now follows the median clock of each sector's replicas.
-- **Half a core of load generator per sector.** It needs about 0.7. Eight sectors on eight cores
+- **Half a core of load generator per sector.** It needed about 0.7, until [it was reworked](load-generator.md). Eight sectors on eight cores
   lagged by up to 67 ms at p99, and five or six were usually valid.
 
 Debian's build of CPython ran a pure-Python loop 11 to 18% faster than our unoptimized one, so the
 last runs use it. Its gain on the server was not measured alone.
+
+## Before and after halving the CPU time
+
+| Run | Before | After |
+|---|---|---|
+| 200 on three 2-core servers, one dead | 2.7% late, 13% abstains, 81% CPU | None late after a single power loss, about 60% CPU |
+| 5,000 on 96 cores, one power loss | 2% late, 29% abstains | None late, under 50% CPU |
+| 5,000 on 192 cores | 39 of 15 million late | Not run again |
+
+We tried 1,000 intersections first, and then made two short runs at 5,000, on an earlier commit than the
+documented ones. Neither had a late result. In the first, the server was never restarted. In the second,
+the slowest result took 248 ms while the simulated subscribers lagged by up to 94 ms: their 25 streams
+per dead replica all retried TLS at once. With that fixed, the slowest took 210 ms.
+
+The small servers remain the hard case. Losing one of three moves 50% more work to each survivor, where
+one of twelve moves 9%, and the tunnel takes a fifth of two cores. `dense` sends 100 grant datagrams a
+frame against 24. Window grants for it lost a point of accuracy or doubled the uploads, and halving a
+busy survivor's grants showed no gain, so neither was kept.
+
+The small servers shared a network with the 5,000-intersection runs, so they got their MTU of 1,500 from
+their routes rather than from the device. 5,000 intersections were not tried at that MTU.

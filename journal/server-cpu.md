@@ -20,7 +20,7 @@ Milliseconds per sector and frame, `compact`, with calls in brackets. The floor 
 work at the rates measured in warm loops: 5 us to receive a datagram and 7.4 to send one, 1.2 us for
 AES-GCM, 0.21 ms to render a sector; and estimates of 15 us per TCP send and 0.25 ms per fsync.
 
-| Stage | First run | Now | Floor |
+| Stage | First run | At `baseline` | Floor |
 |---|---|---|---|
 | Receive 120 datagrams | 1.6 (50) | 0.9 (7) | 0.6 |
 | Decrypt, check grants, relay, close rule | 4.6 (55) | 2.0 (11) | 0.15 |
@@ -35,10 +35,9 @@ AES-GCM, 0.21 ms to render a sector; and estimates of 15 us per TCP send and 0.2
 | Dispatch, timers, event loop, TLS receive | 9.6 (78) | 4.8 (19) | |
 | Total | 48.0 | 25.6 | |
 
-That is 1.02 ms per result, or 0.94 without timers on an idle machine, which misses the target. The
-gains came before the `baseline` tag; nothing since has lowered it. UDP and event sends are within
-1.6 times their floor.
-What remains is fusion, and 19 wake-ups that each cost about 0.25 ms before doing any work.
+That was 1.02 ms per result, or 0.94 without timers on an idle machine, which missed the target. What
+remained was fusion, and 19 wake-ups that each cost about 0.25 ms before doing any work.
+[The second round](#the-second-round) halved it.
 
 ## Changes to the runtime
 
@@ -70,3 +69,34 @@ takes one packet instead of four or five. With it, and with smaller plans in the
 80,000 outcomes arrived with 52 abstains, at 2.4 ms per result. One load machine saw 0.3% of its
 results late. The other saw 15% and a median 80 ms higher, probably from its clock, which the
 simulator did not yet correct.
+
+## The second round
+
+`perf` on the workers gave 39% to the interpreter, 8% to libc and 5% to NumPy, against 18% for our
+kernels and 17% for Linux. So we removed Python calls, wake-ups and packets, and vectorized fusion.
+Each entry below has its changes' own gains. The two columns were measured hours apart, with timers.
+
+| ms per sector and frame, `compact` | Before | After | Floor | Entry |
+|---|---|---|---|---|
+| Receive, decrypt, check, relay | 2.9 | 1.9 | 0.7 | [Link](link-roofline.md) |
+| Seal and send grants | 1.4 | 0.7 | 0.2 | [Link](link-roofline.md) |
+| Dequantize and fuse | 5.7 | 2.7 | 0.8 | [Fusion](fusion-cpu.md) |
+| Assemble, pack, plan | 2.9 | 1.1 | | [Planner](planner-cpu.md) |
+| Register, peer sends, disk | 5.5 | 3.5 | 0.7 | [Register](register-cpu.md) |
+| Render and send 75 results | 2.5 | 1.9 | 1.1 | [Runtime](worker-runtime.md) |
+| Loop, timers, TLS receive, status | 4.8 | 4.0 | | [Runtime](worker-runtime.md), [phases](phases.md) |
+| Total | 25.6 | 15.7 | | |
+
+Without timers the total is about 12 ms, against 3.5 for the floors that we could state. No stage
+dominates the gap any more; it is interpreted code on cold caches. Two alternating comparisons before
+the documented one, on other VMs and slightly earlier commits, gave 0.45 and 0.53 ms per result against
+0.83 and 1.02 for `baseline`.
+
+### Wrong guesses
+
+- **One log per worker is the next step.** The disk's cost was the append and the thread hand-off, not
+  the number of files, and two sectors' votes would rarely have shared a write.
+- **Fusion's profile is flat, so it is finished.** It was flat because all of it was scalar.
+- **Fewer tokens are nearly free.** Every cut with `compact` lowered the score a little, so none was made.
+- **A newer interpreter would close much of the gap.** An optimized CPython 3.14 gave 1.12 ms per result
+  against 1.18 for the unoptimized 3.11, in one simultaneous pair. That is within the noise.
