@@ -44,10 +44,10 @@ class StaticSector:
         for angle in np.linspace(0, 2 * np.pi, count, endpoint=False):
             self.add_slot(row, 20 * np.array([np.cos(angle), np.sin(angle)]), variance_m2, **fields)
 
-    def plan_next_frame(self, budget_bytes, upload_fraction=1.0):
+    def plan_next_frame(self, budget_bytes, mode=0):
         self.fusion.newest_frame += 1
         frame = self.fusion.newest_frame + PLAN_LEAD_FRAMES
-        return self.planner.plan_frame(frame, budget_bytes, self.is_reachable, upload_fraction)
+        return self.planner.plan_frame(frame, budget_bytes, self.is_reachable, mode)
 
     def sum_by_intersection(self, pole_values):
         return np.bincount(self.layout.pole_intersection_rows, pole_values)

@@ -143,11 +143,11 @@ def test_every_intersection_sends_early_once_per_evidence_window():
 
 
 @pytest.mark.parametrize("bundle", ["compact", "dense"])
-@pytest.mark.parametrize(("upload_fraction", "pole_count"), [(0.7, 3), (0.5, 2)])
-def test_thinned_plans_rotate_through_the_poles(bundle, upload_fraction, pole_count):
+@pytest.mark.parametrize(("mode", "pole_count"), [(1, 3), (2, 2)])
+def test_thinned_plans_rotate_through_the_poles(bundle, mode, pole_count):
     sector = StaticSector(1, bundle)
     sector.add_ring(0, 30, 0.3)
-    limits = [sector.plan_next_frame(10_000, upload_fraction).byte_limits for _ in range(40)]
+    limits = [sector.plan_next_frame(10_000, mode).byte_limits for _ in range(40)]
     is_granted = np.array(limits) > 0
     assert is_granted.sum(axis=1).max() == pole_count and is_granted.any(axis=0).all()
     assert is_granted.any(axis=1).all()

@@ -49,15 +49,15 @@ def test_sustained_overload_settles_below_capacity_and_ends_with_its_cause():
     assert not shedder.is_shedding
 
 
-@pytest.mark.parametrize(("decision_ms", "upload_fraction"), [(140, 1), (220, 0.5)])
-def test_busy_worker_that_meets_its_deadlines_skips_no_frame(decision_ms, upload_fraction):
+@pytest.mark.parametrize(("decision_ms", "plan_mode"), [(140, 0), (220, 2)])
+def test_busy_worker_that_meets_its_deadlines_skips_no_frame(decision_ms, plan_mode):
     shedder = LoadShedder()
     for frame in range(1000, 1100):
         shedder.observe_lag(50 * MILLISECOND_NS)
         shedder.observe_decision(decision_ms * MILLISECOND_NS)
         shedder.update_level(frame)
         assert shedder.admit_frame() and shedder.can_fuse(decision_ms * MILLISECOND_NS)
-    assert shedder.upload_fraction == upload_fraction
+    assert shedder.plan_mode == plan_mode
 
 
 def test_busy_worker_stops_skipping_frames_after_a_short_overload():

@@ -25,6 +25,7 @@ from polefuse.planner.baselines import (
 from polefuse.planner.full_grants import FullGrants
 from polefuse.planner.hints import get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
+from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.parameters import GrantRules, read_parameters
@@ -107,13 +108,14 @@ class SectorPlanner:
         frame: int,
         budget_bytes: int,
         is_reachable: NDArray[np.bool_],
-        upload_fraction: float = 1.0,
+        mode: PlanMode = PlanMode.NORMAL,
     ) -> Plan:
         """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes.
 
         An upload_fraction below 1 asks for about that part of the usual poles and bytes. The caller
         must not modify the plan, which may be returned again.
         """
+        upload_fraction = (1.0, 0.7, 0.5)[mode]
         if upload_fraction < 1:
             is_reachable = select_uploading_poles(
                 self.radio.links,

@@ -13,6 +13,7 @@ from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAMES_PER_SECOND
 from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
+from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.results.packing import pack_abstain, pack_outcome
@@ -150,13 +151,13 @@ class SectorPipeline:
         budget_bytes: int,
         is_reachable: NDArray[np.bool_],
         hello_poles: set[int],
-        upload_fraction: float,
+        mode: PlanMode,
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
         if hello_poles:
             rows = [self._pole_rows[pole] for pole in hello_poles if pole in self._pole_rows]
             self._planner.observe_hellos(np.array(rows, np.int64))
-        return self._planner.plan_frame(frame, budget_bytes, is_reachable, upload_fraction)
+        return self._planner.plan_frame(frame, budget_bytes, is_reachable, mode)
 
     def _resume_from_decided(self, frame: int) -> None:
         """Replace the state that another replica's outcomes have superseded."""

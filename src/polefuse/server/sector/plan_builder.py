@@ -138,7 +138,7 @@ class PlanBuilder:
             settings.compute_available_bytes(frame),
             roster.is_booted,
             self._sessions.take_hello_poles(),
-            self.shedder.upload_fraction,
+            self.shedder.plan_mode,
         )
         draft = self._draft
         if not (
@@ -150,5 +150,5 @@ class PlanBuilder:
     def _choose_receivers(self, settings: SectorSettings, owner_node: int) -> tuple[int, ...]:
         granted_count = self._draft.granted_count if self._draft else 0
         # Poles that skip frames to relieve a busy worker are no reason to add a relay to its load.
-        unshed_count = round(granted_count / self.shedder.upload_fraction)
+        unshed_count = round(granted_count / (1.0, 0.7, 0.5)[self.shedder.plan_mode])
         return self.receivers.choose_receivers(settings, owner_node, unshed_count)

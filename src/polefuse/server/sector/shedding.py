@@ -10,6 +10,7 @@ from polefuse.constants import (
     MILLISECOND_NS,
     PLAN_LEAD_FRAMES,
 )
+from polefuse.planner.modes import PlanMode
 
 # A frame whose fusion would start after this offset from capture is an abstain.
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
@@ -69,9 +70,9 @@ class LoadShedder:
         self._frame_credit = 0.0
 
     @property
-    def upload_fraction(self) -> float:
-        """The part of its usual uploads that a granted frame should have."""
-        return max(self.level.fraction, _SKIPPING_FRACTION)
+    def plan_mode(self) -> PlanMode:
+        """The mode in which a granted frame is planned."""
+        return PlanMode((self.level.fraction < 1) + (self.level.fraction <= _SKIPPING_FRACTION))
 
     @property
     def is_shedding(self) -> bool:

@@ -5,6 +5,7 @@ import numpy as np
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.planner.modes import PlanMode
 from polefuse.results.packing import pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.row_stream import split_rows
@@ -39,8 +40,12 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
     outcomes = DecidedOutcomes()
     pipeline = SectorPipeline(layout, bundle, policy, outcomes, SectorCounters())
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
-        pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), 0.5)
-        plan = pipeline.plan_frame(frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, 1.0)
+        pipeline.plan_frame(
+            frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.MINIMAL
+        )
+        plan = pipeline.plan_frame(
+            frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, PlanMode.NORMAL
+        )
         plan = unpack_grants(pack_grants(plan, [0, 1])[0], [0, 1], layout.pole_count)
         frame_plan = FramePlan(bundle.hash, (0,), 0)
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
