@@ -17,6 +17,11 @@ from polefuse.simulation.real.ports import reserve_ports
 
 COMMAND = [sys.executable, "-m", "polefuse"]
 SMALL_SITE = ["--set=site.intersections=2", "--set=site.intersections_per_sector=1"]
+# A sitecustomize module that plants the fault in every Python process of a run.
+WITHOUT_O_DSYNC = """
+import os, posix
+os.open = lambda path, flags, *mode, **keys: posix.open(path, flags & ~os.O_DSYNC, *mode, **keys)
+"""
 
 
 def run_command(*arguments):
@@ -89,6 +94,23 @@ def test_real_run_survives_a_power_loss(tmp_path):
     assert_safety_promises(tmp_path, expected_count=120)
     logs = [path.read_text() for path in (tmp_path / "nodes").glob("*.log")]
     assert sorted(log.count("node_started") for log in logs) == [1, 1, 2]
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("has_o_dsync", [True, False])
+def test_power_loss_of_all_nodes_changes_results_only_without_o_dsync(
+    tmp_path, monkeypatch, has_o_dsync
+):
+    if not has_o_dsync:
+        (tmp_path / "sitecustomize.py").write_text(WITHOUT_O_DSYNC)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    fault = 'kind="kill_node", at_s=1.05, duration_s=0.1, disk="power_loss"'
+    events = ",".join(f"{{{fault}, node={node}}}" for node in range(3))
+    arguments = [*SMALL_SITE, "--set=duration_s=4", f"--set=events=[{events}]"]
+    run_command("run", *arguments, "--output", tmp_path / "run")
+    violations = json.loads((tmp_path / "run" / "report.json").read_text())["violations"]
+    broken_promises = {violation["promise"] for violation in violations} - {"P1"}
+    assert not broken_promises if has_o_dsync else broken_promises & {"P2", "P3"}
 
 
 @pytest.mark.processes

@@ -1,9 +1,11 @@
 import errno
+import os
 import time
 from random import Random
 
 import pytest
 
+from polefuse.replication.file_system import LocalFileSystem
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.real.faulty_disk import (
     DirectorySnapshot,
@@ -11,6 +13,8 @@ from polefuse.simulation.real.faulty_disk import (
     corrupt_files,
     drop_unsynced_bytes,
 )
+
+TORN_VOTES = {b"ab" + old + new for old in (b"cd", b"Xd", b"cY", b"XY") for new in (b"", b"Z")}
 
 
 def create_synced_file(data_directory):
@@ -29,6 +33,54 @@ def test_power_loss_drops_or_tears_unsynced_bytes_only(tmp_path):
         drop_unsynced_bytes(tmp_path / str(seed), Random(seed))
         contents.add(file_system.read("log", 0, 100))
     assert contents == {b"synced", b"synced1", b"synced12"}
+
+
+def collect_votes_after_power_loss(tmp_path, write_vote):
+    """Return every content that a file of b"abcd" can have after write_vote and a power loss."""
+    contents = set()
+    for seed in range(100):
+        file_system = FaultyFileSystem(tmp_path / "sector-0", NodeFaults)
+        (tmp_path / "sector-0" / "votes").write_bytes(b"abcd")
+        write_vote(file_system)
+        drop_unsynced_bytes(tmp_path, Random(seed))
+        contents.add(file_system.read("votes", 0, 100))
+    return contents
+
+
+def write_vote(file_system):
+    file_system.overwrite("votes", 2, b"XYZ")
+
+
+def test_power_loss_keeps_a_completed_synchronous_write(tmp_path):
+    assert collect_votes_after_power_loss(tmp_path, write_vote) == {b"abXYZ"}
+
+
+def test_power_loss_drops_or_tears_a_synchronous_write_in_flight(tmp_path, monkeypatch):
+    overwrite = LocalFileSystem.overwrite
+
+    def exit_before_returning(*arguments):
+        overwrite(*arguments)
+        raise SystemExit
+
+    def write_until_killed(file_system):
+        with pytest.raises(SystemExit):
+            write_vote(file_system)
+
+    monkeypatch.setattr(LocalFileSystem, "overwrite", exit_before_returning)
+    assert collect_votes_after_power_loss(tmp_path, write_until_killed) == TORN_VOTES
+
+
+def test_overwrite_without_o_dsync_is_durable_only_after_a_sync(tmp_path, monkeypatch):
+    def write_and_sync(file_system):
+        write_vote(file_system)
+        file_system.sync("votes")
+
+    open_file = os.open
+    monkeypatch.setattr(
+        os, "open", lambda path, flags, *mode: open_file(path, flags & ~os.O_DSYNC, *mode)
+    )
+    assert collect_votes_after_power_loss(tmp_path, write_vote) == TORN_VOTES
+    assert collect_votes_after_power_loss(tmp_path, write_and_sync) == {b"abXYZ"}
 
 
 def test_snapshot_restores_appended_and_deleted_files(tmp_path):

@@ -1,12 +1,16 @@
 """Disk faults on a node's real data directory, without privileges."""
 
 import errno
+import fcntl
 import os
 import shutil
 import time
 from collections.abc import Callable
+from io import FileIO
 from pathlib import Path
 from random import Random
+
+import numpy as np
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.file_system import LocalFileSystem
@@ -15,6 +19,8 @@ from polefuse.simulation.faults import NodeFaults
 # While a file has unsynced bytes, this subdirectory holds a symbolic link of the same name whose
 # target is the synced size. Creating a link is atomic, so SIGKILL cannot leave a partial marker.
 _MARKER_DIRECTORY_NAME = ".unsynced"
+# This subdirectory holds the durable content of each file that is being overwritten.
+_DURABLE_DIRECTORY_NAME = ".durable"
 _STALL_POLL_INTERVAL_S = 0.002
 _OVERWRITTEN_PREFIX = "votes-"
 
@@ -27,6 +33,9 @@ class FaultyFileSystem(LocalFileSystem):
         self._get_faults = get_faults
         self._marker_directory = directory / _MARKER_DIRECTORY_NAME
         self._marker_directory.mkdir(exist_ok=True)
+        self._durable_directory = directory / _DURABLE_DIRECTORY_NAME
+        self._durable_directory.mkdir(exist_ok=True)
+        self._durable_copies: dict[str, FileIO] = {}
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         self._wait_for_stall()
@@ -42,7 +51,7 @@ class FaultyFileSystem(LocalFileSystem):
         super().append(name, data)
 
     def overwrite(self, name: str, offset: int, data: bytes) -> None:
-        faults = self._get_faults()
+        durable_copy, faults = self._open_durable_copy(name), self._get_faults()
         if faults.is_disk_full or faults.disk_delay_ns:
             # A node that is killed during the stall leaves a torn write.
             super().overwrite(name, offset, data[: len(data.rstrip(b"\0")) // 2])
@@ -50,15 +59,34 @@ class FaultyFileSystem(LocalFileSystem):
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             self._wait_for_stall()
         super().overwrite(name, offset, data)
+        # data is durable only now, and only if the kernel confirms that the write was synchronous.
+        if fcntl.fcntl(self._synchronous_descriptors[name], fcntl.F_GETFL) & os.O_DSYNC:
+            os.pwrite(durable_copy.fileno(), data, offset)
 
     def sync(self, name: str) -> None:
         self._wait_for_stall()
         super().sync(name)
-        (self._marker_directory / name).unlink(missing_ok=True)
+        self._stop_tracking(name)
 
     def delete(self, name: str) -> None:
-        (self._marker_directory / name).unlink(missing_ok=True)
+        self._stop_tracking(name)
         super().delete(name)
+
+    def _open_durable_copy(self, name: str) -> FileIO:
+        if name not in self._durable_copies:
+            path = self._durable_directory / name
+            if not path.exists():
+                partial_path = path.with_name(f"{name}.partial")
+                partial_path.write_bytes(super().read(name, 0, self.get_size(name)))
+                partial_path.rename(path)
+            self._durable_copies[name] = FileIO(path, "r+")
+        return self._durable_copies[name]
+
+    def _stop_tracking(self, name: str) -> None:
+        (self._marker_directory / name).unlink(missing_ok=True)
+        (self._durable_directory / name).unlink(missing_ok=True)
+        if durable_copy := self._durable_copies.pop(name, None):
+            durable_copy.close()
 
     def _wait_for_stall(self) -> None:
         start_s = time.monotonic()
@@ -67,14 +95,33 @@ class FaultyFileSystem(LocalFileSystem):
 
 
 def drop_unsynced_bytes(data_directory: Path, random: Random) -> None:
-    """Truncate each file to its synced size, or within its unsynced bytes (a torn write)."""
+    """Lose or tear every write that was not durable when the node was killed."""
     for marker in sorted(data_directory.glob(f"*/{_MARKER_DIRECTORY_NAME}/*")):
         path = marker.parent.parent / marker.name
         if path.exists():
-            synced_size = int(marker.readlink().name)
-            torn_size = random.randint(synced_size, path.stat().st_size)
-            os.truncate(path, random.choice((synced_size, torn_size)))
+            _truncate_file(path, int(marker.readlink().name), random)
         marker.unlink()
+    for durable_path in sorted(data_directory.glob(f"*/{_DURABLE_DIRECTORY_NAME}/*")):
+        path = durable_path.parent.parent / durable_path.name
+        if path.exists():
+            _revert_overwrites(path, durable_path.read_bytes(), random)
+        durable_path.unlink()
+
+
+def _truncate_file(path: Path, synced_size: int, random: Random) -> None:
+    torn_size = random.randint(synced_size, path.stat().st_size)
+    os.truncate(path, random.choice((synced_size, torn_size)))
+
+
+def _revert_overwrites(path: Path, durable_content: bytes, random: Random) -> None:
+    """Revert all, a prefix or a suffix of the bytes of path that differ from durable_content."""
+    content, durable = np.fromfile(path, np.uint8), np.frombuffer(durable_content, np.uint8)
+    offsets = np.flatnonzero(content[: len(durable)] != durable)
+    edge = random.randint(0, len(offsets))
+    lost_offsets = random.choice((offsets, offsets[:edge], offsets[edge:]))
+    content[lost_offsets] = durable[lost_offsets]
+    content.tofile(path)
+    _truncate_file(path, len(durable), random)
 
 
 def corrupt_files(data_directory: Path, random: Random) -> None:
@@ -101,7 +148,7 @@ class DirectorySnapshot:
         self._contents: dict[Path, bytes] = {}
         for parent, _, names in os.walk(data_directory):
             relative_parent = Path(parent).relative_to(data_directory)
-            if relative_parent.name != _MARKER_DIRECTORY_NAME:
+            if relative_parent.name not in (_MARKER_DIRECTORY_NAME, _DURABLE_DIRECTORY_NAME):
                 (snapshot_directory / relative_parent).mkdir(parents=True, exist_ok=True)
                 for name in names:
                     self._link_file(relative_parent / name)
