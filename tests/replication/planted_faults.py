@@ -135,7 +135,7 @@ PLANTED_FAULTS = {
         FAST_CLOCK,
     ),
     "no history copy": PlantedFault(
-        HistoryCopier.copy_batch, "if offers:", "if False:", "check_convergence"
+        HistoryCopier.request_entries, "if not offers or", "if True or", "check_convergence"
     ),
     "late takeover": PlantedFault(
         TakeoverScheduler._compute_takeover_ns,

@@ -8,7 +8,7 @@ import pytest
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
-from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
+from polefuse.simulation.schedules.schedule import FaultKind, Schedule
 from polefuse.simulation.schedules.trace import get_capture_ns, get_frame
 from tests.replication.scripted_schedules import build_fault
 
@@ -120,21 +120,3 @@ def test_pole_outage_rarely_moves_the_sector_and_the_primary_returns_after_it():
     assert set(turns) == {0, 1, 2}
     assert len(turns) <= 20
     assert set(list_authors(trace, 144, 149)) == {0}
-
-
-def measure_rebuild_ns(busy_nodes):
-    cluster = Cluster(Schedule(1, (build_fault(200, 1, FaultKind.CRASH, 2, disk=DiskState.EMPTY),)))
-    lagging_times_ns = []
-    for time_ns in range(195 * SECOND_NS, 215 * SECOND_NS, FRAME_PERIOD_NS):
-        cluster.environment.run_until(time_ns)
-        for node in busy_nodes:
-            cluster.processes[node].replica.observe_lag(30 * MILLISECOND_NS)
-        if 2 in cluster.processes and cluster.processes[2].get_status().missing_frame_count > 10:
-            lagging_times_ns.append(time_ns)
-    assert find_violations(cluster.run_schedule()) == {}
-    return lagging_times_ns[-1] - lagging_times_ns[0]
-
-
-def test_history_is_copied_slowly_from_busy_peers():
-    assert measure_rebuild_ns(busy_nodes=()) < SECOND_NS
-    assert 2 * SECOND_NS < measure_rebuild_ns(busy_nodes=(0, 1)) < 5 * SECOND_NS

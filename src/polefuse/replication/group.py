@@ -6,6 +6,7 @@ from collections.abc import Iterable
 import msgspec
 
 from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.epochs import EpochList
 from polefuse.replication.group_clock import GroupClock
 from polefuse.replication.interface import Effects, Instant, PeerMessage
@@ -35,11 +36,19 @@ class Peer(msgspec.Struct, frozen=True, gc=False):
 class Group:
     """The state that all roles of a replica share. now is the time of the current input."""
 
-    def __init__(self, identity: Owner, phase_ns: int, target: Configuration, now: Instant) -> None:
+    def __init__(
+        self,
+        identity: Owner,
+        phase_ns: int,
+        target: Configuration,
+        now: Instant,
+        copy_budget: CopyBudget | None = None,
+    ) -> None:
         self.identity = identity
         self.node = identity.node
         self.target = target
         self.now = now
+        self.copy_budget = copy_budget or CopyBudget()
         self.heard_ns: dict[int, int] = {}  # when each node's latest message arrived
         self.clock = GroupClock(now)
         self.epochs = EpochList()

@@ -26,6 +26,8 @@ _INDEX_ROW: Final = np.dtype(
 _Row = tuple[int, int, int, int]
 # Rows on either side of a frame's position in a segment that was written in order.
 _PROBE_ROW_COUNT: Final = 32
+# A read converts the index rows of this many frames at a time, as max_bytes may end it early.
+_READ_WINDOW_FRAMES: Final = 64
 # Bounds on what a corrupt index row can make a reader request.
 _MAX_RECORD_BYTES: Final = 2**24
 _MAX_OFFSET: Final = 2**40
@@ -67,7 +69,8 @@ class HistoryFiles:
         while start != previous_start:
             previous_start = start
             for segment in (_get_segment(start), _OUTAGE_SEGMENT):
-                for entry in self._iterate_entries(segment, start, stop, max_bytes):
+                window_stop = min(stop, start + _READ_WINDOW_FRAMES)
+                for entry in self._iterate_entries(segment, start, window_stop, max_bytes):
                     if entry.start > start:
                         break
                     if entry.stop > start:
@@ -94,7 +97,7 @@ class HistoryFiles:
                 self._file_system.delete(name)
 
     def _list_absent_entries(self, segment: str, entries: list[HistoryEntry]) -> list[HistoryEntry]:
-        stored_entries = list(self._iterate_entries(segment, entries[0].start, entries[-1].stop))
+        stored_entries = set(self._iterate_entries(segment, entries[0].start, entries[-1].stop))
         return [entry for entry in entries if entry not in stored_entries]
 
     def _append_to_segment(self, segment: str, entries: list[HistoryEntry]) -> None:

@@ -1,25 +1,37 @@
 """Copies missing history from peers, throttled, and scrubs the stored history for corruption."""
 
+import functools
+from typing import NamedTuple
+
+from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
-    COPY_PAUSE_FACTOR,
-    COPY_PAUSE_RANGE_NS,
+    COPY_WRITE_BYTES,
     MAX_FRAME,
     MAX_SCRUB_BYTES,
     MAX_SCRUB_FRAMES,
     NEVER_NS,
-    PEER_TIMEOUT_NS,
+    READ_TIMEOUT_NS,
     SCRUB_PAUSE_PER_FRAME_NS,
 )
 from polefuse.replication.storage_requests import WriteHistory
-from polefuse.replication.values import HistoryEntry
+from polefuse.replication.values import NO_FRAME, HistoryEntry
+
+
+class _Message(NamedTuple):
+    """A request for the frames before stop, and the CPU share that its source has reported."""
+
+    number: int
+    start_ns: int
+    stop: int
+    cpu_share: float
 
 
 class HistoryCopier:
-    """Keeps one batch in flight: it is fetched, written, and followed by a pause."""
+    """Keeps one message in flight, and stores the entries of several with one write."""
 
     def __init__(self, group: Group, learner: Learner, sources: HistorySources) -> None:
         self.deadline_ns = NEVER_NS
@@ -27,61 +39,80 @@ class HistoryCopier:
         self._learner = learner
         self._sources = sources
         self._is_writing = False
-        self._batch_count = 0
-        self._batch_start_ns = 0
-        self._is_source_busy = False
+        self._message = _Message(0, 0, NO_FRAME, 0.0)  # the latest
+        self._message_bytes = 0
+        self._unwritten: list[HistoryEntry] = []  # in frame order
 
     def resume_copy(self) -> None:
-        """Look for missing history, unless a batch is in flight."""
+        """Look for missing history, unless a copy is in progress."""
         if self.deadline_ns == NEVER_NS and not self._is_writing:
-            self.copy_batch()
+            self.request_entries()
 
-    def copy_batch(self) -> None:
+    def request_entries(self) -> None:
         """Request the oldest missing frames. The peers that hold them take turns."""
-        self.deadline_ns = NEVER_NS
+        group, self.deadline_ns = self._group, NEVER_NS
         missing = self._learner.find_missing_frames()
-        if not missing.bounds or self._learner.is_backlogged:
+        if self._unwritten:
+            missing.remove_range(0, self._unwritten[-1].stop)
+        offers = self._list_offers(missing)
+        if not offers or self._learner.is_backlogged:
+            self._write_entries()
             return
-        self._batch_start_ns = self._group.now.monotonic_ns
-        offers = []
-        for node, summary in self._group.get_current_summaries().items():
+        now_ns, number = group.now.monotonic_ns, self._message.number + 1
+        node, start, stop = offers[number % len(offers)]
+        cpu_share = group.peers[node].summary.cpu_share if node != group.node else 0.0
+        self._message = _Message(number, now_ns, stop, cpu_share)
+        callback = functools.partial(self._receive_entries, self._message)
+        max_bytes = group.copy_budget.start_message(now_ns)
+        self.deadline_ns = now_ns + READ_TIMEOUT_NS
+        if node == group.node:
+            self._sources.salvage_entries(start, stop, callback)
+        else:
+            self._sources.fetch_entries(node, start, stop, callback, max_bytes)
+
+    def schedule_request(self) -> None:
+        """Charge the latest message, whose write, if it started one, is complete."""
+        group, message = self._group, self._message
+        self._is_writing = False
+        self.deadline_ns = group.copy_budget.charge_message(
+            message.start_ns, group.now.monotonic_ns, self._message_bytes, message.cpu_share
+        )
+
+    def _list_offers(self, missing: FrameSet) -> list[tuple[int, int, int]]:
+        """Return the node, start and stop of the ranges of missing that may be requested next."""
+        if not missing.bounds:
+            return []
+        offers, summaries = [], self._group.get_current_summaries()
+        for node, summary in summaries.items():
             available = missing.subtract(missing.subtract(FrameSet(summary.known_bounds)))
             offers += [(node, start, stop) for start, stop in available.list_ranges()[:1]]
-        if offers:
-            self._batch_count += 1
-            node, start, stop = offers[self._batch_count % len(offers)]
-            self._is_source_busy = self._group.peers[node].summary.health.is_busy
-            self.deadline_ns = self._group.now.monotonic_ns + PEER_TIMEOUT_NS
-            self._sources.fetch_entries(node, start, stop, self._write_batch)
-        else:
-            self._salvage_batch(missing.list_ranges())
-
-    def _salvage_batch(self, ranges: list[tuple[int, int]]) -> None:
-        """Try the local files, which outlive a lost manifest, for frames that no peer offers."""
-        group = self._group
-        checksums = {summary.epoch_checksum for summary in group.get_current_summaries().values()}
         # Safeguard "epochs before values": both peers must confirm that no epoch is unknown.
-        if len(group.get_current_summaries()) >= 2 and checksums == {group.epochs.checksum}:
-            self._batch_count += 1
-            start, stop = ranges[self._batch_count % len(ranges)]
-            self._sources.salvage_entries(start, stop, self._write_batch)
+        if offers or len(summaries) < REPLICA_COUNT - 1:
+            return offers
+        # The local files outlive a lost manifest.
+        return [(self._group.node, start, stop) for start, stop in missing.list_ranges()]
 
-    def complete_write(self) -> None:
-        """Schedule the next batch."""
-        self._is_writing = False
-        now_ns, (shortest_ns, longest_ns) = self._group.now.monotonic_ns, COPY_PAUSE_RANGE_NS
-        pause_ns = COPY_PAUSE_FACTOR * (now_ns - self._batch_start_ns)
-        if self._is_source_busy:
-            pause_ns = longest_ns
-        self.deadline_ns = now_ns + min(max(pause_ns, shortest_ns), longest_ns)
-
-    def _write_batch(self, entries: list[HistoryEntry]) -> None:
-        if self._is_writing:
+    def _receive_entries(self, message: _Message, entries: list[HistoryEntry]) -> None:
+        if self._is_writing or message is not self._message:
             return
         self.deadline_ns = NEVER_NS
-        if entries:
+        self._message_bytes = _count_bytes(entries)
+        self._unwritten += entries
+        has_more = entries and entries[-1].stop < message.stop
+        if has_more and _count_bytes(self._unwritten) < COPY_WRITE_BYTES:
+            self.schedule_request()
+        else:
+            self._write_entries()
+
+    def _write_entries(self) -> None:
+        if self._unwritten:
+            request, self._unwritten = WriteHistory(self._unwritten, is_copy=True), []
             self._is_writing = True
-            self._group.effects.storage_requests.append(WriteHistory(entries, is_copy=True))
+            self._group.effects.storage_requests.append(request)
+
+
+def _count_bytes(entries: list[HistoryEntry]) -> int:
+    return sum([len(entry.outcome) for entry in entries])
 
 
 class Scrubber:

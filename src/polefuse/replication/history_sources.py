@@ -50,13 +50,14 @@ class HistorySources:
     ) -> None:
         """Ask node for [start, stop). callback is not called if node does not answer.
 
-        max_bytes and is_deferrable apply if node is this replica.
+        is_deferrable applies if node is this replica.
         """
         group, read_id = self._group, next(self._read_ids)
         if node != group.node:
             expiry_ns = group.now.monotonic_ns + READ_TIMEOUT_NS
             self._peer_fetches[read_id] = _PeerFetch(start, expiry_ns, callback)
-            group.send_message((node,), HistoryRequest(read_id, start, stop), is_bulk=True)
+            message = HistoryRequest(read_id, start, stop, min(max_bytes, MAX_PEER_READ_BYTES))
+            group.send_message((node,), message, is_bulk=True)
         elif entries := self._read_cache(start, stop, max_bytes):
             callback(entries)
         elif self._is_on_disk(start) and len(self._disk_callbacks) < MAX_PENDING_DISK_READS:
@@ -95,7 +96,7 @@ class HistorySources:
             reply = HistoryReply(message.read_id, len(group.epochs.items), entries)
             group.send_message((node,), reply, is_bulk=True)
 
-        self.fetch_entries(group.node, message.start, message.stop, send_reply, MAX_PEER_READ_BYTES)
+        self.fetch_entries(group.node, message.start, message.stop, send_reply, message.max_bytes)
 
     def receive_reply(self, _node: int, message: HistoryReply) -> None:
         """Pass on a peer's answer, unless it was meant for an earlier incarnation's request."""

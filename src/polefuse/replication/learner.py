@@ -11,7 +11,6 @@ from polefuse.replication.limits import (
     LIVE_FRAMES,
     MAX_UNSTORED_SPANS,
     MIN_RETENTION_FRAMES,
-    NEVER_NS,
     RECOVERY_FLUSH_INTERVAL_NS,
     SEGMENT_FRAMES,
 )
@@ -39,7 +38,8 @@ class Learner:
         self._group = group
         self._writer = writer
         self.stream_frame = NO_FRAME
-        self._flushed_ns = -NEVER_NS  # NEVER_NS during a flush
+        self._is_flushing = False
+        self._flushed_ns: int | None = None  # None if the next flush is due at once
         self._deleted_segment = 0
 
     @property
@@ -118,12 +118,11 @@ class Learner:
         """Write the unstored spans when a flush is due."""
         if len(self.cache) > MAX_UNSTORED_SPANS:
             self._trim_cache()
-        idle_ns = self._group.now.monotonic_ns - self._flushed_ns
-        if idle_ns < RECOVERY_FLUSH_INTERVAL_NS:
+        if self._is_flushing or self._has_flushed_within(RECOVERY_FLUSH_INTERVAL_NS):
             return
         unstored = self.known.subtract(self.stored)
         is_recovering = self.error or unstored.overlaps(0, fence_frame + LIVE_FRAMES)
-        if idle_ns < HISTORY_FLUSH_INTERVAL_NS and not is_recovering:
+        if self._has_flushed_within(HISTORY_FLUSH_INTERVAL_NS) and not is_recovering:
             return
         entries = [
             HistoryEntry(span.start, span.stop, span.value.outcome)
@@ -134,7 +133,7 @@ class Learner:
             self.error = None
             self._trim_cache()
             return
-        self._flushed_ns = NEVER_NS
+        self._is_flushing = True
         # One entry is enough to probe a failing disk.
         request = WriteHistory(entries[:1] if self.error else entries, is_deferrable=True)
         self._group.effects.storage_requests.append(request)
@@ -143,7 +142,8 @@ class Learner:
         """Mark the entries of request as stored."""
         if not request.is_copy:
             has_recovered = self.error is not None and error is None
-            self._flushed_ns = -NEVER_NS if has_recovered else self._group.now.monotonic_ns
+            self._is_flushing = False
+            self._flushed_ns = None if has_recovered else self._group.now.monotonic_ns
         self.error = error
         if error is None:
             for entry in request.entries:
@@ -174,6 +174,10 @@ class Learner:
         if durable_expiry_frame // SEGMENT_FRAMES > self._deleted_segment:
             self._deleted_segment = durable_expiry_frame // SEGMENT_FRAMES
             self._group.effects.storage_requests.append(DeleteHistory(durable_expiry_frame))
+
+    def _has_flushed_within(self, interval_ns: int) -> bool:
+        now_ns = self._group.now.monotonic_ns
+        return self._flushed_ns is not None and now_ns < self._flushed_ns + interval_ns
 
     def _build_decision(self, frame: int, value: Value) -> Decision:
         # Safeguard "plan revision": an author that missed an epoch planned with the old budget.

@@ -91,9 +91,8 @@ SEGMENT_FRAMES: Final = 4096
 MAX_READ_BYTES: Final = 256 * 1024
 MAX_READ_ENTRIES: Final = 256
 MAX_PEER_READ_BYTES: Final = 128 * 1024
-# A history copy pauses for this multiple of each batch's duration, so it yields to any load.
-COPY_PAUSE_FACTOR: Final = 7
-COPY_PAUSE_RANGE_NS: Final = (20 * MILLISECOND_NS, 400 * MILLISECOND_NS)
+# Copied history is written in batches of this size, since each write takes two fsyncs.
+COPY_WRITE_BYTES: Final = 256 * 1024
 # A read asks its next source after READ_HEDGE_NS, and fails after READ_TIMEOUT_NS.
 READ_HEDGE_NS: Final = 100 * MILLISECOND_NS
 READ_TIMEOUT_NS: Final = 2 * SECOND_NS

@@ -97,12 +97,13 @@ class Epochs(_Message, frozen=True, tag=15):
     has_decision: bool = False
 
 
-class HistoryRequest(_Message, frozen=True, tag=11):
-    """Asks for the decided outcomes in [start, stop)."""
+class HistoryRequest(_Message, frozen=True, tag=18):
+    """Asks for the decided outcomes from start, up to stop or until they hold max_bytes."""
 
     read_id: int
     start: int
     stop: int
+    max_bytes: int
 
 
 class HistoryReply(_Message, frozen=True, tag=12):
@@ -150,9 +151,10 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     manifest_bounds: list[int]  # the stored frames that it would still know after a restart
     expiry_frame: int
     health: OwnerHealth
+    cpu_share: float  # of its worker, which limits the rate at which history is copied from it
 
 
-class Heartbeat(_Message, frozen=True, tag=14):
+class Heartbeat(_Message, frozen=True, tag=19):
     """A periodic Summary."""
 
     summary: Summary

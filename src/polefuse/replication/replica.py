@@ -8,6 +8,7 @@ import msgspec
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication import messages
 from polefuse.replication.acceptor import Acceptor
+from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group
 from polefuse.replication.heartbeats import Heartbeats
@@ -55,6 +56,7 @@ class Replica:
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
     site_first_frame, once all members of target run with the same target and empty disks.
+    The replicas of one worker share copy_budget.
     """
 
     def __init__(
@@ -64,9 +66,10 @@ class Replica:
         site_first_frame: int,
         target: Configuration,
         now: Instant,
+        copy_budget: CopyBudget | None = None,
     ) -> None:
         self.identity = identity
-        self._group = group = Group(identity, phase_ns, target, now)
+        self._group = group = Group(identity, phase_ns, target, now, copy_budget)
         self._fence = fence = Fence(group)
         self._writer = VoteWriter(group)
         self._learner = learner = Learner(group, self._writer)
@@ -127,7 +130,7 @@ class Replica:
             self._learner.complete_write(request, completion.error)
             self._acceptor.prune_votes()
             if request.is_copy:
-                self._copier.complete_write()
+                self._copier.schedule_request()
             elif now.monotonic_ns >= self._writer.checkpoint_ns - CHECKPOINT_SLACK_NS:
                 self._write_checkpoint()
         elif isinstance(request, ReadHistory):
@@ -143,7 +146,7 @@ class Replica:
         if now.monotonic_ns >= self._reader.deadline_ns:
             self._reader.poll_reads()
         if now.monotonic_ns >= self._copier.deadline_ns:
-            self._copier.copy_batch()
+            self._copier.request_entries()
         if now.monotonic_ns >= self._tick_ns:
             self._run_periodic_work()
         self._finish_input()

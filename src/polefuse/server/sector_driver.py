@@ -11,6 +11,7 @@ from typing import Final
 from polefuse.config.access import AccessList, derive_pole_keys
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
+from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.file_system import FileSystem
 from polefuse.replication.interface import Decision, Effects, Instant, ReadAnswer, ReadStatus
 from polefuse.replication.limits import NEVER_NS
@@ -42,6 +43,7 @@ class SectorDriver:
         context: NodeContext,
         links: PeerLinks,
         scheduler: Scheduler,
+        copy_budget: CopyBudget,
         pole_socket: PoleSocket,
         file_system: FileSystem,
         site: Site,
@@ -73,7 +75,7 @@ class SectorDriver:
         self._settings = build_sector_settings(site, sector)
         self._revision = site.revision
         self._replica = SectorReplica(
-            identity, self._settings, context.bundle, {}, self._read_clocks()
+            identity, self._settings, context.bundle, {}, self._read_clocks(), copy_budget
         )
 
     def configure_sector(self, site: Site, sector: Sector, access: AccessList) -> None:

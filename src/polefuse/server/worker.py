@@ -12,6 +12,7 @@ from polefuse.config.configuration import derive_node_token
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import SECOND_NS
 from polefuse.errors import InputError
+from polefuse.replication.copy_budget import CopyBudget
 from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
 from polefuse.server.api.listener import serve_application
@@ -20,6 +21,7 @@ from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
 from polefuse.server.control import SupervisorChannel
+from polefuse.server.cpu_meter import CpuMeter
 from polefuse.server.logs import (
     BackgroundHandler,
     abort_worker,
@@ -40,6 +42,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 _SWITCH_INTERVAL_S: Final = 0.001
 _START_RETRY_INTERVAL_S: Final = 0.25
 _CHECKS_PER_REPORT: Final = SECOND_NS // CHECK_INTERVAL_NS
+_CHECKS_PER_CPU_SAMPLE: Final = 2
 
 
 class _Worker:
@@ -56,6 +59,7 @@ class _Worker:
         self._links = PeerLinks(Replica(context.node.id, index), context.tls, self._handle_messages)
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = 0
+        self._copy_budget, self._cpu_meter = CopyBudget(), CpuMeter()
         self._reporter = StatusReporter(context.status, self._links, self._drivers)
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
         self._authorizer = Authorizer(derive_node_token(context.root_key))
@@ -128,13 +132,22 @@ class _Worker:
             log_warning("replica_not_started", sector=sector.id, error=error)
             return False
         self._drivers[sector.id] = SectorDriver(
-            context, self._links, self._scheduler, pole_socket, file_system, site, sector
+            context,
+            self._links,
+            self._scheduler,
+            self._copy_budget,
+            pole_socket,
+            file_system,
+            site,
+            sector,
         )
         return True
 
     def _run_checks(self) -> None:
         self._links.check_liveness()
         self._check_count += 1
+        if self._check_count % _CHECKS_PER_CPU_SAMPLE == 0:
+            self._copy_budget.cpu_share = self._cpu_meter.measure_share()
         if self._check_count % _CHECKS_PER_REPORT == 0 or not self._reporter.is_ready:
             self._reporter.publish_status()
 

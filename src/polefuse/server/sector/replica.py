@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
+from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.replica import Replica
@@ -48,12 +49,15 @@ class SectorReplica:
         bundle: ModelBundle,
         pole_keys: Mapping[int, bytes],
         now: Instant,
+        copy_budget: CopyBudget | None = None,
     ) -> None:
         self.identity = identity
         self._bundle, self._settings = bundle, settings
         target = settings.build_configuration(bundle.hash)
         layout = settings.layout
-        self._replica = Replica(identity, layout.phase_ns, settings.site_first_frame, target, now)
+        self._replica = Replica(
+            identity, layout.phase_ns, settings.site_first_frame, target, now, copy_budget
+        )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable(bundle)
         self._ledger = ledger = GrantLedger()

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any, Final
 
 from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
+from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import (
     Decision,
     Instant,
@@ -55,7 +56,10 @@ class NodeProcess:
         self._timer_ns: int | None = None
         self._read_callbacks: dict[int, Callable[[ReadAnswer], None] | None] = {}
         identity = Owner(node, environment.rng.getrandbits(63))
-        self.replica = Replica(identity, 0, FIRST_FRAME, target, self._read_clocks())
+        self.copy_budget = CopyBudget()
+        self.replica = Replica(
+            identity, 0, FIRST_FRAME, target, self._read_clocks(), self.copy_budget
+        )
         self._apply_effects()
 
     @property
@@ -198,6 +202,7 @@ class NodeProcess:
         has_poles = self._environment.find_fault(self.node, FaultKind.LOSE_POLES) is None
         is_starved = not has_poles and not request.is_takeover
         label = b"result" if has_poles and not request.is_takeover else b"blank"
+        label = label.ljust(self._environment.trace.schedule.outcome_bytes, b"_")
         outcome = b"<%b %d>" % (label, len(proposed_frames))
         proposed_frames[outcome] = request.frame
         next_owner = self.replica.choose_next_owner(now, request.frame, is_starved)

@@ -74,6 +74,7 @@ class Schedule:
     duplicate_probability: float = 0.0
     delay_probability: float = 0.0  # of an extra delay of up to 3 s, which reorders messages
     input_cost_ns: int = 0  # of each input to a replica, on one core that all nodes share
+    outcome_bytes: int = 0  # the size to which outcomes are padded
     retention_frames: int = _UNLIMITED_RETENTION_FRAMES
 
     @property

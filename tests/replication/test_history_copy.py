@@ -1,0 +1,75 @@
+"""The rate and the message sizes of the history copy."""
+
+import heapq
+
+import pytest
+
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.replication.copy_budget import CopyBudget
+from polefuse.replication.interface import ReadStatus
+from polefuse.simulation.schedules.checkers import find_violations
+from polefuse.simulation.schedules.cluster import Cluster
+from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
+from polefuse.simulation.schedules.trace import FIRST_FRAME
+from tests.replication.scripted_schedules import build_fault
+
+MEBIBYTE = 1 << 20
+FRAME_BYTES = 8400
+
+
+def measure_rates(sector_count, compute_cpu_share, link_rate=100 * MEBIBYTE):
+    """Return the MiB copied in each of 12 seconds by sectors that share one budget."""
+    budget, byte_counts = CopyBudget(), [0] * 24
+    requests_ns = [0] * sector_count
+    while (now_ns := requests_ns[0]) < 12 * SECOND_NS:
+        index = 2 * now_ns // SECOND_NS
+        byte_count = max(budget.start_message(now_ns), FRAME_BYTES)
+        byte_counts[index] += byte_count
+        # A source's report is a second old.
+        cpu_share = compute_cpu_share(index / 2, 2 * byte_counts[index - 2] / MEBIBYTE)
+        end_ns = now_ns + byte_count * SECOND_NS // link_rate
+        heapq.heapreplace(requests_ns, budget.charge_message(now_ns, end_ns, byte_count, cpu_share))
+    return [sum(byte_counts[index : index + 2]) / MEBIBYTE for index in range(0, 24, 2)]
+
+
+@pytest.mark.parametrize("sector_count", [1, 4, 16])
+def test_copy_starts_slowly_and_reaches_the_same_rate_for_any_sector_count(sector_count):
+    rates = measure_rates(sector_count, lambda time_s, rate: 0.0)
+    assert sum(rates[:2]) < 0.4
+    assert rates[6:] == pytest.approx([32] * 6, rel=0.02)
+
+
+@pytest.mark.parametrize("live_share", [0.2, 0.45, 0.55])
+def test_copy_leaves_cpu_time_for_live_frames(live_share):
+    share_per_rate = 0.035
+    rates = measure_rates(4, lambda time_s, rate: live_share + share_per_rate * rate)
+    assert 0.55 < live_share + share_per_rate * max(rates) < 0.7
+
+
+def test_copy_yields_to_a_rising_load_but_never_stops():
+    rates = measure_rates(4, lambda time_s, rate: 0.9 if time_s >= 6 else 0.0)
+    assert rates[6] < rates[5] / 2
+    assert rates[9:] == pytest.approx([1] * 3, rel=0.05)
+
+
+def test_copy_does_not_saturate_a_slow_link():
+    rates = measure_rates(4, lambda time_s, rate: 0.0, link_rate=3 * MEBIBYTE)
+    assert rates[4:] == pytest.approx([2] * 8, rel=0.1)
+
+
+@pytest.mark.parametrize(("busy_nodes", "is_slow"), [((), False), ((0,), True), ((2,), True)])
+def test_busy_source_or_receiver_slows_a_rebuild_but_not_reads(busy_nodes, is_slow):
+    fault = build_fault(60, 1, FaultKind.CRASH, 2, disk=DiskState.EMPTY)
+    cluster = Cluster(Schedule(1, (fault,), outcome_bytes=FRAME_BYTES))
+    cluster.environment.run_until(61 * SECOND_NS)
+    for node in busy_nodes:
+        cluster.processes[node].copy_budget.cpu_share = 0.8
+    cluster.environment.run_until(65 * SECOND_NS)
+    missing_frame_count = cluster.processes[2].get_status().missing_frame_count
+    assert missing_frame_count > 300 if is_slow else missing_frame_count == 0
+    answers = []
+    for frame in range(FIRST_FRAME + 20, FIRST_FRAME + 600):
+        cluster.processes[2].read_frames(frame, 1, answers.append)
+    cluster.environment.run_until(65 * SECOND_NS + 100 * MILLISECOND_NS)
+    assert [answer.status for answer in answers] == [ReadStatus.FOUND] * 580
+    assert find_violations(cluster.run_schedule()) == {}
