@@ -1,7 +1,7 @@
 import pytest
 
 from polefuse.constants import MILLISECOND_NS
-from tests.sector.cluster import list_fused_poles, start_cluster
+from tests.sector.cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
 
 
 def list_receivers(cluster, frame_count):
@@ -25,10 +25,23 @@ def test_standby_with_late_relays_is_replaced_by_the_third_replica():
 def test_last_standby_keeps_receiving_although_its_relays_are_late(routing):
     cluster = start_cluster(routing=routing)
     primary, standby, third = cluster.settings.members
-    del cluster.replicas[standby]
+    cluster.filter_uplink = lambda item: None if item.node == standby else RADIO_DELAY_NS
     cluster.run_frames(10)
     cluster.timer_lags_ns[third] = 90 * MILLISECOND_NS
     assert list_receivers(cluster, 20) == {(primary, third)}
+
+
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
+@pytest.mark.parametrize("dead_rank", range(3))
+def test_nothing_is_relayed_while_a_member_is_down(bundle, dead_rank):
+    cluster = start_cluster(bundle=bundle)
+    del cluster.replicas[dead_node := cluster.settings.members[dead_rank]]
+    outcomes = cluster.run_frames(15)
+    assert list_receivers(cluster, 10) == {(cluster.owner_node,)}
+    cluster.start_replica(dead_node)
+    outcomes += cluster.run_frames(40)
+    assert all(list_fused_poles([outcome]) for outcome in outcomes)
+    assert min(map(len, list_receivers(cluster, 10))) >= 2
 
 
 def test_two_late_standbys_are_not_both_excluded():

@@ -227,6 +227,15 @@ class Replica:
         """Whether the replica has learned a live frame that is above its fence."""
         return self._heartbeats.is_ready
 
+    def are_peers_ready(self, members: tuple[int, ...]) -> bool:
+        """Return whether every peer among members is reachable and votes on current frames."""
+        group = self._group
+        return all(
+            group.is_reachable(node) and group.peers[node].summary.health.is_ready
+            for node in members
+            if node != group.node
+        )
+
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""
         self._group.now = now

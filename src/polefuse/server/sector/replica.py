@@ -108,6 +108,8 @@ class SectorReplica:
             self._replica.handle_timer(now)
             self._collect_effects(now)
         elif time_ns >= self._proposer.deadline_ns:
+            members = self._settings.members
+            self._plans.receivers.are_peers_ready = self._replica.are_peers_ready(members)
             self._send_relays(self._proposer.handle_deadline(now, time_ns))
             self._schedule_batch(time_ns)
             self._collect_effects(now)
