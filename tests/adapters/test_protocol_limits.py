@@ -73,6 +73,31 @@ def test_will_of_a_half_open_connection_does_not_overwrite_online():
         assert asyncio.run(read_state_after_half_open_connection(port)) == b"online"
 
 
+def test_bridge_repeats_online_after_the_will_of_a_previous_process():
+    port = find_free_port()
+
+    async def wait_for_online_after_will():
+        settings = BridgeSettings(HOST, port, "test", 0, None, None, None)
+        bridge = asyncio.create_task(publish_results(None, [], settings))
+        async with aiomqtt.Client(HOST, port) as broker, asyncio.timeout(30):
+            await broker.subscribe("test/bridge", qos=1)
+            await anext(broker.messages)
+            await broker.publish("test/bridge", "offline", qos=1, retain=True)
+            while (await anext(broker.messages)).payload != b"offline":
+                pass
+            message = await anext(broker.messages)
+        bridge.cancel()
+        return message.payload
+
+    def is_broker_listening():
+        with socket.socket() as connection:
+            return connection.connect_ex((HOST, port)) == 0
+
+    with run_program("mosquitto", "-p", port):
+        wait_until(is_broker_listening)
+        assert asyncio.run(wait_for_online_after_will()) == b"online"
+
+
 def test_idle_bridge_reconnects_before_the_next_object():
     port = find_free_port()
 

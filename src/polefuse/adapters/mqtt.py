@@ -18,6 +18,7 @@ from polefuse.client import Client, Gap, Result
 from polefuse.config.site import Intersection
 
 _RECONNECT_INTERVAL_S: Final = 1.0
+_HEARTBEAT_INTERVAL_S: Final = 0.5
 _KEEPALIVE_S: Final = 2
 _OPERATION_TIMEOUT_S: Final = 2.0
 _MAX_RESULT_AGE_S: Final = 1.0
@@ -64,10 +65,14 @@ async def _publish_intersection(
                 previous_status = status
 
 
-async def _watch_connection(broker: aiomqtt.Client) -> None:
-    """Raise MqttError when the connection ends, also while an empty road publishes nothing."""
-    async for _ in broker.messages:
-        pass
+async def _publish_heartbeats(broker: aiomqtt.Client, topic: str) -> None:
+    """Repeat "online" on topic, and raise MqttError when the connection has ended.
+
+    A previous process's will can overwrite the retained state, and a broker's crash loses the will.
+    """
+    while True:
+        await _publish_state(broker, topic, "online")
+        await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
 
 
 async def _run_session(
@@ -89,12 +94,11 @@ async def _run_session(
         # The statuses retained from the previous session are stale.
         topics = (f"{settings.topic_prefix}/{item.id}/status" for item in intersections)
         await asyncio.gather(*(_publish_state(broker, topic, "unavailable") for topic in topics))
-        await _publish_state(broker, will.topic, "online")
         tasks = [
             asyncio.create_task(_publish_intersection(client, broker, intersection, settings))
             for intersection in intersections
         ]
-        tasks.append(asyncio.create_task(_watch_connection(broker)))
+        tasks.append(asyncio.create_task(_publish_heartbeats(broker, will.topic)))
         try:
             await asyncio.gather(*tasks)
         finally:
