@@ -33,7 +33,7 @@ from polefuse.simulation.schedules.trace import FIRST_FRAME, get_capture_ns
 RESULTS_PER_FRAME = 25
 RESULT_BYTES = 470
 PLAN_BYTES = 8000
-CONFIGURATION = Configuration(1, (0, 1, 2), 250_000, 10**9, b"outage")
+CONFIGURATION = Configuration(1, (0, 1, 2), 250_000, 10**9, b"outage", is_foundable=True)
 
 application = typer.Typer(add_completion=False)
 

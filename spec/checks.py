@@ -60,6 +60,7 @@ _EXHAUSTIVE_CHECKS = [
     Check("register", "bit_rot", f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=2"),
     Check("register", "bit_rot_and_loss", f"{_BIT_ROT} LOSSES=1"),
     Check("founding", "two_revisions", ""),
+    Check("founding", "two_new_members", "TWO_NEW_MEMBERS"),
     Check("clocks", "one_wrong_clock", ""),
 ]
 
@@ -108,6 +109,7 @@ _REMOVAL_CHECKS = [
         "one_epoch",
         "unanimous_first_decision vote_pins_founding fence_pins_founding first_value_same_epochs",
     ),
+    *_remove_each("founding", "TWO_NEW_MEMBERS", "one_epoch", "declared_founding"),
     *_remove_each("register", f"{_TWO_FRAMES} LOSSES=1", "one_result", "range_weight"),
     *_remove_each(
         "register",

@@ -1,20 +1,30 @@
 /*
  * The founding of a sector while its site file changes from the members {A, B, C} to {A, B, D}.
  * Both revisions may be founded, because a report of an empty disk can be old. At most one of them
- * may ever decide a frame.
+ * may ever decide a frame. With TWO_NEW_MEMBERS, the second revision has the members {A, D, E} and
+ * no founders, as after a hand edit or several skipped revisions.
  *
  * Every message stays deliverable for ever, and all votes of an epoch count towards one round.
  * A replica may hold either target at any time. One disk may be emptied.
  */
 #include "common.pml"
 
+#ifdef TWO_NEW_MEMBERS
+#define NODES 5
+#define NEW_MEMBERS (BIT(A) | BIT(D) | BIT(D + 1))
+#define IS_FOUNDABLE(epoch) (epoch == OLD_EPOCH || !HAS(declared_founding))
+#else
 #define NODES 4
+#define NEW_MEMBERS (BIT(A) | BIT(B) | BIT(D))
+#define IS_FOUNDABLE(epoch) true
+#endif
 #define NO_EPOCH 0
 #define OLD_EPOCH 1
 #define NEW_EPOCH 2
 
 mtype = { /* safeguards */
-    unanimous_first_decision, vote_pins_founding, fence_pins_founding, first_value_same_epochs
+    unanimous_first_decision, vote_pins_founding, fence_pins_founding, first_value_same_epochs,
+    declared_founding
 };
 mtype = { /* goals */ old_founding_wins, new_founding_wins };
 
@@ -43,7 +53,7 @@ bool is_disk_lost;
 #define own foundings[self.epoch]
 #define OTHER_EPOCH (self.epoch == OLD_EPOCH -> NEW_EPOCH : OLD_EPOCH)
 #define other foundings[OTHER_EPOCH]
-#define MEMBERS(epoch) (BIT(A) | BIT(B) | (epoch == NEW_EPOCH -> BIT(D) : BIT(C)))
+#define MEMBERS(epoch) (epoch == NEW_EPOCH -> NEW_MEMBERS : BIT(A) | BIT(B) | BIT(C))
 /* Reconfigurer.is_founding_pinned */
 #define IS_PINNED (self.has_decision || (self.has_voted && HAS(vote_pins_founding)) \
     || (self.has_fence && HAS(fence_pins_founding)))
@@ -63,7 +73,8 @@ proctype founder(byte node, target) {
     do
     :: STEP(
         self.epoch == NO_EPOCH
-        && ((MEMBERS(target) & BIT(node)) || foundings[target].holding_nodes) ->
+        && ((IS_FOUNDABLE(target) && (MEMBERS(target) & BIT(node)))
+            || foundings[target].holding_nodes) ->
         printf("%c founds or learns epoch %d\n", NAME(node), target);
         self.epoch = target
     )
@@ -129,7 +140,7 @@ proctype member(byte node) {
 init {
     byte node;
     atomic {
-        for (node : A .. D) {
+        for (node : A .. NODES - 1) {
             run member(node); run founder(node, OLD_EPOCH); run founder(node, NEW_EPOCH)
         }
     }

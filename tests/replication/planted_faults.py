@@ -8,6 +8,7 @@ from typing import NamedTuple
 from polefuse.replication import proposer
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.fence import Fence
+from polefuse.replication.group import Group
 from polefuse.replication.group_clock import GroupClock
 from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.history_repair import HistoryCopier
@@ -21,12 +22,13 @@ from polefuse.replication.vote_log import VoteLog
 from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate_schedule
 from tests.replication.scripted_schedules import (
-    EMPTY_MEMBERS_OF_FOUNDED_SECTOR,
     FAST_CLOCK,
     FORGOTTEN_QUORUM,
     LOSSY_NETWORK,
     POWER_FAILURE_AFTER_CHECKPOINT,
+    build_bulk_replacement,
     build_fault,
+    build_return_of_retired_members,
     build_split_during_change,
 )
 
@@ -96,12 +98,19 @@ PLANTED_FAULTS = {
         "check_agreement",
         build_split_during_change(isolation_s=2.5),
     ),
-    "founding by one replica": PlantedFault(
+    "founding by later members": PlantedFault(
         Reconfigurer.found_sector,
-        "not is_founded and agreeing_nodes.issuperset(group.target.members)",
-        "True",
+        "not group.target.is_foundable",
+        "False",
         "check_agreement",
-        EMPTY_MEMBERS_OF_FOUNDED_SECTOR,
+        build_bulk_replacement((0, 3, 4)),
+    ),
+    "outage fill without the later epochs": PlantedFault(
+        Group.reaches_later_epochs,
+        "epoch.first_frame > frame",
+        "False",
+        "check_agreement",
+        build_return_of_retired_members(split_s=12.3),
     ),
     "history is not synced": PlantedFault(
         HistoryFiles._append_to_segment,

@@ -1,7 +1,14 @@
 """Schedules that several tests use. Times are in seconds."""
 
 from polefuse.constants import SECOND_NS
-from polefuse.simulation.schedules.schedule import Change, DiskState, Fault, FaultKind, Schedule
+from polefuse.simulation.schedules.schedule import (
+    Change,
+    DiskState,
+    Fault,
+    FaultKind,
+    Schedule,
+    build_partition,
+)
 
 
 def build_fault(at_s, duration_s, kind, node, amount=0, disk=DiskState.POWER_LOSS):
@@ -27,6 +34,22 @@ def build_split_during_change(isolation_s):
     return Schedule(0, faults, (build_change(2, (0, 1, 3)),), is_single_fault=False)
 
 
+def build_bulk_replacement(members):
+    """A revision names members, who are cut off from the others while node 0 loses its disk."""
+    faults = (
+        build_fault(3, 0.1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
+        *build_partition(3 * SECOND_NS, 6 * SECOND_NS, members),
+    )
+    return Schedule(0, faults, (build_change(3, members),), is_single_fault=False)
+
+
+def build_return_of_retired_members(split_s):
+    """The first members rejoin with empty disks, and are cut off before they have the history."""
+    faults = build_partition(round(split_s * SECOND_NS), 8 * SECOND_NS, (0, 1, 2))
+    changes = (build_change(3, (3, 4, 5)), build_change(12, (0, 1, 2)))
+    return Schedule(0, tuple(faults), changes, is_single_fault=False, outcome_bytes=8000)
+
+
 FORGOTTEN_QUORUM = Schedule(
     1,
     (
@@ -43,21 +66,6 @@ POWER_FAILURE_AFTER_CHECKPOINT = Schedule(
         *(build_fault(5, 6, FaultKind.STALL_DISK, node, SECOND_NS // 8) for node in range(3)),
         *(build_fault(10.6, 1, FaultKind.CRASH, node) for node in range(3)),
     ),
-    is_single_fault=False,
-)
-# Three empty members hear the old members 0 and 2 before each other, but cannot reach them.
-EMPTY_MEMBERS_OF_FOUNDED_SECTOR = Schedule(
-    0,
-    (
-        build_fault(2, 1.5, FaultKind.CRASH, 1, disk=DiskState.EMPTY),
-        *(
-            build_fault(2, 5 if peer in (0, 2) else 2.5, FaultKind.DROP_TO_PEER, node, peer)
-            for node in (1, 3, 4)
-            for peer in range(5)
-            if peer != node
-        ),
-    ),
-    (build_change(2, (1, 3, 4)),),
     is_single_fault=False,
 )
 FAST_CLOCK = Schedule(

@@ -25,7 +25,7 @@ FRAME = 1000
 # The first frame whose plan belongs to an epoch that FRAME decides.
 FIRST_PLANNING_FRAME = FRAME + EPOCH_LEAD_FRAMES - PLAN_HORIZON_FRAMES
 IDENTITY = Owner(0, 77)
-CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage")
+CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage", is_foundable=True)
 
 
 class ScriptedGroup:

@@ -1,4 +1,4 @@
-"""The site file replaces node 2 with node 3 while the sector is being founded."""
+"""No change of members, during the founding or after it, starts a second history."""
 
 import itertools
 
@@ -9,7 +9,12 @@ from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
 from polefuse.simulation.schedules.trace import FIRST_FRAME
-from tests.replication.scripted_schedules import build_change, build_fault
+from tests.replication.scripted_schedules import (
+    build_bulk_replacement,
+    build_change,
+    build_fault,
+    build_return_of_retired_members,
+)
 
 
 def connect_groups(cluster, *groups):
@@ -47,3 +52,22 @@ def test_only_one_of_two_founded_revisions_decides_frames(first_group, duration_
         environment.run_until(environment.now_ns + 5 * SECOND_NS)
         connect_groups(cluster, {0, 1, 2, 3})
         assert find_violations(cluster.run_schedule()) == {}
+
+
+@pytest.mark.parametrize("members", [(0, 3, 4), (3, 4, 5)])
+def test_three_empty_members_wait_for_the_former_ones(members):
+    cluster = Cluster(build_bulk_replacement(members))
+    cluster.environment.run_until(8 * SECOND_NS)
+    unready_reason = cluster.processes[3].get_status().unready_reason
+    trace = cluster.run_schedule()
+    assert find_violations(trace) == {}
+    assert set(trace.final_statuses) == set(members)
+    assert "not the sector's founders" in unready_reason
+
+
+@pytest.mark.parametrize("split_s", [12, 12.2, 12.3, 12.5, 13, 14])
+def test_retired_members_that_return_empty_decide_no_frame_again(split_s):
+    cluster = Cluster(build_return_of_retired_members(split_s))
+    cluster.environment.run_until(12 * SECOND_NS)
+    assert set(cluster.processes) == {3, 4, 5}
+    assert find_violations(cluster.run_schedule()) == {}

@@ -32,10 +32,21 @@ def merge_configurations(current: Configuration, offered: Configuration) -> Conf
         raise InputError(f"access revision {current.access.revision} already has other content")
     if offered.site.revision > current.site.revision:
         validate_site(offered.site)
+        validate_founders(offered.site)
     return Configuration(
         max(current.site, offered.site, key=lambda site: site.revision),
         max(current.access, offered.access, key=lambda access: access.revision),
     )
+
+
+def validate_founders(site: Site) -> None:
+    """Raise InputError if a sector has left its founders, who could later found it again."""
+    for sector in site.sectors:
+        if sector.founders and not sector.is_foundable:
+            raise InputError(
+                f"sector {sector.id}: founders = {list(sector.founders)} differs from replicas; "
+                f"delete it or, if the sector has never run, set it to {list(sector.node_ids)}"
+            )
 
 
 def validate_change(current: Site, target: Site) -> None:

@@ -12,8 +12,7 @@ def plan_next_step(current: Site, target: Site) -> Site | None:
     """
     current_sectors = {sector.id: sector for sector in current.sectors}
     sectors = tuple(
-        _plan_sector_step(current_sectors.get(sector.id, sector).replicas, sector)
-        for sector in target.sectors
+        _plan_sector_step(current_sectors.get(item.id), item) for item in target.sectors
     )
     # A removed node stays listed while it still runs a replica.
     used_ids = {item.node for sector in sectors for item in sector.replicas + sector.retiring}
@@ -30,7 +29,14 @@ def plan_next_step(current: Site, target: Site) -> Site | None:
     return None if step == current else replace(step, revision=current.revision + 1)
 
 
-def _plan_sector_step(current: tuple[Replica, ...], target: Sector) -> Sector:
+def _plan_sector_step(current: Sector | None, target: Sector) -> Sector:
+    if current is None:
+        return replace(target, retiring=(), founders=target.node_ids)
+    step = replace(_move_replica(current.replicas, target), founders=current.founders)
+    return step if step.is_foundable else replace(step, founders=())
+
+
+def _move_replica(current: tuple[Replica, ...], target: Sector) -> Sector:
     leaving = [replica for replica in current if replica not in target.replicas]
     if not leaving:
         return replace(target, retiring=())

@@ -134,6 +134,17 @@ class Sector(Record, frozen=True):
     replicas: tuple[Replica, ...] = ()
     # Former replicas, which keep running until their successors hold the whole history.
     retiring: tuple[Replica, ...] = ()
+    # The IDs of the nodes that may start the sector's history; none once a replica has moved.
+    founders: tuple[int, ...] = ()
+
+    @property
+    def node_ids(self) -> tuple[int, ...]:
+        """The nodes of replicas, in ascending order."""
+        return tuple(sorted(replica.node for replica in self.replicas))
+
+    @property
+    def is_foundable(self) -> bool:
+        return self.node_ids == tuple(sorted(self.founders))
 
     @property
     def budget_bytes(self) -> int:

@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection, build_intersections
 from polefuse.config.layout import SectorLayout
@@ -34,7 +35,9 @@ def build_site(
         created_at=created_at or datetime.now(UTC).replace(microsecond=0),
         retention_days=retention_days,
         nodes=tuple(nodes),
-        sectors=place_sectors(sectors, nodes),
+        sectors=tuple(
+            replace(item, founders=item.node_ids) for item in place_sectors(sectors, nodes)
+        ),
         bundle=bundle,
         policy=policy,
         routing=routing,

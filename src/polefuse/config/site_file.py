@@ -48,6 +48,7 @@ _SECTORS_COMMENT = """
 #   phase_ms       capture time within each 100 ms period; never change it
 #   hello_period   frames between a pole's keep-alive datagrams; never change it
 #   replicas       node ID and worker of the three replicas, in priority order
+#   founders       the nodes that may start the sector on empty disks; never change it after that
 # Positions are WGS 84 degrees. heading_deg is the compass bearing of a pole's x axis, clockwise
 # from north. Saved results refer to the IDs, so never reuse one.
 """
@@ -114,6 +115,8 @@ def _format_sector(sector: Sector) -> Iterator[str]:
     )
     yield _format_replicas("replicas", sector.replicas)
     yield _format_replicas("retiring", sector.retiring)
+    if sector.founders:
+        yield f"founders = {list(sector.founders)}\n"
     for item in sector.intersections:
         yield (
             f"\n[[sectors.intersections]]\nid = {item.id}\nname = {quote_toml_string(item.name)}\n"

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.constants import FRAME_PERIOD_NS, REPLICA_COUNT
 from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.epochs import EpochList
 from polefuse.replication.group_clock import GroupClock
@@ -120,6 +120,20 @@ class Group:
             for node, peer in self.peers.items()
             if peer.received_ns > oldest_ns and peer.summary.epoch_checksum == self.epochs.checksum
         }
+
+    def reaches_later_epochs(self, frame: int) -> bool:
+        """Return whether two members of each epoch after that of frame have a fresh summary.
+
+        Safeguard "later epochs report": the voters of frame may have retired and rejoined with
+        empty disks. All members of a later epoch have then stored it, and one of any two still has.
+        """
+        summaries = self.get_current_summaries()
+        nodes = {self.node, *(node for node in summaries if self.peers[node].is_fresh)}
+        return all(
+            len(nodes.intersection(epoch.configuration.members)) > REPLICA_COUNT // 2
+            for epoch in self.epochs.items
+            if epoch.first_frame > frame
+        )
 
     def get_implicit_votes(self, members: tuple[int, ...]) -> dict[int, int]:
         """Return a fenced vote for one member that the operator has declared destroyed.

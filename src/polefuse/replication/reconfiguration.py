@@ -40,6 +40,9 @@ class Reconfigurer:
     def found_sector(self) -> None:
         """Safeguard "unanimous founding": two empty replicas may be a lost disk and a new node."""
         group = self._group
+        # Safeguard "declared founding": new members cannot know that former ones have a history.
+        if not group.target.is_foundable:
+            return
         agreeing_nodes = {group.node} | {
             node
             for node, summary in group.get_current_summaries().items()

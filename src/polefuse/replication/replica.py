@@ -55,7 +55,7 @@ class Replica:
     """After each input, the caller executes take_effects() and waits until get_deadline_ns().
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
-    site_first_frame, once all members of target run with the same target and empty disks.
+    site_first_frame, once all members run with the same foundable target and empty disks.
     The replicas of one worker share copy_budget.
     """
 

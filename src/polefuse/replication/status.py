@@ -49,8 +49,11 @@ def _describe_wait(group: Group) -> str:
     members = group.epochs.get_members(MAX_FRAME) or group.target.members
     silent_nodes = [node for node in members if not group.is_reachable(node)]
     if not group.epochs.items:
+        founding = f"or for nodes {list(members)} to run with the same site file"
+        if not group.target.is_foundable:
+            founding = f"since nodes {list(members)} are not the sector's founders"
         return (
-            f"the data directory is empty; waiting for a replica with data, or for nodes "
-            f"{list(members)} to run with the same site file (unreachable: {silent_nodes})"
+            f"the data directory is empty; waiting for a replica with data, {founding} "
+            f"(unreachable: {silent_nodes})"
         )
     return f"nodes {silent_nodes} are unreachable" if silent_nodes else "recovering"

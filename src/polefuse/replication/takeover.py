@@ -115,7 +115,7 @@ class TakeoverScheduler:
         ranges = (
             item
             for item in self._split_ranges(undecided, sealed_frame)
-            if self._has_quorum(item[0])
+            if self._has_quorum(item[0]) and group.reaches_later_epochs(item[0])
         )
         for start, stop in itertools.islice(ranges, MAX_OUTAGE_ROUNDS):
             epoch = group.epochs.get_epoch(start)

@@ -36,6 +36,7 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     outage_outcome: bytes  # decided for frames that nobody proposed in time
     payload: bytes = b""  # opaque application settings, such as the sector's layout
     destroyed_nodes: tuple[int, ...] = ()  # declared lost for good, with their disks
+    is_foundable: bool = False  # the sector has never had other members
 
 
 class Epoch(msgspec.Struct, frozen=True, array_like=True):

@@ -8,7 +8,7 @@ from typing import Final, Literal
 
 import msgspec
 
-from polefuse.config.configuration import Configuration, merge_configurations
+from polefuse.config.configuration import Configuration, merge_configurations, validate_founders
 from polefuse.config.files import read_file, replace_file
 from polefuse.config.site import Record
 from polefuse.durability import create_directory
@@ -65,6 +65,7 @@ class DataDirectory:
                 configuration = stored
             if configuration == stored:
                 return stored
+        validate_founders(configuration.site)
         try:
             self.save_configuration(configuration)
         except OSError as error:

@@ -72,6 +72,7 @@ class SectorSettings:
             outage_outcome=outage_outcome,
             payload=msgspec.msgpack.encode(self),
             destroyed_nodes=self.destroyed_nodes,
+            is_foundable=self.sector.is_foundable,
         )
 
 

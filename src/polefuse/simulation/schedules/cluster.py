@@ -16,7 +16,6 @@ from polefuse.simulation.schedules.environment import Environment, ObservedDisk
 from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import (
     INITIAL_MEMBERS,
-    NODE_COUNT,
     Change,
     DiskState,
     Fault,
@@ -37,9 +36,12 @@ class Cluster:
 
     def __init__(self, schedule: Schedule, log: Callable[[str], None] | None = None) -> None:
         self.environment = environment = Environment(schedule, log)
-        self.disks = [ObservedDisk(environment, node) for node in range(NODE_COUNT)]
+        self.disks = [ObservedDisk(environment, node) for node in range(schedule.node_count)]
         self.processes: dict[int, NodeProcess] = {}
-        self._site = Configuration(1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME)
+        self._site = Configuration(
+            1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME, is_foundable=True
+        )
+        self._founder_sets = [set(INITIAL_MEMBERS)]
         self._targets = dict.fromkeys(INITIAL_MEMBERS, self._site)  # of the nodes that should run
         self._installed_sites = dict(self._targets)
         self._snapshots: dict[Fault, DiskSnapshot] = {}
@@ -198,15 +200,23 @@ class Cluster:
         return start_ns + _POLL_INTERVAL_NS
 
     def _publish_change(self, change: Change) -> None:
-        environment = self.environment
+        environment, members = self.environment, set(change.members)
+        is_foundable = self._site.is_foundable and members == set(self._site.members)
+        if not environment.trace.deliveries:
+            # Before the sector has run, the operator may name other founders, one at most.
+            if any(len(members - founders) > 1 for founders in self._founder_sets):
+                return
+            self._founder_sets.append(members)
+            is_foundable = True
         self._site = replace(
             self._site,
             revision=self._site.revision + 1,
             members=change.members,
             destroyed_nodes=() if self._destroyed_node is None else (self._destroyed_node,),
+            is_foundable=is_foundable,
         )
         self._log_event(f"revision {self._site.revision}: {change}")
-        for node in range(NODE_COUNT):
+        for node in range(len(self.disks)):
             arrival_ns = environment.now_ns + environment.rng.randrange(change.spread_ns)
             environment.call_at(arrival_ns, self._install_site, node, self._site)
 

@@ -78,6 +78,10 @@ class Schedule:
     retention_frames: int = _UNLIMITED_RETENTION_FRAMES
 
     @property
+    def node_count(self) -> int:
+        return max([NODE_COUNT, *(max(change.members) + 1 for change in self.changes)])
+
+    @property
     def end_ns(self) -> int:
         """The time from which there is no fault, other than a destroyed node."""
         fault_ends = (fault.at_ns + fault.duration_ns for fault in self.faults)
@@ -95,6 +99,8 @@ def generate_schedule(seed: int) -> Schedule:
     rng = Random(f"schedule {seed}")
     if rng.randrange(3) == 0:
         return _generate_single_fault(rng, seed)
+    if seed % 10 == 9:
+        return _generate_bulk_replacement(rng, seed)
     if rng.randrange(6) == 0:
         return _generate_interrupted_change(rng, seed)
     return _generate_overlapping_faults(rng, seed)
@@ -122,12 +128,7 @@ def _generate_interrupted_change(rng: Random, seed: int) -> Schedule:
         Fault(isolation_ns, split_ns - isolation_ns, FaultKind.ISOLATE, unaware_node),
         Fault(crash_ns, draw_duration_ns(rng, 1, 50), FaultKind.CRASH, crashing_node, disk=disk),
     ]
-    side = (unaware_node, crashing_node)
-    faults += [
-        Fault(split_ns, split_duration_ns, FaultKind.DROP_TO_PEER, source, destination)
-        for source, destination in itertools.permutations(range(NODE_COUNT), 2)
-        if (source in side) != (destination in side)
-    ]
+    faults += build_partition(split_ns, split_duration_ns, (unaware_node, crashing_node))
     if rng.random() < 0.3:
         changes.append(_draw_change(rng, crash_ns, changes[0].members, ()))
     return Schedule(
@@ -138,6 +139,41 @@ def _generate_interrupted_change(rng: Random, seed: int) -> Schedule:
         loss_probability=rng.choice((0.0, 0.2)),
         delay_probability=rng.choice((0.0, 0.3)),
     )
+
+
+def _generate_bulk_replacement(rng: Random, seed: int) -> Schedule:
+    """Revisions replace two or three members, who are cut off from the former ones."""
+    faults, changes = [], []
+    members: tuple[int, ...] = INITIAL_MEMBERS
+    at_ns = WARM_UP_NS + rng.randrange(SECOND_NS)
+    for _ in range(rng.randint(1, 2)):
+        kept_nodes = rng.sample(members, rng.randrange(2))
+        spare_nodes = [node for node in range(2 * REPLICA_COUNT) if node not in members]
+        members = (*kept_nodes, *rng.sample(spare_nodes, REPLICA_COUNT - len(kept_nodes)))
+        changes.append(Change(at_ns, members, draw_duration_ns(rng, 1, 1000)))
+        split_ns = at_ns + rng.choice((0, draw_duration_ns(rng, 50, 4000)))
+        faults += build_partition(split_ns, draw_duration_ns(rng, 1000, 6000), members)
+        crash_ns = split_ns + rng.randrange(-SECOND_NS // 2, SECOND_NS // 2)
+        duration_ns, disk = draw_duration_ns(rng, 1, 300), rng.choice(list(DiskState))
+        faults.append(Fault(crash_ns, duration_ns, FaultKind.CRASH, members[0], disk=disk))
+        at_ns += rng.choice((draw_duration_ns(rng, 50, 6000), 14 * SECOND_NS))
+    return Schedule(
+        seed,
+        tuple(faults),
+        tuple(changes),
+        is_single_fault=False,
+        loss_probability=rng.choice((0.0, 0.2)),
+        delay_probability=rng.choice((0.0, 0.3)),
+    )
+
+
+def build_partition(at_ns: int, duration_ns: int, side: tuple[int, ...]) -> list[Fault]:
+    """Return the faults that cut every link between side and the other nodes."""
+    return [
+        Fault(at_ns, duration_ns, FaultKind.DROP_TO_PEER, source, destination)
+        for source, destination in itertools.permutations(range(2 * REPLICA_COUNT), 2)
+        if (source in side) != (destination in side)
+    ]
 
 
 def _generate_overlapping_faults(rng: Random, seed: int) -> Schedule:
