@@ -119,14 +119,18 @@ def check_rereads(history: History) -> Iterator[Violation]:
 
 
 def check_final_history(history: History) -> Iterator[Violation]:
-    """Each unexpired delivery is in the final reread of every replica that answered it."""
+    """Each unexpired delivery is in the final reread of every running replica.
+
+    A replica is running if it streamed the last audited frame or answered the final reread.
+    """
     stored = defaultdict(set)
     for digest in set().union(*history.final_digests.values()):
         stored[history.parse_key(digest)].add(digest)
     expired_ns = RetentionTimeline(history).compute_upper_bound_ns(history.finished_ns)
-    answering_nodes = defaultdict(list)
-    for intersection, node in history.final_digests:
-        answering_nodes[intersection].append(node)
+    streaming = {key for key, frame in history.newest_frames.items() if frame >= history.frames[-1]}
+    running_nodes = defaultdict(list)
+    for intersection, node in history.final_digests.keys() | streaming:
+        running_nodes[intersection].append(node)
     for key in history.list_expected_keys():
         is_retained = history.get_capture_ns(*key) > expired_ns + EXPIRY_MARGIN_NS
         if len(stored[key] | history.digests.get(key, set())) > 1:
@@ -134,7 +138,7 @@ def check_final_history(history: History) -> Iterator[Violation]:
         elif is_retained and key in history.digests and not stored[key]:
             yield Violation("P3 absent from final reread", history.describe_key(*key))
         elif is_retained:
-            for node in answering_nodes[key[0]]:
+            for node in running_nodes[key[0]]:
                 if not stored[key] <= history.final_digests[key[0], node]:
                     detail = f"{history.describe_key(*key)} on node {node}"
                     yield Violation("P3 absent from one replica", detail)

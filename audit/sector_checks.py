@@ -8,12 +8,16 @@ from typing import NamedTuple
 import pyarrow.compute as pc
 import pyarrow.dataset as ds
 
-from audit.history import DEADLINE_NS, MILLISECOND_NS, History, Violation
-from audit.radio_checks import SectorTraffic, is_delivered_by, load_rows
+from audit.history import DEADLINE_NS, FRAME_NS, MILLISECOND_NS, History, Violation
+from audit.radio_checks import POLES_PER_INTERSECTION, SectorTraffic, is_delivered_by, load_rows
 
 # A frame must contain tokens if the radio delivered this many uploads of tokens by this age.
 MIN_UPLOAD_COUNT = 20
 MAX_UPLOAD_AGE_NS = 100 * MILLISECOND_NS
+# An intersection has evidence if each of its poles had an upload delivered by this age, in one of
+# the last EVIDENCE_FRAME_COUNT frames. Fewer poles may all have sent to a node that just failed.
+EVIDENCE_UPLOAD_AGE_NS = 50 * MILLISECOND_NS
+EVIDENCE_FRAME_COUNT = 3
 
 
 class Outcome(NamedTuple):
@@ -83,6 +87,32 @@ def check_fused_frames(
             elapsed_s = history.get_elapsed_s(captures_ns[frame])
             detail = f"sector {traffic.sector} at {elapsed_s:.1f} s: {upload_count} uploads arrived"
             yield Violation("frame without tokens", detail)
+
+
+def has_recent_upload(traffic: SectorTraffic, pole: int, outcome: Outcome) -> bool:
+    return any(
+        not row["is_hello"]
+        and is_delivered_by(row, outcome.capture_ns - age * FRAME_NS + EVIDENCE_UPLOAD_AGE_NS)
+        for age in range(EVIDENCE_FRAME_COUNT)
+        for row in traffic.uploads.get((pole, outcome.frame - age), [])
+    )
+
+
+def check_missing_evidence(
+    history: History, traffic: SectorTraffic, outcomes: list[Outcome]
+) -> Iterator[Violation]:
+    """The service does not report its own loss of uploads as no_evidence."""
+    for outcome in outcomes:
+        first_pole = outcome.intersection * POLES_PER_INTERSECTION
+        poles = range(first_pole, first_pole + POLES_PER_INTERSECTION)
+        if (
+            outcome.abstain_reason == "no_evidence"
+            and not history.is_frame_in_outage(outcome.capture_ns)
+            and all(has_recent_upload(traffic, pole, outcome) for pole in poles)
+        ):
+            elapsed_s = history.get_elapsed_s(outcome.capture_ns)
+            detail = f"sector {traffic.sector} at {elapsed_s:.1f} s: {outcome}"
+            yield Violation("abstain for no_evidence despite uploads", detail)
 
 
 def summarize_outcomes(history: History, outcomes: list[Outcome]) -> dict:

@@ -17,6 +17,7 @@ from audit.history import MILLISECOND_NS, History, Violation
 from audit.radio_checks import RADIO_CHECKS, load_traffic
 from audit.sector_checks import (
     check_fused_frames,
+    check_missing_evidence,
     check_outcomes,
     load_outcomes,
     summarize_outcomes,
@@ -103,6 +104,7 @@ def audit_sector(run_directory: Path, sector: int) -> tuple[int, list, list[Viol
     violations = [item for check in RADIO_CHECKS for item in check(history, traffic)]
     violations += check_outcomes(history, sector, outcomes)
     violations += check_fused_frames(history, traffic, outcomes)
+    violations += check_missing_evidence(history, traffic, outcomes)
     return sum(map(len, traffic.uploads.values())), outcomes, violations
 
 

@@ -9,7 +9,7 @@ from audit.client_checks import CLIENT_CHECKS
 from audit.history import FRAME_NS, MILLISECOND_NS, History
 from audit.radio_checks import RADIO_CHECKS, SectorTraffic
 from audit.recorder import CLIENT_NODE
-from audit.sector_checks import Outcome, check_fused_frames, check_outcomes
+from audit.sector_checks import Outcome, check_fused_frames, check_missing_evidence, check_outcomes
 
 FRAMES = range(1000, 1100)
 KEY = (0, 1050)  # (intersection, frame), and also (pole, frame)
@@ -63,7 +63,8 @@ class Recording:
             add_event("copy", received_ns, 0, frame, 0, str(frame))
             add_event("yielded", received_ns, 0, frame, json.loads(build_body(frame)))
             add_event("reread", received_ns, 0, frame, 1, 200, str(frame))
-            add_event("history", received_ns, 0, 1, str(frame))
+            for node in (0, 1):
+                add_event("history", received_ns, 0, node, str(frame))
             add_event("ntcip", received_ns, 0, 0)
             add_event("sdsm", received_ns, 0, build_sensor_message(frame))
             row = {"token_indices": [3], "token_rates": [8], "delivered_ns": capture_ns}
@@ -77,6 +78,7 @@ class Recording:
         results = [check(self.history) for check in CLIENT_CHECKS + ADAPTER_CHECKS]
         results.append(check_outcomes(self.history, 0, self.outcomes))
         results.append(check_fused_frames(self.history, self.traffic, self.outcomes))
+        results.append(check_missing_evidence(self.history, self.traffic, self.outcomes))
         results += [check(self.history, self.traffic) for check in RADIO_CHECKS]
         return {violation.check for violations in results for violation in violations}
 
@@ -94,7 +96,11 @@ class Recording:
 
     def replace_stored_result(self, digest):
         self.history.bodies["other"] = build_body(KEY[1], objects=[])
-        self.history.final_digests[0, 1] ^= {DIGEST, digest}
+        for node in (0, 1):
+            self.history.final_digests[0, node] ^= {DIGEST, digest}
+
+    def stream_without_final_reread(self):
+        del self.history.final_digests[0, 0]
 
     def edit_body(self, overrides):
         self.history.bodies[DIGEST] = build_body(KEY[1], **overrides)
@@ -127,6 +133,11 @@ class Recording:
     def discard_arrived_tokens(self):
         self.edit_outcome({"token_count": 0})
         for pole in range(20):
+            self.add_upload(pole, {})
+
+    def abstain_despite_uploads(self, pole_count):
+        self.edit_outcome({"abstain_reason": "no_evidence"})
+        for pole in range(1, pole_count):
             self.add_upload(pole, {})
 
     def renumber_objects(self):
@@ -200,12 +211,14 @@ PLANTED_FAULTS = [
     ("command without effect", Recording.add_command, "site set-budget 0 5", 0),
     ("command without effect", Recording.add_command, "site add-intersections new.csv", 0),
     ("P3 absent from one replica", Recording.add_event, "history", 2, DIGEST),
+    ("P3 absent from one replica", Recording.stream_without_final_reread),
     ("object IDs all changed", Recording.renumber_objects),
     ("P1 missing in sector", Recording.edit_outcome, {"latency_ns": None}),
     ("P1 latency in sector", Recording.edit_outcome, {"latency_ns": LATE_NS - CAPTURE_NS}),
     ("P2 differing copies in sector", Recording.edit_outcome, {"digest_count": 2}),
     ("abstain for failover", Recording.edit_outcome, {"abstain_reason": "failover"}),
     ("frame without tokens", Recording.discard_arrived_tokens),
+    ("abstain for no_evidence despite uploads", Recording.abstain_despite_uploads, 4),
 ]
 
 
@@ -227,6 +240,12 @@ def test_outage_exempts_deadlines_but_not_agreement():
     recording.drop_receipt()
     recording.add_event("reread", KEY[1], 1, 200, "other")
     assert recording.find_violated_checks() == {"P3 reread differs"}
+
+
+def test_no_evidence_is_accepted_if_a_pole_had_no_upload():
+    recording = Recording()
+    recording.abstain_despite_uploads(3)
+    assert "abstain for no_evidence despite uploads" not in recording.find_violated_checks()
 
 
 def test_added_intersection_is_expected_from_its_first_frame():
