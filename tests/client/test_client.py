@@ -109,6 +109,45 @@ def test_both_streams_yield_the_same_result(binary):
     assert run_against_replicas([[1]], receive_result) == parse_result(render_line(1))
 
 
+@pytest.mark.parametrize("live_replica_count", [1, 2])
+def test_route_is_requested_again_only_without_two_live_replicas(monkeypatch, live_replica_count):
+    requests, get_route = [], ScriptedReplica.get_route
+
+    async def record_request(replica, request):
+        requests.append(request)
+        return await get_route(replica, request)
+
+    async def subscribe_with_failed_replica(client, urls):
+        attempts = asyncio.Queue()
+        async with await asyncio.start_server(
+            lambda _, writer: attempts.put_nowait(writer.close()), "127.0.0.1"
+        ) as failed:
+            urls.append(f"http://127.0.0.1:{failed.sockets[0].getsockname()[1]}")
+            async with aclosing(client.subscribe(0)) as stream, asyncio.timeout(30):
+                await anext(stream)
+                for _ in range(5):
+                    await attempts.get()
+
+    monkeypatch.setattr(ScriptedReplica, "get_route", record_request)
+    run_against_replicas([[1]] * live_replica_count, subscribe_with_failed_replica)
+    assert (len(requests) == 1) == (live_replica_count == 2)
+
+
+def test_unreachable_replica_is_replaced_by_a_new_route(monkeypatch):
+    async def replace_third_replica(client, urls):
+        async with await asyncio.start_server(
+            lambda _, writer: writer.close(), "127.0.0.1"
+        ) as failed:
+            new_url, urls[2] = urls[2], f"http://127.0.0.1:{failed.sockets[0].getsockname()[1]}"
+            async with aclosing(client.subscribe(0)) as stream, asyncio.timeout(30):
+                results = (event.frame async for event in stream if isinstance(event, Result))
+                first_frame, urls[2] = await anext(results), new_url
+                return first_frame, await anext(results)
+
+    monkeypatch.setattr("polefuse.client.subscription._ROUTE_LIFETIME_RANGE_S", (0.6, 0.6))
+    assert run_against_replicas([[1], [1], [2]], replace_third_replica) == (1, 2)
+
+
 def test_client_does_not_load_numba():
     script = "import sys, polefuse.client; sys.exit('numba' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", script]).returncode == 0

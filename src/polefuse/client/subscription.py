@@ -2,12 +2,19 @@
 
 import asyncio
 import contextlib
+import math
+import random
 import time
 from typing import Final
 
 import msgspec
 
-from polefuse.client.connection import TRANSIENT_ERRORS, Connection, RequestError
+from polefuse.client.connection import (
+    TRANSIENT_ERRORS,
+    Connection,
+    RequestError,
+    ServiceUnavailableError,
+)
 from polefuse.client.event_stream import StreamFormat
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, SECOND_NS
 from polefuse.results.schema import Result
@@ -16,6 +23,9 @@ _DEADLINE_S: Final = DEADLINE_NS / SECOND_NS
 # Two consecutive on-time outcomes are never further apart.
 _SILENCE_TIMEOUT_S: Final = FRAME_PERIOD_S + _DEADLINE_S
 _RECONNECT_INTERVAL_S: Final = 0.5
+# How long one unreachable replica is retried before the others are asked whether it was replaced.
+_ROUTE_LIFETIME_RANGE_S: Final = (5.0, 10.0)
+_MIN_OPEN_STREAM_COUNT: Final = 2
 # A consumer that is further behind skips to newer frames.
 _MAX_PENDING_COUNT: Final = 5
 
@@ -47,6 +57,7 @@ class Subscription:
         self._last_outcome_s = time.monotonic()
         self._changed = asyncio.Event()
         self._streams: dict[str, asyncio.Task[None]] = {}
+        self._open_urls: set[str] = set()
         self._supervisor = asyncio.create_task(self._maintain_streams())
         self._supervisor.add_done_callback(lambda _: self._changed.set())
 
@@ -107,16 +118,37 @@ class Subscription:
             return
         self._streams = {url: stream for url, stream in self._streams.items() if not stream.done()}
         for url in set(urls) - self._streams.keys():
-            self._streams[url] = asyncio.create_task(self._read_stream(url))
+            self._streams[url] = asyncio.create_task(self._follow_replica(url))
+
+    async def _follow_replica(self, base_url: str) -> None:
+        """Read and reopen the stream of base_url, and return when the route may have changed.
+
+        The failure of one node causes few route requests, since they would load the survivors.
+        """
+        expiry_s = math.inf
+        while time.monotonic() < expiry_s:
+            try:
+                await self._read_stream(base_url)
+            except (RequestError, ServiceUnavailableError):
+                return
+            except TRANSIENT_ERRORS:
+                pass
+            if expiry_s == math.inf:
+                expiry_s = time.monotonic() + random.uniform(*_ROUTE_LIFETIME_RANGE_S)
+            await asyncio.sleep(_RECONNECT_INTERVAL_S)
+            if len(self._open_urls) < _MIN_OPEN_STREAM_COUNT:
+                return
 
     async def _read_stream(self, base_url: str) -> None:
         url = f"{base_url}/v1/intersections/{self._intersection}/results"
-        with contextlib.suppress(RequestError, *TRANSIENT_ERRORS):
-            async with self._connection.open_stream(
-                url, {"Accept": self._format.media_type}
-            ) as content:
+        headers = {"Accept": self._format.media_type}
+        async with self._connection.open_stream(url, headers) as content:
+            self._open_urls.add(base_url)
+            try:
                 async for frame, data in self._format.iterate_results(content):
                     self._add_outcome(frame, data)
+            finally:
+                self._open_urls.remove(base_url)
 
     def _add_outcome(self, frame: int, data: bytes) -> None:
         if frame in self._pending or frame < (self._next_frame or 0):

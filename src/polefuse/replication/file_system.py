@@ -61,13 +61,13 @@ class LocalFileSystem:
 
     def get_size(self, name: str) -> int:
         try:
-            return (self._directory / name).stat().st_size
+            return os.stat(self._get_path(name)).st_size  # noqa: PTH116
         except FileNotFoundError:
             return 0
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         try:
-            descriptor = os.open(f"{self._directory}/{name}", os.O_RDONLY)
+            descriptor = os.open(self._get_path(name), os.O_RDONLY)
         except FileNotFoundError:
             return b""
         try:
@@ -83,7 +83,7 @@ class LocalFileSystem:
     def overwrite(self, name: str, offset: int, data: bytes) -> None:
         if (descriptor := self._synchronous_descriptors.get(name)) is None:
             flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
-            descriptor = os.open(self._directory / name, flags, 0o600)
+            descriptor = os.open(self._get_path(name), flags, 0o600)
             self._synchronous_descriptors[name] = descriptor
         byte_count = os.pwrite(descriptor, data, offset)
         while byte_count < len(data):
@@ -106,6 +106,10 @@ class LocalFileSystem:
         self.close(name)
         (self._directory / name).unlink(missing_ok=True)
 
+    def _get_path(self, name: str) -> str:
+        # pathlib interns name, and that regularly rebuilds the 4 MB table of interned strings.
+        return f"{self._directory}/{name}"
+
     def _sync_entry(self, name: str) -> None:
         sync_directory(self._directory)
         self._linked_names.add(name)
@@ -113,7 +117,7 @@ class LocalFileSystem:
     def _get_descriptor(self, name: str) -> int:
         if name not in self._descriptors:
             flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT
-            self._descriptors[name] = os.open(self._directory / name, flags, 0o600)
+            self._descriptors[name] = os.open(self._get_path(name), flags, 0o600)
         return self._descriptors[name]
 
 

@@ -22,6 +22,8 @@ def load_tls_contexts(directory: SiteDirectory, node: Node) -> TlsContexts:
     api = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     peer_server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     peer_client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    # Neither peers nor the client library resume sessions, and tickets take up to a millisecond.
+    api.num_tickets = peer_server.num_tickets = 0
     try:
         for context in (api, peer_server, peer_client):
             context.load_cert_chain(certificate_path)

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import select
 import socket
 import ssl
+import time
 from typing import Final
 
 from aiohttp import web
@@ -13,8 +15,22 @@ from polefuse.server.logs import log_warning
 _BACKLOG: Final = 4096
 _KEEPALIVE_TIMEOUT_S: Final = 300.0
 _ACCEPT_RETRY_INTERVAL_S: Final = 0.1
-# A TLS handshake takes about a millisecond, and subscribers reconnect in their hundreds at once.
+# Subscribers reconnect in their hundreds at once, and a TLS handshake takes 0.4 to 4 ms, depending
+# on the system's key exchange. The next one waits for a multiple of the CPU time in this interval.
 _HANDSHAKE_INTERVAL_S: Final = 0.002
+_HANDSHAKE_PAUSE_FACTOR: Final = 2
+
+
+def _is_closed_by_client(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
+
+
+async def _wait_after_handshake() -> None:
+    start_s = time.thread_time()
+    await asyncio.sleep(_HANDSHAKE_INTERVAL_S)
+    await asyncio.sleep(_HANDSHAKE_PAUSE_FACTOR * (time.thread_time() - start_s))
 
 
 async def serve_application(
@@ -46,5 +62,9 @@ async def serve_application(
                 log_warning("accept_failed", error=error)
                 await asyncio.sleep(_ACCEPT_RETRY_INTERVAL_S)
                 continue
+            if tls and _is_closed_by_client(connection):
+                # Handshakes for clients that timed out would keep a long backlog from draining.
+                connection.close()
+                continue
             handshakes.create_task(start_connection(connection))
-            await asyncio.sleep(_HANDSHAKE_INTERVAL_S if tls else 0)
+            await (_wait_after_handshake() if tls else asyncio.sleep(0))
