@@ -27,14 +27,17 @@ def compute_retained_id_fraction(before, after):
     return np.isin(confident_ids, after.objects.object_ids).mean()
 
 
+@pytest.mark.parametrize("routing", ["pair", "spread"])
 @pytest.mark.parametrize("offset_frames", [0.1, 0.3, 0.5, 0.9])
-def test_standby_publishes_every_frame_with_its_own_tokens_and_object_ids(offset_frames):
-    cluster = start_cluster()
+def test_standby_publishes_every_frame_with_its_own_tokens_and_object_ids(offset_frames, routing):
+    cluster = start_cluster(routing=routing)
     before = cluster.run_frames(1 + offset_frames)[-1]
     del cluster.replicas[dead_node := cluster.owner_node]
     outcomes = cluster.run_frames(8)
     assert_fresh_results(cluster, outcomes)
     assert compute_retained_id_fraction(before, outcomes[2]) > 0.9
+    # Only the dead node's share of the uploads is lost.
+    assert min(len(list_fused_poles([item])) for item in outcomes) >= 4 + (routing == "spread")
     assert dead_node not in cluster.get_status().receivers
     assert len(list_fused_poles(outcomes[-1:])) == 8
     assert not list_overruns(cluster)
@@ -79,6 +82,7 @@ def test_sector_recovers_when_primary_loses_its_poles(routing, max_abstain_count
     assert sum(outcome.abstain_reasons.any() for outcome in outcomes) <= max_abstain_count
     assert len(list_fused_poles(outcomes[-1:])) == 8
     assert routing != "owner" or cluster.owner_node != primary
+    assert filter_name == "filter_downlink" or primary not in cluster.get_status().receivers
 
 
 @pytest.mark.parametrize("kill_offset_frames", [1, 2, 5])
@@ -183,8 +187,8 @@ def test_lower_budget_applies_from_its_epoch():
 
 
 # With two receivers, the third member gets only a hello every 6 s.
-@pytest.mark.parametrize(("routing", "frame_count"), [("spread", 10), ("pair", 60)])
-def test_poles_learn_replacement_replica_from_the_service(routing, frame_count):
+@pytest.mark.parametrize(("routing", "hello_frames"), [("spread", 0), ("pair", 50)])
+def test_poles_learn_replacement_replica_from_the_service(routing, hello_frames):
     cluster = start_cluster(routing=routing)
     old_primary, *others = cluster.settings.sector.replicas
     cluster.change_sector(replicas=(Replica(3, 0), *others))
@@ -192,11 +196,12 @@ def test_poles_learn_replacement_replica_from_the_service(routing, frame_count):
     outcomes = cluster.run_frames(70)
     del cluster.replicas[old_primary.node]
     cluster.uplink.clear()
-    assert_fresh_results(cluster, outcomes + cluster.run_frames(frame_count))
-    assert cluster.count_drops(*DropReason) == 0
+    assert_fresh_results(cluster, outcomes + cluster.run_frames(10))
     assert cluster.owner_node == 3
-    assert {item.node for item in cluster.uplink} == set(cluster.settings.members)
     assert all(agent.replicas == cluster.settings.addresses for agent in cluster.agents.values())
+    assert_fresh_results(cluster, cluster.run_frames(hello_frames))
+    assert cluster.count_drops(*DropReason) == 0
+    assert {item.node for item in cluster.uplink} == set(cluster.settings.members)
 
 
 def test_frame_waits_for_the_first_sector_wide_delay_spike():
