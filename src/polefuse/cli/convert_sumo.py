@@ -73,7 +73,7 @@ def _convert_files(
     return f"Converted {end_s:g} s of traffic at {len(intersections)} intersections."
 
 
-def command(
+def run_command(
     network_path: Annotated[Path, typer.Argument(metavar="NETWORK", help="SUMO .net.xml file.")],
     fcd_path: Annotated[Path, typer.Argument(metavar="FCD", help="FCD export, .xml or .xml.gz.")],
     output_directory: Annotated[

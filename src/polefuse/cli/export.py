@@ -20,7 +20,7 @@ from polefuse.client.export import WRITERS_BY_SUFFIX
 from polefuse.errors import InputError
 
 
-def command(
+def run_command(
     intersection: IntersectionArgument,
     output_path: Annotated[
         Path, typer.Argument(metavar="OUTPUT", help="New .parquet or .jsonl file.")

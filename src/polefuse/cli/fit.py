@@ -66,7 +66,7 @@ def _build_quality_table(qualities: list[RateQuality], token_count: int) -> Tabl
     return table
 
 
-def command(
+def run_command(
     label_paths: Annotated[
         list[Path], typer.Argument(metavar="LABELS...", help="Parquet files of tokens and labels.")
     ],

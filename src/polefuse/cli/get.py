@@ -16,7 +16,7 @@ from polefuse.cli.client_options import (
 )
 
 
-def command(
+def run_command(
     intersection: IntersectionArgument,
     frame: Annotated[str, typer.Argument(help=FRAME_HELP)],
     site_directory: SiteOption = Path(),

@@ -35,7 +35,7 @@ def _estimate_disk_bytes(site: Site) -> Counter[int]:
     return disk_bytes
 
 
-def command(
+def run_command(
     poles: Annotated[
         Path,
         typer.Argument(help="CSV with name, intersection, sector, latitude, longitude, heading."),

@@ -10,7 +10,7 @@ import typer
 from polefuse import __version__
 from polefuse.errors import InputError
 
-# Subcommand NAME is the function or Typer group `command` of the module polefuse.cli.NAME.
+# Subcommand NAME is the function `run_command` or the Typer group `command` of polefuse.cli.NAME.
 COMMAND_SUMMARIES = {
     "run": "Play a scenario on a local cluster and print the report.",
     "up": "Run a local cluster with simulated poles until interrupted.",
@@ -62,11 +62,11 @@ def build_application(invoked_name: str | None) -> typer.Typer:
         if name != invoked_name:
             application.command(name, help=summary)(lambda: None)
             continue
-        command = importlib.import_module(f"polefuse.cli.{name.replace('-', '_')}").command
-        if isinstance(command, typer.Typer):
-            application.add_typer(command, name=name, help=summary)
+        module = importlib.import_module(f"polefuse.cli.{name.replace('-', '_')}")
+        if hasattr(module, "run_command"):
+            application.command(name)(module.run_command)
         else:
-            application.command(name)(command)
+            application.add_typer(module.command, name=name, help=summary)
     return application
 
 

@@ -16,7 +16,7 @@ from polefuse.errors import InputError
 _MAX_INTERSECTION_COUNT = 100
 
 
-def command(
+def run_command(
     intersection_ids: Annotated[
         list[int], typer.Argument(metavar="INTERSECTION...", help="Intersection IDs.")
     ],

@@ -9,7 +9,7 @@ from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption,
 from polefuse.cli.extras import require_extra
 
 
-def command(
+def run_command(
     controller_file: Annotated[
         Path, typer.Argument(help="TOML file with the controller and its zones.")
     ],

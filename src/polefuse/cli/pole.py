@@ -34,7 +34,7 @@ def load_encoder(reference: str) -> Encoder:
     return cast(Encoder, value)
 
 
-def command(
+def run_command(
     pole_file: Annotated[Path, typer.Argument(help="The pole's key file, from `polefuse init`.")],
     encoder: Annotated[
         str,

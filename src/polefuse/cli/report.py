@@ -9,7 +9,7 @@ from polefuse.evaluation.directory import evaluate_directory
 from polefuse.evaluation.text_report import print_report
 
 
-def command(
+def run_command(
     output_directory: Annotated[
         Path, typer.Argument(metavar="DIR", help="Directory that holds records/ or summaries/.")
     ],

@@ -26,7 +26,7 @@ class Clock(StrEnum):
     VIRTUAL = "virtual"
 
 
-def command(
+def run_command(
     source: ScenarioArgument = None,
     output: OutputOption = None,
     clock: Annotated[
@@ -50,4 +50,4 @@ def command(
                     run.play_scenario(progress)
             progress.close()
             progress.print_message(f"Writing report.json and report.html to {output_directory}")
-            report.command(output_directory)
+            report.run_command(output_directory)

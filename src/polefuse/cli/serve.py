@@ -9,7 +9,7 @@ from polefuse.errors import InputError
 from polefuse.server.supervisor import run_node
 
 
-def command(
+def run_command(
     node: Annotated[str, typer.Option(help="Name or ID of this node in the site file.")],
     data: Annotated[Path, typer.Option(help="Directory for this node's saved results.")],
     site: Annotated[

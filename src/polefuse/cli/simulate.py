@@ -73,7 +73,7 @@ def generate_load(
         with open_output_directory(output, scenario) as output_directory:
             run_load(scenario, bundle, directory, sectors, start_time, output_directory, progress)
             progress.close()
-            report.command(output_directory)
+            report.run_command(output_directory)
 
 
 def _parse_shard(shard: str, sector_count: int) -> range:

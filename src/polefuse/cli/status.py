@@ -47,7 +47,7 @@ def _print_summary(summary: SiteSummary) -> None:
     console.print(tables[0], "", tables[1], "", *lines, sep="\n")
 
 
-def command(
+def run_command(
     site_directory: SiteOption = Path(),
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:

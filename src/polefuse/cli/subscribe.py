@@ -40,7 +40,7 @@ async def _print_events(
             was_unavailable = isinstance(event, Unavailable)
 
 
-def command(
+def run_command(
     intersection: IntersectionArgument,
     start: Annotated[
         str | None, typer.Option("--from", help=f"Replay from here without a gap. {FRAME_HELP}")

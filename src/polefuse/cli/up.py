@@ -17,7 +17,7 @@ from polefuse.simulation.real.launcher import run_real
 from polefuse.simulation.scenario_file import load_scenario
 
 
-def command(
+def run_command(
     source: ScenarioArgument = None, output: OutputOption = None, overrides: OverridesOption = None
 ) -> None:
     """Run a local cluster with simulated poles until SIGINT or SIGTERM, without records.

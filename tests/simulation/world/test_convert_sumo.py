@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from polefuse.cli.convert_sumo import command
+from polefuse.cli.convert_sumo import run_command
 from polefuse.errors import InputError
 from polefuse.simulation.scenario_file import load_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
@@ -36,7 +36,7 @@ def convert_documents(directory, network=NETWORK, fcd=FCD):
     (directory / "types.xml").write_text(TYPES)
     (directory / "fcd.gz").write_bytes(gzip.compress(fcd.encode()))
     output_directory = directory / "output"
-    command(
+    run_command(
         directory / "net.xml", directory / "fcd.gz", output_directory, [directory / "types.xml"]
     )
     return output_directory
