@@ -75,7 +75,7 @@ def test_results_list_exactly_the_tokens_of_their_poles_and_objects(sector):
             assert listed.tolist() == np.flatnonzero(is_listed).tolist()
 
 
-@pytest.mark.parametrize("own_frame_count", [0, 20, 58, 61])
+@pytest.mark.parametrize("own_frame_count", [0, 20, 58, 60])
 def test_new_owner_keeps_ids_and_accuracy(sector, own_frame_count):
     layout, batches, frames = sector
     results = fuse_batches(SectorFusion(layout, BUNDLE), batches[:70])
@@ -152,13 +152,12 @@ def test_frozen_pole_with_few_coarse_dense_tokens_is_detected_within_three_frame
     assert np.flatnonzero(fusion.pole_health.is_frozen).tolist() == [0]
 
 
-def test_frame_fused_again_after_seeding_is_not_a_frozen_view(sector):
+def test_seeding_from_before_the_newest_frame_is_refused(sector):
     layout, batches, _ = sector
     fusion = SectorFusion(layout, BUNDLE)
     results = fuse_batches(fusion, batches[:10])
-    fusion.seed_slots(batches[8][0], results[8].objects)
-    fusion.fuse_frame(*batches[9])
-    assert not fusion.pole_health.is_frozen.any()
+    with pytest.raises(ValueError, match="before newest_frame"):
+        fusion.seed_slots(batches[8][0], results[8].objects)
 
 
 def test_hazard_forecast_ranks_future_members_above_other_slots(sector):

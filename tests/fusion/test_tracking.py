@@ -4,10 +4,12 @@ import math
 
 import pytest
 
-from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN, RADAR
+from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN, RADAR, TOKENS_PER_POLE
+from polefuse.fusion.grid import MAX_NEIGHBOURS
 from polefuse.fusion.interface import NO_SLOT
+from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD, HazardKind
-from tests.fusion.scenes import FIRST_FRAME, Actor, Scene
+from tests.fusion.scenes import BUNDLE, FIRST_FRAME, Actor, Scene
 
 
 @pytest.mark.parametrize("stride", [1, 4])
@@ -36,6 +38,17 @@ def test_object_that_every_pole_misses_is_withdrawn():
     assert not len(scene.advance_frames(40, [], scene.create_coverage(1)).objects.scores)
 
 
+def fuse_camera_frame(scene, objectness, has_heading=True, is_detected=True):
+    """Return the objects of a frame in which only the camera of pole 0 detects the actors."""
+    pole_rows, indices, measurements = scene.measure_actors([0] * is_detected)
+    measurements.modalities[:, RADAR] = False
+    measurements.radial_speed_variance_m2_s2[:] = math.inf
+    measurements.heading_variance_rad2[:] += 0 if has_heading else math.inf
+    measurements.objectness_log_ratio[:] = objectness
+    batch = FIRST_FRAME + scene.step, pole_rows, indices, measurements
+    return scene.fusion.fuse_frame(*batch, scene.create_coverage(1)).objects
+
+
 @pytest.mark.parametrize("class_index", range(CLASS_COUNT))
 @pytest.mark.parametrize("has_heading", [False, True])
 @pytest.mark.parametrize(("objectness", "is_real"), [(6.0, True), (-1.0, False)])
@@ -44,18 +57,35 @@ def test_objectness_decides_a_stationary_candidate_of_one_camera(
 ):
     scene = Scene([Actor(2 + 2j, class_index=class_index)])
     for scene.step in range(100):
-        pole_rows, indices, measurements = scene.measure_actors([0])
-        measurements.modalities[:, RADAR] = False
-        measurements.radial_speed_variance_m2_s2[:] = math.inf
-        measurements.heading_variance_rad2[:] += 0 if has_heading else math.inf
-        measurements.objectness_log_ratio[:] = objectness
-        batch = FIRST_FRAME + scene.step, pole_rows, indices, measurements
-        objects = scene.fusion.fuse_frame(*batch, scene.create_coverage(1)).objects
+        objects = fuse_camera_frame(scene, objectness, has_heading)
         if scene.step >= 15:
             is_confirmed = objects.scores > 0.5
             assert objects.class_indices[is_confirmed].tolist() == [class_index] * is_real
             assert (abs(objects.position_xy_m[is_confirmed] - 2) < 0.7).all()
     assert not len(scene.advance_frames(20, [], scene.create_coverage(1)).objects.scores)
+
+
+@pytest.mark.parametrize(("objectness", "expected_count"), [(0.7, 1), (-0.7, 0)])
+def test_weak_objectness_decides_a_pedestrian_after_20_s_and_a_takeover(objectness, expected_count):
+    scene = Scene([Actor(2 + 2j, class_index=PEDESTRIAN)])
+    for scene.step in range(200):
+        objects = fuse_camera_frame(scene, objectness, is_detected=scene.step % 40 >= 4)
+    assert (objects.scores > 0.5).sum() == expected_count
+    scene.fusion = SectorFusion(scene.layout, BUNDLE)
+    scene.fusion.seed_slots(FIRST_FRAME + scene.step, objects)
+    for scene.step in range(200, 300):
+        assert (fuse_camera_frame(scene, objectness).scores > 0.5).sum() == expected_count
+
+
+def test_crowd_larger_than_the_neighbour_list_is_tracked_without_duplicates():
+    positions = [0.75 * complex(*divmod(index, 8)) for index in range(TOKENS_PER_POLE)]
+    scene = Scene([Actor(position, class_index=PEDESTRIAN) for position in positions])
+    for scene.step in range(50):
+        pole_rows, indices, measurements = scene.measure_actors(range(4))
+        measurements.position_covariance_m2[:] = 0.6, 0, 0.6
+        fused = scene.fusion.fuse_frame(FIRST_FRAME + scene.step, pole_rows, indices, measurements)
+    assert (fused.objects.scores > 0.5).sum() == pytest.approx(len(positions), abs=2)
+    assert len(positions) > MAX_NEIGHBOURS
 
 
 def test_slots_expire_during_a_long_gap():

@@ -9,7 +9,7 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.evaluation.matching import UNMATCHED, match_predictions
 from polefuse.fusion.pair_features import FORECAST_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
-from polefuse.fusion.slots import ERROR_COUNT, HEADING, VX, VY, X, Y, view_as_matrix
+from polefuse.fusion.slots import ERROR_COUNT, HEADING, VX, VY, X, Y
 from tools.fit_fusion.episodes import Episode
 from tools.fit_fusion.traffic import Columns
 
@@ -40,6 +40,11 @@ class Examples(NamedTuple):
     labels: np.ndarray  # [slot row] of LABEL_DTYPE
     pair_features: np.ndarray  # [pair] of PAIR_FEATURE_DTYPE
     pair_labels: np.ndarray  # [pair, PAIR_OUTPUT_COUNT]
+
+
+def view_as_matrix(records: np.ndarray) -> np.ndarray:
+    """Return records whose fields are all float32 as [record, value], without a copy."""
+    return records.view(np.float32).reshape(len(records), records.itemsize // 4)
 
 
 def _convert_truth(episode: Episode, frame: int, origin_xy_m: np.ndarray) -> Columns:

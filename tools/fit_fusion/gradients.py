@@ -9,8 +9,8 @@ from polefuse.fusion.slots import (
     OUTPUT_DTYPE,
     SPEED_ACROSS_ERROR,
     SPEED_ALONG_ERROR,
-    view_as_matrix,
 )
+from tools.fit_fusion.examples import view_as_matrix
 
 MOTION_LOSS_WEIGHT = 0.1
 # Errors below these do not matter, and must not dominate the likelihood. In m, m/s and rad.

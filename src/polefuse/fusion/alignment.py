@@ -122,7 +122,7 @@ def _collect_votes(table: SlotTable, grid: SlotGrid, pole: Record, tokens: Recor
 
 
 @internal_kernel
-def _forget_pole(table: SlotTable, pole_row: int) -> None:
+def _unlink_pole(table: SlotTable, pole_row: int) -> None:
     """Remove a pole's links, and the slots that no other pole supports."""
     for index in range(table.counters[0].slot_limit):
         slot, links = table.slots[index], table.links[index * MAX_LINKS :]
@@ -213,4 +213,4 @@ def align_poles(
         pole.heading_error_rad += pole.best_rotation_rad
         pole.rotation_information = 0.0
         _scale_votes(pole, 0.0)
-        _forget_pole(table, convert_to_int32(pole_row))
+        _unlink_pole(table, convert_to_int32(pole_row))

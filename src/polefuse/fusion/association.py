@@ -151,7 +151,7 @@ def _link_token(table: SlotTable, token: Record, token_row: int, pair: Record) -
 
 
 @internal_kernel
-def _explain_token(table: SlotTable, grid: SlotGrid, token: Record) -> None:
+def _assign_unmatched_token(table: SlotTable, grid: SlotGrid, token: Record) -> None:
     """Treat an unassigned token as a repeated view of a long vehicle, or start a slot for it."""
     slots, counters, best_odds = table.slots, table.counters[0], MIN_PAIR_ODDS
     for neighbour in range(_find_slots(grid, token)):
@@ -205,7 +205,7 @@ def _fuse_pole(
     _fuse_rows(table, tokens, pole.token_start, pole.token_end, pairs)
     for row in range(pole.token_start, pole.token_end):
         if tokens[row].slot_index == NO_SLOT:
-            _explain_token(table, grid, tokens[row])
+            _assign_unmatched_token(table, grid, tokens[row])
             _fuse_rows(table, tokens, row, row + 1, pairs)
 
 

@@ -16,6 +16,7 @@ from polefuse.fusion.geometry import (
     rotate_vector,
     wrap_angle,
 )
+from polefuse.fusion.misses import MAX_AGE_FRAMES
 from polefuse.fusion.networks import MEMORY_WIDTH, OUTPUT_COUNT, Networks, apply_slot_network
 from polefuse.fusion.slots import (
     ACROSS_ERROR,
@@ -33,6 +34,7 @@ from polefuse.fusion.slots import (
     SlotTable,
     X,
     Y,
+    count_frames,
 )
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
@@ -53,6 +55,11 @@ REST_BASE_LOG_ODDS: Final = -4.0
 MAX_LOG_SIGMA_RATIO: Final = 3.0
 # The existence floor is 0.5 at this mean objectness, where 1 token in 290 is false.
 _CERTAIN_OBJECTNESS: Final = 4.0
+# False candidates are short-lived. That objectness falls to 0 over this many frames, starting at
+# the age where the network's input saturates.
+_PERSISTENCE_FRAMES: Final = 120
+_MAX_MARGIN: Final = 2.0
+_CONFIRMED_SCORE: Final = 0.5
 # About 1.5 s of one pole's tokens. Duplicates of other slots rarely live that long.
 _MIN_EVIDENCE_WEIGHT: Final = 4.0
 # Log-odds per unit of mean objectness, silence and proximity to a stronger slot.
@@ -121,13 +128,18 @@ def _estimate_motion(slot: Block, baseline: Block, output: Block) -> None:
 
 @internal_kernel
 def _compute_existence_floor(slot: Block, features: Block) -> Vector:
-    """Return the least log-odds of a slot whose tokens the head considers certainly real.
+    """Return the least log-odds of existence that the slot's objectness and lifetime imply.
 
     The network takes a stationary candidate that one sensor of one pole sees for clutter. That is
-    wrong for an encoder that makes almost no false candidates.
+    wrong for an encoder that makes almost no false candidates, and for a long-lived candidate.
     """
     weight = slot.camera_weight + slot.radar_weight + slot.dual_weight
-    margin = slot.objectness_evidence / max(weight, _MIN_EVIDENCE_WEIGHT) - _CERTAIN_OBJECTNESS
+    objectness = slot.objectness_evidence / max(weight, _MIN_EVIDENCE_WEIGHT)
+    excess_frames = max(count_frames(slot.birth_frame, slot.alive_frame) - MAX_AGE_FRAMES, 0)
+    required_objectness = _CERTAIN_OBJECTNESS * max(1 - excess_frames / _PERSISTENCE_FRAMES, 0.0)
+    # A seeded slot's lifetime is unknown, so the previous owner's confirmation replaces it.
+    required_objectness *= slot.seed_score < _CONFIRMED_SCORE
+    margin = min(objectness - required_objectness, _MAX_MARGIN)
     # Two slots that one pole sees at the same time are not duplicates.
     proximity = features.context.stronger_proximity * (features.context.shared_pole_count == 0)
     proximity += features.context.body_overlap
@@ -162,10 +174,8 @@ def estimate_slots(
     """
     for start in range(0, len(slot_indices), LANE_COUNT):
         indices = gather_vector(slot_indices, get_block_rows(start, len(slot_indices)))
-        slot, memory = (
-            load_records(table.slots, indices),
-            load_rows(memories, indices, MEMORY_WIDTH),
-        )
+        slot = load_records(table.slots, indices)
+        memory = load_rows(memories, indices, MEMORY_WIDTH)
         features, baseline = allocate_records(FEATURE_DTYPE), allocate_records(BASELINE_DTYPE)
         features.context = load_records(contexts, indices)
         describe_slots(features, baseline, slot, table.counters[0].frame, table.parameters[0])

@@ -76,8 +76,6 @@ def detect_frozen_pole(pole: Record, tokens: RecordArray, history: RecordArray, 
     """Update the pole's is_frozen from its tokens of this frame."""
     for token in tokens:
         previous = history[token.pole_row, token.index]
-        if previous.frame >= frame:  # fused again after seed_slots
-            continue
         evidence = _test_repetition(token, previous, pole.has_dense_codes)
         # A token that was last sent before the pole froze differs, although it is frozen now.
         if not pole.is_frozen or previous.frame >= pole.live_frame:

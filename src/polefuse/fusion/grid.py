@@ -13,6 +13,8 @@ from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 # Objects are tracked before they enter a result, so that they enter it confirmed.
 TRACKED_RADIUS_M: Final = 50.0
 MAX_NEIGHBOURS: Final = 48
+_RADIUS_REDUCTION: Final = 0.75
+_MIN_RADIUS_M: Final = 0.1
 _CHUNK_SIZE: Final = 3 * LANE_COUNT  # one bit per entry fits an int64
 _NO_CHUNK: Final = -1
 _CHUNK_DTYPE: Final = np.dtype(
@@ -83,10 +85,10 @@ def _match_entries(
 
 
 @internal_kernel
-def find_neighbours(
+def _list_matches(
     grid: SlotGrid, x_m: float, y_m: float, radius_m: float, min_existence: float
 ) -> int:
-    """Write the slots within radius_m that reach min_existence to grid.neighbours; count them."""
+    """Write the first MAX_NEIGHBOURS matching slots to grid.neighbours, and count them."""
     count, list_count = 0, grid.centres_xy_m.shape[1]
     for start in range(0, list_count, LANE_COUNT):
         offset_x = load_vector(grid.centres_xy_m, start) - x_m
@@ -104,3 +106,18 @@ def find_neighbours(
                     count += 1
                 chunk_index = chunk.next
     return count
+
+
+@internal_kernel
+def find_neighbours(
+    grid: SlotGrid, x_m: float, y_m: float, radius_m: float, min_existence: float
+) -> int:
+    """Write the slots within radius_m that reach min_existence to grid.neighbours; count them.
+
+    If they do not fit, radius_m is reduced, so that the nearest slots are always listed.
+    """
+    while True:
+        count = _list_matches(grid, x_m, y_m, radius_m, min_existence)
+        radius_m *= _RADIUS_REDUCTION
+        if count < MAX_NEIGHBOURS or radius_m < _MIN_RADIUS_M:
+            return count

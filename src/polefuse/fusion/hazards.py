@@ -97,11 +97,8 @@ def _list_reachable_pairs(
             while matches and count < len(pairs):
                 pair, other_index = pairs[count], members[start + find_lowest_bit(matches)]
                 matches &= matches - 1
-                pair.intersection_row, pair.vehicle_index, pair.other_index = (
-                    row,
-                    index,
-                    other_index,
-                )
+                pair.intersection_row = row
+                pair.vehicle_index, pair.other_index = index, other_index
                 other_rank = _rank_vehicle(slots[other_index].estimate)
                 count += (other_rank < rank) | (other_rank == rank) & (other_index < index)
     return count

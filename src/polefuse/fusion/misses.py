@@ -20,6 +20,9 @@ _PREFETCH_DISTANCE: Final = 8  # slots
 # A pole is assumed to give a candidate a new index after missing it for this many frames.
 _INDEX_RETENTION_FRAMES: Final = 6
 RECENT_FRAMES: Final = 10
+MAX_AGE_FRAMES: Final = 64  # as a network input
+# An older clutter slot survives a missed detection, so that a real object accumulates lifetime.
+_CLUTTER_LIFETIME_FRAMES: Final = 20
 # Nominal sensor fields. The network learns how much a miss inside each of them means.
 _NEAR_CAMERA_RANGE_M: Final = 45.0
 _FAR_CAMERA_RANGE_M: Final = 70.0
@@ -75,14 +78,15 @@ def _describe_links(
 def _check_clutter(
     table: SlotTable, slot_index: int, poles: RecordArray, coverage: Coverage
 ) -> None:
-    """Remove a clutter slot without a token if its poles report it as gone."""
+    """Remove a new clutter slot without a token if its poles report it as absent."""
     slot, frame, absent_count = table.slots[slot_index], table.counters[0].frame, 0.0
     for link_index in range(slot.link_count):
         link, row = get_link(table.links, slot_index, link_index), slot.link_pole_rows[link_index]
         is_alive, absence = read_coverage(coverage, poles[row], row, link.token_index)
         absent_count += absence
         slot.alive_frame = frame if is_alive else slot.alive_frame
-    slot.is_active = absent_count < 1 or slot.alive_frame == frame
+    is_long_lived = count_frames(slot.birth_frame, frame) > _CLUTTER_LIFETIME_FRAMES
+    slot.is_active = absent_count < 1 or slot.alive_frame == frame or is_long_lived
 
 
 @internal_kernel
@@ -116,16 +120,14 @@ def describe_misses(
     """
     prefetch_rows(coverage.absent_tokens, 0, len(poles))
     prefetch_rows(coverage.is_token_alive, 0, len(poles))
-    frame, count = (
-        table.counters[0].frame,
-        _select_awake_slots(table, poles, coverage, slot_indices),
-    )
+    frame = table.counters[0].frame
+    count = _select_awake_slots(table, poles, coverage, slot_indices)
     for index in range(table.counters[0].slot_limit):
         clear_record(contexts[index])
     for position in range(count):
         index = np.int64(slot_indices[position]).item()
         slot, context = table.slots[index], contexts[index]
-        context.age = math.sqrt(min(count_frames(slot.birth_frame, frame), 64)) / 4
+        context.age = math.sqrt(min(count_frames(slot.birth_frame, frame), MAX_AGE_FRAMES)) / 4
         context.pole_count = min(slot.link_count, 4) / 2
         _describe_links(context, table, index, poles, coverage)
         for column in range(own_pole_rows.shape[1]):

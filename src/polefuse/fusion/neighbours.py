@@ -6,10 +6,11 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import BUS, CLASS_COUNT, PEDESTRIAN
+from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_vector
 from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.pair_features import get_motor_probability
 from polefuse.fusion.slots import ENTRY, HEADING, NO_LINK, Record, RecordArray, SlotTable, X, Y
 from polefuse.jit import internal_kernel, kernel
 
@@ -23,15 +24,7 @@ _PARALLEL_SINE: Final = 0.25
 
 
 @internal_kernel
-def _get_vehicle_probability(slot: Record) -> float:
-    probability = 0.0
-    for index in range(BUS + 1):
-        probability += slot.estimate.class_probabilities[index]
-    return probability
-
-
-@internal_kernel
-def _get_strength(slot: Record, context: Record) -> float:
+def _rank_slot(slot: Record, context: Record) -> float:
     return float(slot.estimate.existence + context.recent_pole_count / 4 + context.age / 8)
 
 
@@ -47,7 +40,9 @@ def _measure_body_distance(slot: Record, other: Record) -> float:
 @internal_kernel
 def _is_duplicate_vehicle(slot: Record, other: Record) -> bool:
     """Return whether slot lies where no vehicle other than the stronger slot can be."""
-    probability = _get_vehicle_probability(slot) * _get_vehicle_probability(other)
+    probability: float = get_motor_probability(slot.estimate) * get_motor_probability(
+        other.estimate
+    )
     limit = _MAX_DUPLICATE_BODY_DISTANCE * math.sqrt(probability * other.estimate.existence)
     return probability > _MIN_DUPLICATE_PROBABILITY and _measure_body_distance(slot, other) < limit
 
@@ -105,7 +100,7 @@ def relate_slots(
                 continue
             distance_m2 = (other.state[X] - x_m) ** 2 + (other.state[Y] - y_m) ** 2
             proximity = 2 * _describe_neighbour(context, slot, other, distance_m2)
-            if _get_strength(other, contexts[other_index]) >= _get_strength(slot, context):
+            if _rank_slot(other, contexts[other_index]) >= _rank_slot(slot, context):
                 context.stronger_proximity = max(context.stronger_proximity, proximity)
                 slot.is_active &= not _is_duplicate_vehicle(slot, other)
             else:

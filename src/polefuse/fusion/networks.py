@@ -107,7 +107,7 @@ def _apply_layer(layer: Matrix, inputs: Block, floor: float, out: Block) -> None
 
 
 @internal_kernel
-def _squash_value(value: Vector) -> Vector:
+def _apply_sigmoid(value: Vector) -> Vector:
     """Return a sigmoid in (-1, 1) that is cheaper than tanh."""
     return value / math.sqrt(1 + value * value)
 
@@ -122,8 +122,8 @@ def apply_slot_network(networks: Networks, features: Block, memory: Block, outpu
         joined[HIDDEN_WIDTH + column] = memory[column]
     _apply_layer(networks.slot_memory, joined, -math.inf, activations)
     for column in range(MEMORY_WIDTH):
-        gate = 0.5 + 0.5 * _squash_value(activations[column])
-        candidate = _squash_value(activations[MEMORY_WIDTH + column])
+        gate = 0.5 + 0.5 * _apply_sigmoid(activations[column])
+        candidate = _apply_sigmoid(activations[MEMORY_WIDTH + column])
         memory[column] += gate * (candidate - memory[column])
         joined[HIDDEN_WIDTH + column] = memory[column]
     _apply_layer(networks.slot_hidden, joined, 0.0, activations)

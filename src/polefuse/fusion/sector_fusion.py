@@ -82,10 +82,8 @@ class SectorFusion:
     def __init__(
         self, layout: SectorLayout, bundle: ModelBundle, is_recorded: bool = False
     ) -> None:
-        intersection_count, token_count = (
-            layout.intersection_count,
-            layout.pole_count * TOKENS_PER_POLE,
-        )
+        intersection_count = layout.intersection_count
+        token_count = layout.pole_count * TOKENS_PER_POLE
         self.slot_count = SLOTS_PER_INTERSECTION * intersection_count + _SPARE_SLOT_COUNT
         self.newest_frame = -1
         self.pole_weights = np.ones(layout.pole_count, np.float32)
@@ -179,6 +177,8 @@ class SectorFusion:
 
         An outcome without objects, such as an abstain, leaves the slots unchanged.
         """
+        if frame < self.newest_frame:
+            raise ValueError(f"frame {frame} is before newest_frame {self.newest_frame}")
         if len(objects.offsets) != len(self._centres_xy_m) + 1:
             raise ValueError(
                 f"objects has {len(objects.offsets) - 1} intersections, "

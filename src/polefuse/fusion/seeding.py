@@ -80,10 +80,8 @@ def seed_objects(
                 slot.covariance[ENTRY[X + axis, X + axis]] = slot.rest_covariance_m2[2 * axis]
                 slot.state[VX + axis] = objects.velocity_xy_m_s[row, axis]
                 slot.covariance[ENTRY[VX + axis, VX + axis]] = _VELOCITY_VARIANCE
-            score, heading_rad = (
-                np.float64(objects.scores[row]),
-                np.float64(objects.heading_rad[row]),
-            )
+            score = np.float64(objects.scores[row]).item()
+            heading_rad = np.float64(objects.heading_rad[row]).item()
             _seed_evidence(slot, objects.class_indices[row], score, heading_rad)
             if slot.state[VX] ** 2 + slot.state[VY] ** 2 > _MAX_WALKING_SPEED_M_S**2:
                 for index in (AX, AY):

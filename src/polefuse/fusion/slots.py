@@ -220,8 +220,3 @@ def allocate_slot_table(slot_count: int, parameters: RecordArray) -> SlotTable:
 def count_frames(earlier_frame: Value, frame: int) -> Value:
     """Return the difference of two frames that are stored modulo 2 ** 32."""
     return convert_to_int32(frame - earlier_frame)
-
-
-def view_as_matrix(records: RecordArray) -> NDArray[np.float32]:
-    """Return records whose fields are all float32 as [record, value], without a copy."""
-    return records.view(np.float32).reshape(len(records), records.itemsize // 4)
