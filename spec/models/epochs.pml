@@ -246,7 +246,7 @@ proctype member(byte node) {
         self.reporting_nodes = 0
     )
     :: STEP(
-        /* Replica._receive_decided and Learner._build_decision, for a plan of the old budget */
+        /* CommitReceiver.receive_decided and Learner._build_decision, for a plan of the old budget */
         IS_RUNNING(node) && decided_round != NONE && self.history == NONE
         && (self.epoch_count >= rounds[decided_round].revision || !HAS(epochs_before_values)) ->
         printf("%c learns the tracked frame\n", NAME(node));

@@ -103,7 +103,7 @@ proctype member(byte node) {
         REACH(new_founding_wins, self.epoch == NEW_EPOCH && own.is_decided && other.voting_nodes)
     )
     :: STEP(
-        /* Replica._receive_decided */
+        /* CommitReceiver.receive_decided */
         self.epoch != NO_EPOCH && !self.has_decision
         && (own.is_decided || (other.is_decided && !HAS(first_value_same_epochs))) ->
         printf("%c learns a decision\n", NAME(node));

@@ -171,7 +171,7 @@ proctype learner(byte node, frame) {
         self.cached[frame] = NO_VALUE
     )
     :: atomic {
-        /* Replica._receive_commit, when the latest Accept that arrived has ballot */
+        /* CommitReceiver.receive_commit, when the latest Accept that arrived has ballot */
         MAY_LEARN ->
         select (ballot : 0 .. BALLOTS - 1);
         STEP(receive_commit(); ballot = 0)

@@ -23,9 +23,9 @@ from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate_schedule
 from tests.replication.scripted_schedules import (
     FAST_CLOCK,
-    FORGOTTEN_QUORUM,
     LOSSY_NETWORK,
     POWER_FAILURE_AFTER_CHECKPOINT,
+    QUORUM_WITH_LOST_DISK,
     build_bulk_replacement,
     build_fault,
     build_return_of_retired_members,
@@ -63,7 +63,7 @@ PLANTED_FAULTS = {
         "self._compute_clock_bound(summary)",
         "0",
         "check_agreement",
-        FORGOTTEN_QUORUM,
+        QUORUM_WITH_LOST_DISK,
     ),
     "two seals are enough": PlantedFault(
         Reconfigurer.request_seal,

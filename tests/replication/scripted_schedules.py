@@ -20,7 +20,7 @@ def build_change(at_s, members):
 
 
 def build_split_during_change(isolation_s):
-    """Nodes 0 and 1 replace node 2 with node 3; node 1 forgets that, and reaches only node 2."""
+    """Nodes 0 and 1 replace node 2 with node 3; node 1 loses its disk, and reaches only node 2."""
     links = [(0, 1), (0, 2), (3, 1), (3, 2)]
     faults = (
         build_fault(isolation_s, 4 - isolation_s, FaultKind.ISOLATE, 2),
@@ -50,7 +50,7 @@ def build_return_of_retired_members(split_s):
     return Schedule(0, tuple(faults), changes, is_single_fault=False, outcome_bytes=8000)
 
 
-FORGOTTEN_QUORUM = Schedule(
+QUORUM_WITH_LOST_DISK = Schedule(
     1,
     (
         build_fault(2, 2, FaultKind.ISOLATE, 2),

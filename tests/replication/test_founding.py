@@ -4,11 +4,11 @@ import itertools
 
 import pytest
 
-from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.constants import DEADLINE_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
-from polefuse.simulation.schedules.trace import FIRST_FRAME
+from polefuse.simulation.schedules.trace import FIRST_FRAME, get_capture_ns
 from tests.replication.scripted_schedules import (
     build_bulk_replacement,
     build_change,
@@ -27,7 +27,7 @@ def connect_groups(cluster, *groups):
 
 
 def found_alone(cluster, node):
-    """Let only node hear from nodes 0 and 1, and cut it off as soon as it has founded."""
+    """Let only node receive from nodes 0 and 1, and cut it off as soon as it has founded."""
     connect_groups(cluster, {0, node}, {1, node})
     while node not in cluster.processes or not cluster.processes[node].replica.get_epoch(
         FIRST_FRAME
@@ -71,3 +71,13 @@ def test_retired_members_that_return_empty_decide_no_frame_again(split_s):
     cluster.environment.run_until(12 * SECOND_NS)
     assert set(cluster.processes) == {3, 4, 5}
     assert find_violations(cluster.run_schedule()) == {}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_added_sector_is_on_time_from_its_first_result(seed):
+    start_s = 3 + seed / 100
+    faults = tuple(build_fault(0, start_s + node / 50, FaultKind.CRASH, node) for node in range(3))
+    trace = Cluster(Schedule(seed, faults, is_single_fault=False)).run_schedule()
+    assert trace.deliveries[0].time_ns < (start_s + 0.5) * SECOND_NS
+    for delivery in trace.deliveries:
+        assert delivery.time_ns - get_capture_ns(delivery.decision.frame) < DEADLINE_NS

@@ -16,7 +16,7 @@ from polefuse.simulation.schedules.trace import (
     get_capture_ns,
     get_frame,
 )
-from tests.replication.scripted_schedules import FORGOTTEN_QUORUM, build_change, build_fault
+from tests.replication.scripted_schedules import QUORUM_WITH_LOST_DISK, build_change, build_fault
 
 DAY_S = 86_400
 
@@ -111,7 +111,7 @@ def test_primary_that_starts_with_a_wrong_clock_changes_nothing(offset_s):
 
 
 def test_stale_replica_and_unaware_replica_cannot_overwrite_a_delivered_frame():
-    cluster = Cluster(FORGOTTEN_QUORUM)
+    cluster = Cluster(QUORUM_WITH_LOST_DISK)
     assert get_status_at(cluster, 10, 1).is_ready
     assert read_frame(cluster, 1, get_frame(3 * SECOND_NS)).status is ReadStatus.UNKNOWN
     assert_on_time(run_cluster(cluster), 7, 12)

@@ -170,7 +170,9 @@ def test_added_intersection_is_served_without_disturbing_the_others():
     assert not list_overruns(cluster)
 
 
-def test_lower_budget_applies_from_its_epoch():
+def test_lower_budget_applies_from_its_epoch(monkeypatch):
+    # A proposer with an old site file learns the budget only from the epoch.
+    monkeypatch.setattr("polefuse.server.sector.proposer.FrameProposer.set_target", lambda *_: None)
     cluster = start_cluster(bundle="dense")
     cluster.change_sector(budget_mbit_s=0.4)
     while cluster.get_status().replica.is_reconfiguring:

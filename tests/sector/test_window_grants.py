@@ -83,7 +83,9 @@ def test_rebooted_poles_are_fused_within_two_seconds_without_a_second_grant(
     assert max(sum_granted_bytes(cluster).values()) <= cluster.settings.sector.budget_bytes
 
 
-def test_no_window_reaches_into_an_epoch_with_a_lower_budget():
+def test_no_window_reaches_into_an_epoch_with_a_lower_budget(monkeypatch):
+    # A proposer with an old site file learns the budget only from the epoch.
+    monkeypatch.setattr("polefuse.server.sector.proposer.FrameProposer.set_target", lambda *_: None)
     cluster = start_cluster()
     cluster.change_sector(budget_mbit_s=0.1)
     while cluster.get_status().replica.is_reconfiguring:
@@ -94,6 +96,20 @@ def test_no_window_reaches_into_an_epoch_with_a_lower_budget():
     for frame in range(first_frame - PLAN_HORIZON_FRAMES, first_frame + PLAN_HORIZON_FRAMES):
         assert totals[frame] > 0
         assert (totals[frame] <= 1250) == (frame >= first_frame)
+
+
+def test_lower_budget_applies_while_a_member_is_down_and_a_higher_one_waits():
+    cluster = start_cluster()
+    del cluster.replicas[cluster.owner_node]
+    cluster.run_frames(10)
+    cluster.change_sector(budget_mbit_s=0.1)
+    first_frame = cluster.frame + PLAN_HORIZON_FRAMES + 1
+    cluster.run_frames(30)
+    totals = sum_granted_bytes(cluster)
+    assert all(0 < totals[frame] <= 1250 for frame in range(first_frame, cluster.frame))
+    cluster.change_sector(budget_mbit_s=50)
+    cluster.run_frames(30)
+    assert cluster.get_status().budget_bytes == 20_000
 
 
 def test_standby_continues_the_windows_of_a_dead_primary():

@@ -4,7 +4,11 @@ import signal
 
 import pytest
 
+from polefuse.config import site_edits
+from polefuse.config.configuration import Configuration
+from polefuse.config.migration import plan_next_step
 from polefuse.config.pole_file import load_pole_file
+from polefuse.server.admin.cluster_client import ClusterClient
 from tests.server.cluster import Cluster, find_free_port, read_events, wait_until
 
 pytestmark = pytest.mark.processes
@@ -136,5 +140,34 @@ def test_history_survives_draining_one_node_and_replacing_a_dead_one(cluster):
     for name in ("n3", "n4"):
         url = cluster.site.get_node(name).get_api_url()
         assert min(cluster.receive_results(url, 0, 1)) > max(results)
+        for frame, expected in results.items():
+            assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == expected
+
+
+def test_stalled_move_blocks_neither_a_budget_cut_nor_replacing_the_dead_node(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        results = cluster.receive_results(cluster.get_urls()[0], 0, 3)
+        for name in ("n3", "n4"):
+            cluster.run_command(
+                "site", "add-node", name, "127.0.0.1", "--port", find_free_port(), "--workers", 1
+            )
+        cluster.start_node("n4")
+        cluster.wait_until_ready()
+        # The state after n3 has died just behind the first step of `replace-node n0 n3`.
+        step = plan_next_step(cluster.site, site_edits.replace_node(cluster.site, "n0", "n3"))
+        configuration = Configuration(step, cluster.directory.load_access())
+        ClusterClient(cluster.directory, "admin").push_configuration(step.nodes, configuration)
+        cluster.run_command("site", "set-budget", "0", "4")
+        wait_until(
+            lambda: cluster.fetch_status("n1")["sectors"][0]["state"]["budget_bytes"] == 50_000
+        )
+        cluster.run_command("site", "replace-node", "n3", "n4", "--destroyed")
+        assert (cluster.site.sectors[0].node_ids, cluster.site.sectors[0].retiring) == (
+            (1, 2, 4),
+            (),
+        )
+        for name in ("n0", "n1", "n2"):
+            cluster.kill_node(name)
+        url = cluster.site.get_node("n4").get_api_url()
         for frame, expected in results.items():
             assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == expected

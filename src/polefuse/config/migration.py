@@ -1,18 +1,24 @@
 """Division of a site change into steps that each disturb at most one replica per sector."""
 
+from collections.abc import Container
+
 from msgspec.structs import replace
 
 from polefuse.config.site import Replica, Sector, Site
 
 
-def plan_next_step(current: Site, target: Site) -> Site | None:
-    """Return the revision that follows current on the way to target, or None at target.
+def plan_next_step(current: Site, target: Site, migrating_ids: Container[int] = ()) -> Site | None:
+    """Return the revision that follows current on the way to target, or None if there is none yet.
 
-    It drops current's retiring replicas, so apply it only after their successors have caught up.
+    migrating_ids are the sectors whose new members have not caught up. They keep their retiring
+    replicas, and replace only a destroyed member.
     """
     current_sectors = {sector.id: sector for sector in current.sectors}
     sectors = tuple(
-        _plan_sector_step(current_sectors.get(item.id), item) for item in target.sectors
+        _plan_sector_step(
+            current_sectors.get(item.id), item, item.id in migrating_ids, target.destroyed_node_ids
+        )
+        for item in target.sectors
     )
     # A removed node stays listed while it still runs a replica.
     used_ids = {item.node for sector in sectors for item in sector.replicas + sector.retiring}
@@ -29,19 +35,31 @@ def plan_next_step(current: Site, target: Site) -> Site | None:
     return None if step == current else replace(step, revision=current.revision + 1)
 
 
-def _plan_sector_step(current: Sector | None, target: Sector) -> Sector:
+def _plan_sector_step(
+    current: Sector | None, target: Sector, is_migrating: bool, destroyed_ids: Container[int]
+) -> Sector:
     if current is None:
         return replace(target, retiring=(), founders=target.node_ids)
-    step = replace(_move_replica(current.replicas, target), founders=current.founders)
+    if is_migrating and not any(node in destroyed_ids for node in current.node_ids):
+        target = replace(target, replicas=current.replicas)
+    step = _move_replica(
+        current.replicas, replace(target, founders=current.founders), destroyed_ids
+    )
+    if is_migrating:
+        retiring = (item for item in current.retiring if item.node not in step.node_ids)
+        step = replace(step, retiring=(*retiring, *step.retiring))
     return step if step.is_foundable else replace(step, founders=())
 
 
-def _move_replica(current: tuple[Replica, ...], target: Sector) -> Sector:
+def _move_replica(
+    current: tuple[Replica, ...], target: Sector, destroyed_ids: Container[int]
+) -> Sector:
     leaving = [replica for replica in current if replica not in target.replicas]
     if not leaving:
         return replace(target, retiring=())
     joining = {replica.node: replica for replica in target.replicas if replica not in current}
     # A node that leaves goes first: it may be the one that has failed.
+    leaving = [replica for replica in leaving if replica.node in destroyed_ids] or leaving
     old = min(leaving, key=lambda replica: (replica.node in joining, replica == current[0]))
     kept = tuple(replica for replica in current if replica != old)
     if old.node not in joining:

@@ -15,7 +15,7 @@ def compute_vote_weight(start: int, fence_frame: int) -> int:
 class Fence:
     """Safeguard "fence": every start may have lost votes, because a stale disk looks healthy.
 
-    A forgotten vote matters only if another member proposed or voted on the same frame, so the
+    A lost vote matters only if another member proposed or voted on the same frame, so the
     highest frames of both peers and of the local disk bound it. With one peer, the clock
     bounds it, because acceptors do not vote on future frames.
     """
@@ -55,7 +55,7 @@ class Fence:
         self.frame = max(self._restart_frame, self._corrupt_frame)
 
     def _is_conclusive(self, node: int, summary: Summary) -> bool:
-        """Safeguard "conclusive report": node rules out an epoch that this replica forgot."""
+        """Safeguard "conclusive report": node rules out an epoch that this replica lost."""
         epochs = self._group.epochs
         return (
             node in epochs.get_members(MAX_FRAME)

@@ -13,6 +13,7 @@ from polefuse.replication.interface import Effects, Instant, PeerMessage
 from polefuse.replication.limits import (
     LIVE_FRAMES,
     MAX_FRAME,
+    NEVER_NS,
     PEER_TIMEOUT_NS,
 )
 from polefuse.replication.messages import (
@@ -52,6 +53,7 @@ class Group:
         self.heard_ns: dict[int, int] = {}  # when each node's latest message arrived
         self.clock = GroupClock(now)
         self.epochs = EpochList()
+        self.joined_ns = -NEVER_NS  # when it learned the sector's first epoch, unless from its disk
         self.peers: dict[int, Peer] = {}
         self.highest_frame = NO_FRAME  # that this replica proposed, voted on or learned
         self.effects = Effects()
@@ -95,6 +97,10 @@ class Group:
     def get_capture_ns(self, frame: int) -> int:
         """Return the capture time of frame on the monotonic clock."""
         return frame * FRAME_PERIOD_NS + self._phase_ns - self.clock.offset_ns
+
+    def predates_replica(self, frame: int) -> bool:
+        """Return whether frame was captured before this replica knew the sector."""
+        return self.get_capture_ns(frame) < self.joined_ns
 
     def get_age_ns(self, frame: int) -> int:
         """Return the time since the capture of frame."""

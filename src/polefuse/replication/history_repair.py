@@ -66,7 +66,7 @@ class HistoryCopier:
         max_bytes = group.copy_budget.start_message(now_ns)
         self.deadline_ns = now_ns + READ_TIMEOUT_NS
         if node == group.node:
-            self._sources.salvage_entries(start, stop, callback)
+            self._sources.recover_entries(start, stop, callback)
         else:
             self._sources.fetch_entries(node, start, stop, callback, max_bytes)
 

@@ -37,7 +37,7 @@ class HistorySources:
         self._read_ids = itertools.count()
         self._disk_callbacks: dict[int, EntriesCallback] = {}
         self._peer_fetches: dict[int, _PeerFetch] = {}
-        self._salvage_ids: set[int] = set()
+        self._recovery_read_ids: set[int] = set()
 
     def fetch_entries(
         self,
@@ -67,25 +67,25 @@ class HistorySources:
         else:
             callback([])
 
-    def salvage_entries(self, start: int, stop: int, callback: EntriesCallback) -> None:
+    def recover_entries(self, start: int, stop: int, callback: EntriesCallback) -> None:
         """Search the local files for frames that the manifest lacks, one request at a time."""
-        if not self._salvage_ids:
+        if not self._recovery_read_ids:
             read_id = next(self._read_ids)
-            self._salvage_ids.add(read_id)
+            self._recovery_read_ids.add(read_id)
             self._disk_callbacks[read_id] = callback
             self._group.effects.storage_requests.append(ReadHistory(read_id, start, stop))
 
     def complete_read(self, request: ReadHistory, completion: StorageCompletion) -> None:
         """Pass on what the disk returned. A stored frame that it lacks is corrupt."""
-        was_stored = request.read_id not in self._salvage_ids
-        self._salvage_ids.discard(request.read_id)
+        was_stored = request.read_id not in self._recovery_read_ids
+        self._recovery_read_ids.discard(request.read_id)
         is_absent = not completion.entries and completion.error is None
         if is_absent and was_stored and self._is_on_disk(request.start):
             self.corrupt_record_count += 1
             stored_stop = next(edge for edge in self._learner.stored.bounds if edge > request.start)
             stop = min(max(completion.damage_stop, request.start + 1), stored_stop)
             self._fence.cover_corrupt_frame(stop - 1)
-            self._learner.forget_frames(request.start, stop)
+            self._learner.discard_damaged_frames(request.start, stop)
         self._disk_callbacks.pop(request.read_id)(completion.entries)
 
     def receive_request(self, node: int, message: HistoryRequest) -> None:
@@ -109,7 +109,7 @@ class HistorySources:
         fetch.callback(message.entries if is_current else [])
 
     def expire_fetches(self) -> None:
-        """Forget the requests that peers did not answer."""
+        """Discard the requests that peers did not answer."""
         now_ns = self._group.now.monotonic_ns
         self._peer_fetches = {
             key: fetch for key, fetch in self._peer_fetches.items() if now_ns < fetch.expiry_ns

@@ -60,7 +60,7 @@ class Learner:
 
     def build_manifest(self) -> ManifestRecord:
         """Return the record from which restore_manifest rebuilds this state."""
-        # Damaged frames stay listed, so that a restart does not forget that they were decided.
+        # Damaged frames stay listed, so that they still count as decided after a restart.
         frames = FrameSet(self.stored.bounds)
         for start, stop in self.damaged.list_ranges():
             frames.add_range(start, stop)
@@ -68,6 +68,8 @@ class Learner:
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
         """Adopt decided epochs. They reach the vote log before any vote that depends on them."""
+        if not self._group.epochs.items:
+            self._group.joined_ns = self._group.now.monotonic_ns
         if self._group.epochs.merge_epochs(epochs):
             self._writer.write_record(EpochsRecord(self._group.epochs.items))
 
@@ -152,7 +154,7 @@ class Learner:
             self._trim_cache()
             self._writer.defer_manifest(self.build_manifest())
 
-    def forget_frames(self, start: int, stop: int) -> None:
+    def discard_damaged_frames(self, start: int, stop: int) -> None:
         """Drop [start, stop), whose stored records are corrupt, so that they are repaired."""
         self.stored.remove_range(start, stop)
         self.damaged.add_range(start, stop)
@@ -197,14 +199,14 @@ class Learner:
             self._group.highest_frame = max(self._group.highest_frame, self.known.bounds[-1] - 1)
 
     def _trim_cache(self) -> None:
-        has_forgotten = False
+        has_evicted_unstored = False
         for span in list(self.cache.values())[:-CACHED_FRAMES]:
             is_stored = self.stored.covers(span.start, span.stop)
-            # Forgetting an unstored span is safe: the acceptor keeps its votes until it is stored.
+            # Evicting an unstored span is safe: the acceptor keeps its votes until it is stored.
             if is_stored or len(self.cache) > MAX_UNSTORED_SPANS:
                 del self.cache[span.start]
-                has_forgotten |= not is_stored
-        if has_forgotten:
+                has_evicted_unstored |= not is_stored
+        if has_evicted_unstored:
             self._rebuild_known()
 
     def _rebuild_known(self) -> None:

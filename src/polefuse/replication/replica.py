@@ -8,6 +8,8 @@ import msgspec
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication import messages
 from polefuse.replication.acceptor import Acceptor
+from polefuse.replication.checkpoints import build_checkpoint, restore_records
+from polefuse.replication.commits import CommitReceiver
 from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group
@@ -21,7 +23,6 @@ from polefuse.replication.limits import (
     DISK_RETRY_INTERVAL_NS,
     HEARTBEAT_INTERVAL_NS,
     HEARTBEAT_SLACK_NS,
-    LIVE_FRAMES,
     MAX_FRAME,
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
@@ -32,22 +33,14 @@ from polefuse.replication.reader import Reader
 from polefuse.replication.reconfiguration import Reconfigurer
 from polefuse.replication.status import build_status
 from polefuse.replication.storage_requests import (
-    EpochsRecord,
     LoadVotes,
-    ManifestRecord,
     ReadHistory,
     StorageCompletion,
     WriteHistory,
     WriteVotes,
 )
 from polefuse.replication.takeover import TakeoverScheduler
-from polefuse.replication.values import (
-    Configuration,
-    Epoch,
-    Owner,
-    Span,
-    Value,
-)
+from polefuse.replication.values import Configuration, Epoch, Owner, Span, Value
 from polefuse.replication.vote_writer import VoteWriter
 
 
@@ -85,7 +78,7 @@ class Replica:
         self._reader = Reader(group, learner, sources)
         self._copier = HistoryCopier(group, learner, sources)
         self._scrubber = Scrubber(group, learner, sources)
-        self._uncommitted: dict[int, messages.Accept] = {}  # the latest Accept of each live frame
+        self._commits = CommitReceiver(group, learner, self._learn_span)
         self._is_loaded = False
         # Periodic work runs with a vote or a decision from _early_tick_ns, or else at _tick_ns.
         self._early_tick_ns = self._tick_ns = self._deadline_ns = NEVER_NS
@@ -95,8 +88,8 @@ class Replica:
             messages.Accept: self._receive_accept,
             messages.Accepted: self._proposer.receive_accepted,
             messages.Reject: self._proposer.receive_reject,
-            messages.Commit: self._receive_commit,
-            messages.Decided: self._receive_decided,
+            messages.Commit: self._commits.receive_commit,
+            messages.Decided: self._commits.receive_decided,
             messages.Seal: self._acceptor.receive_seal,
             messages.Sealed: self._reconfigurer.receive_sealed,
             messages.Epochs: self._reconfigurer.receive_epochs,
@@ -267,15 +260,7 @@ class Replica:
         if completion.error is not None:
             self._tick_ns = self._group.now.monotonic_ns + DISK_RETRY_INTERVAL_NS
             return
-        for record in completion.records:
-            if isinstance(record, EpochsRecord):
-                # Each record lists all epochs. A merge would restore a dropped founding epoch.
-                self._group.epochs.clear_epochs()
-                self._group.epochs.merge_epochs(record.epochs)
-            elif isinstance(record, ManifestRecord):
-                self._learner.restore_manifest(record)
-            else:
-                self._acceptor.restore_record(record)
+        restore_records(completion.records, self._group.epochs, self._acceptor, self._learner)
         self._sources.corrupt_record_count += completion.corrupt_record_count
         self._is_loaded = True
         self._run_periodic_work()
@@ -306,9 +291,8 @@ class Replica:
         self._heartbeats.send_heartbeats()
 
     def _write_checkpoint(self) -> None:
-        self._acceptor.prune_votes()
-        records = [EpochsRecord(self._group.epochs.items), *self._acceptor.list_records()]
-        self._writer.write_checkpoint([*records, self._learner.build_manifest()])
+        records = build_checkpoint(self._group.epochs, self._acceptor, self._learner)
+        self._writer.write_checkpoint(records)
 
     def _receive_heartbeat(self, node: int, message: messages.Heartbeat) -> None:
         previous = self._group.peers.get(node)
@@ -326,33 +310,9 @@ class Replica:
 
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
         if node != self._group.node:
-            self._uncommitted[message.span.start] = message
-            if len(self._uncommitted) > LIVE_FRAMES:
-                del self._uncommitted[min(self._uncommitted)]
+            self._commits.observe_accept(message)
             self._takeovers.observe_progress(message.span.start, message.ballot, phase=2)
         self._acceptor.receive_accept(node, message)
-
-    def _receive_commit(self, _node: int, message: messages.Commit) -> None:
-        accept = self._uncommitted.pop(message.frame, None)
-        # Safeguard "commit ballot": another ballot's Accept may hold another value.
-        if accept is not None and accept.ballot == message.ballot:
-            self._receive_span(accept.span, message)
-
-    def _receive_decided(self, _node: int, message: messages.Decided) -> None:
-        for span in message.spans:
-            self._receive_span(span, message)
-
-    def _receive_span(self, span: Span, message: messages.Commit | messages.Decided) -> None:
-        epochs, next_epoch = self._group.epochs.items, span.value.next_epoch
-        if message.epoch_checksum != self._group.epochs.checksum:
-            # Safeguard "first value, same epochs": the sender may hold another founding epoch.
-            if not (epochs and self._learner.known.bounds):
-                return
-            # Safeguard "epochs before values": a known frame never hides an unknown epoch.
-            is_new = next_epoch is not None and next_epoch.first_frame > epochs[-1].first_frame
-            if message.epoch_count > len(epochs) + is_new:
-                return
-        self._learn_span(span)
 
     def _learn_span(self, span: Span) -> None:
         self._learner.learn_span(span)

@@ -141,6 +141,9 @@ class TakeoverScheduler:
         now_ns, epoch = group.now.monotonic_ns, group.epochs.get_epoch(frame)
         if epoch is None or group.node not in epoch.configuration.members:
             return NEVER_NS
+        # A new sector starts with a frame that can be on time. The earlier ones are an outage.
+        if group.predates_replica(frame):
+            return NEVER_NS
         # A round that cannot finish could only preempt others.
         if not self._has_quorum(frame):
             return NEVER_NS
@@ -190,7 +193,8 @@ class TakeoverScheduler:
         if frame in self._proposer.proposals:
             # A preempted proposer needs no time for fusion, so it retries before the third member.
             offset_ns, timeout_ns = min(offset_ns, OWNER_RETRY_NS), timeout_ns // 2
-        if frame - PLAN_LEAD_FRAMES not in self._learner.known:
+        naming_frame = frame - PLAN_LEAD_FRAMES
+        if naming_frame not in self._learner.known and not group.predates_replica(naming_frame):
             # This replica is behind, so its view of the order must not override the others'.
             offset_ns += PROGRESS_TIMEOUT_NS
         takeover_ns = group.get_capture_ns(frame) + offset_ns

@@ -112,22 +112,45 @@ class Administrator:
         validate_change(self.site, target)
         # After an interrupted command, the local files are older than the running site.
         initial = min(self.site, self.local_site, key=lambda site: site.revision)
-        self._wait_for_sectors([sector for sector in self.site.sectors if sector.retiring])
-        while (step := plan_next_step(self.site, target)) is not None:
-            previous = {sector.id: sector for sector in self.site.sectors}
-            changed = [sector for sector in step.sectors if sector != previous.get(sector.id)]
-            if step.retention_days != self.site.retention_days:
-                changed = list(step.sectors)  # Each sector decides it as a new epoch.
-            view = self._fetch_view(step)
-            for sector in changed:
-                _check_move(step, previous.get(sector.id), sector, view)
-            self._push_configuration(Configuration(step, self.access), view)
-            self._report(f"Revision {step.revision}: {len(changed)} sector(s) change")
-            complete = [sector for sector in changed if view.reaches_replicas(sector)]
-            if deferred_count := len(changed) - len(complete):
-                self._report(f"{deferred_count} sector(s) will change once all their nodes are up")
-            self._wait_for_sectors(complete)
+        target_replicas = {sector.id: sector.replicas for sector in target.sectors}
+        while True:
+            view = self._fetch_view(self.site)
+            migrating = [
+                sector
+                for sector in self.site.sectors
+                if sector.retiring and any(_list_pending(self.site, sector, view))
+            ]
+            # An earlier move that a node's outage has stalled does not block other changes.
+            awaited = [
+                sector
+                for sector in migrating
+                if view.reaches_replicas(sector) or sector.replicas != target_replicas[sector.id]
+            ]
+            if step := plan_next_step(self.site, target, {sector.id for sector in migrating}):
+                self._apply_step(step)
+            elif awaited:
+                self._wait_for_sectors(awaited)
+            else:
+                break
         self._save_directory(initial)
+
+    def _apply_step(self, step: Site) -> None:
+        previous = {sector.id: sector for sector in self.site.sectors}
+        changed = [sector for sector in step.sectors if sector != previous.get(sector.id)]
+        if step.retention_days != self.site.retention_days:
+            changed = list(step.sectors)  # Each sector decides it as a new epoch.
+        view = self._fetch_view(step)
+        for sector in changed:
+            _check_move(step, previous.get(sector.id), sector, view)
+        self._push_configuration(Configuration(step, self.access), view)
+        self._report(f"Revision {step.revision}: {len(changed)} sector(s) change")
+        complete = [sector for sector in changed if view.reaches_replicas(sector)]
+        if deferred_count := len(changed) - len(complete):
+            self._report(
+                f"{deferred_count} sector(s) will change once all their nodes are up; "
+                "only a lower budget applies at once"
+            )
+        self._wait_for_sectors(complete)
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""

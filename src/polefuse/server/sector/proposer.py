@@ -44,8 +44,14 @@ class FrameProposer:
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
         self._close_timer: CloseTimer | None = None  # of the oldest requested frame
         self._settings = {settings.build_configuration(bundle.hash).payload: settings}
-        self._pipeline_settings = settings
+        self._pipeline_settings = self._target = settings
         self.pipeline = self._create_pipeline(settings)
+
+    def set_target(self, settings: SectorSettings) -> None:
+        """Adopt the settings of the site file, whose budget limits that of earlier epochs."""
+        if settings.sector.budget_bytes != self._target.sector.budget_bytes:
+            self._settings.clear()
+        self._target = settings
 
     def get_settings(self, frame: int) -> SectorSettings:
         """Return the settings of the epoch of frame, or the newest used if it is unknown."""
@@ -55,7 +61,9 @@ class FrameProposer:
         if payload not in self._settings:
             if len(self._settings) >= _CACHED_SETTINGS_COUNT:
                 del self._settings[next(iter(self._settings))]
-            self._settings[payload] = decode_settings(epoch.configuration)
+            self._settings[payload] = decode_settings(epoch.configuration).limit_budget(
+                self._target
+            )
         return self._settings[payload]
 
     def update_requests(self, time_ns: int, requests: list[ProposalRequest]) -> None:

@@ -123,6 +123,7 @@ class SectorReplica:
 
     def set_target(self, settings: SectorSettings) -> None:
         """Request settings, which take effect from a future frame that the members agree on."""
+        self._proposer.set_target(settings)
         self._replica.set_target(settings.build_configuration(self._bundle.hash))
 
     def set_pole_keys(self, pole_keys: Mapping[int, bytes]) -> None:

@@ -1,7 +1,7 @@
 """A sector's part of the site file, and its form inside a configuration epoch."""
 
 import functools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
@@ -58,6 +58,18 @@ class SectorSettings:
     def compute_available_bytes(self, frame: int) -> int:
         """Return the wire bytes that the grants of frame may total."""
         return max(self.sector.budget_bytes - self.get_hello_bytes(frame), 0)
+
+    def limit_budget(self, target: "SectorSettings") -> "SectorSettings":
+        """Return these settings with the budget of a later target, if that is lower.
+
+        Granting less is safe without an epoch, which would wait for a member that is down.
+        """
+        budget_mbit_s = target.sector.budget_mbit_s
+        if target.revision <= self.revision or budget_mbit_s >= self.sector.budget_mbit_s:
+            return self
+        return replace(
+            self, sector=msgspec.structs.replace(self.sector, budget_mbit_s=budget_mbit_s)
+        )
 
     def build_configuration(self, model_hash: str) -> Configuration:
         """Return the configuration from whose payload decode_settings restores these settings."""

@@ -117,6 +117,7 @@ def check_deadlines(trace: Trace) -> Iterator[str]:
             yield f"frame {frame} was not delivered"
             continue
         blank_count += not delivery.decision.outcome.startswith(b"<result")
+    for frame, delivery in first_deliveries.items():
         if (latency_ns := delivery.time_ns - get_capture_ns(frame)) > DEADLINE_NS:
             yield f"frame {frame} took {latency_ns / MILLISECOND_NS:.0f} ms"
     kinds = [fault.kind for fault in trace.schedule.faults]

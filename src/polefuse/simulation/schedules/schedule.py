@@ -116,7 +116,7 @@ def _generate_single_fault(rng: Random, seed: int) -> Schedule:
 
 
 def _generate_interrupted_change(rng: Random, seed: int) -> Schedule:
-    """One member is cut off during a change, another forgets it, and the group splits."""
+    """One member is cut off during a change, another loses its disk, and the group splits."""
     unaware_node, crashing_node, _ = rng.sample(INITIAL_MEMBERS, REPLICA_COUNT)
     changes = [_draw_change(rng, WARM_UP_NS, INITIAL_MEMBERS, ())]
     isolation_ns = WARM_UP_NS + rng.randrange(SECOND_NS)
@@ -217,7 +217,7 @@ def _draw_incident(rng: Random, at_ns: int, members: tuple[int, ...]) -> list[Fa
     if pattern < 0.15:
         return _draw_power_failure(rng, at_ns, draw_duration_ns(rng, 10, 3000))
     if pattern < 0.45:
-        return _draw_forgotten_quorum(rng, at_ns, members)
+        return _draw_quorum_with_lost_disk(rng, at_ns, members)
     nodes = (*members, *members, *range(NODE_COUNT))
     return [
         _draw_fault(rng, at_ns + draw_duration_ns(rng, 1, 1500), rng.choice(nodes))
@@ -238,7 +238,7 @@ def _draw_power_failure(rng: Random, at_ns: int, duration_ns: int) -> list[Fault
     ]
 
 
-def _draw_forgotten_quorum(rng: Random, at_ns: int, members: tuple[int, ...]) -> list[Fault]:
+def _draw_quorum_with_lost_disk(rng: Random, at_ns: int, members: tuple[int, ...]) -> list[Fault]:
     """Two members decide without the third; then one loses its disk and the other is cut off."""
     unaware_node, crashing_node, witness_node = rng.sample(members, REPLICA_COUNT)
     isolation_ns = draw_duration_ns(rng, 100, 3000)
