@@ -68,3 +68,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Sector {{ $labels.sector }} has poles with fault {{ $labels.fault }}"
+      - alert: PolefuseUnauthenticatedDatagrams
+        expr: sum by (sector) (rate(polefuse_dropped_datagrams_total{reason="unauthenticated"}[5m])) > 100
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 100 datagrams a second fail authentication in sector {{ $labels.sector }}"

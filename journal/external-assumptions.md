@@ -5,11 +5,22 @@
 The tests run against one kernel and healthy local servers, so they pass even where the code relies
 on behaviour that no document promises. Each assumption was compared with a source.
 
-Read directly: fsync(2), open(2), socket(7), udp(7), recvmmsg(2), the PostgreSQL wiki's "Fsync Errors",
-the NTCIP 1202 v03 MIB, the README of CARMA Streets' sensor data sharing service, and the sources of
-aiomqtt, aiohttp, pysnmp and cryptography. Read only as quotations or summaries in other projects: the
-HTML standard's section 9.2, MQTT 3.1.1, RFC 1157, NIST SP 800-38D and Apple's fsync(2). SAE J3224 and
-NIST SP 800-38C, which defines CCM, were not read.
+| Subject | Read | Independent check |
+|---|---|---|
+| Disk | fsync(2), open(2), the PostgreSQL wiki's "Fsync Errors" | The [audit](audit.md)'s power losses |
+| Sockets | socket(7), udp(7), recvmmsg(2) | Buffers filled over loopback; a host with two addresses |
+| AES-GCM | NIST SP 800-38D, sections 8 and 9.1 and appendices B to D | PyCryptodome opened 1,161 grants and 1,161 hellos |
+| AES-CCM | NIST SP 800-38C, sections 5.2 to 6 and appendices A to C.3; RFC 3610, sections 2.1 to 2.5 | Example C.3, which has our nonce and tag lengths; PyCryptodome opened an upload of every length |
+| Server-Sent Events | The HTML standard, section 9.2 | Chromium's `EventSource`, and npm's `eventsource` |
+| SNMP | RFC 1157, sections 4 to 4.1.2 and 4.1.5; the NTCIP 1202 v03 MIB | Net-SNMP |
+| MQTT | OASIS MQTT 3.1.1, sections 3.1.2.5 to 3.3 and 4.6 to 4.8 | Mosquitto 2.0 |
+| SDSM | The README of CARMA Streets' sensor data sharing service | USDOT's JSON schema |
+
+The standards were read as copies in public repositories, not from their publishers. SAE J3224 was not
+read, and Apple's fsync(2) only as a quotation. The sources of aiomqtt, aiohttp, pysnmp and cryptography
+were read too.
+
+A first pass had only quotations of the standards. It missed the last seven mismatches below.
 
 ## Mismatches
 
@@ -27,11 +38,18 @@ NIST SP 800-38C, which defines CCM, were not read.
 | Ending an event stream ends the request | Clients reconnect until they get status 204. | 204 once `Last-Event-ID` reaches `until` |
 | An event has one `data` line and no type | Lines are joined, and `message` is the default type. | The client accepts both |
 | A silent event stream stays open | Proxies and our own client time out. The HTML standard suggests comments. | A waiting replay sends one every second |
-| A lost broker connection shows at once | aiomqtt reports it to the next publish, or to a reader of `messages`. On an empty road the bridge stayed `offline`, and then lost the next vehicle's first second. | The bridge reads `messages` |
+| A lost broker connection shows at once | aiomqtt reports it to the next publish, or to a reader of `messages`. On an empty road the bridge stayed `offline`, and then lost the next vehicle's first second. | It first read `messages`; now the repeated `online` finds the loss |
 | A password alone authenticates to a broker | MQTT 3.1.1 sends one only with a user name | Refused |
 | A controller skips a detector group that it lacks | Net-SNMP refuses the whole request, and gives the binding's index | The log names the group |
 | The kernel grants a 2 MiB send buffer | `wmem_max` caps it, as `rmem_max` does the receive buffer | The runbook raises both |
 | Key rotation makes an 8-byte GCM tag compliant | See below | AES-CCM |
+| One client ID per process orders every will | Not a previous process's. Killing an old bridge after its successor had started left the successor `offline` for good. | `online` is repeated every 0.5 s. A client ID derived from the topic prefix would not fix the next row. |
+| A dead bridge is `offline` | A failed broker may defer a will (section 3.1.2.5), and Mosquitto loses it. After both were killed, the restarted broker served `online` and `result`, which read as an empty road. | Consumers time out the repeated `online` |
+| An acknowledged message was published | A broker may acknowledge one that it does not authorize (MQTT-3.3.5-2). | Documented |
+| A controller reports a wrong community | It discards the request, so the adapter logs a timeout. | Documented |
+| Any standard client can follow a stream | A browser's `EventSource` cannot send the token. It got no event, and 30 in 3 s with the header injected. The standard also ends reconnection at any status but 200, such as a starting node's 503. | Documented; a token in the URL would reach proxies' logs |
+| AES-CCM needs no limit on failed tags | SP 800-38C recommends one at 64 bits too, and SP 800-38D recommends monitoring. | An alert; see below |
+| A UDP reply leaves from the address that was asked | On a host with two addresses, the wildcard socket replied from the other one. | The runbook prescribes `--listen` there |
 
 ## The 8-byte upload tag
 
@@ -47,6 +65,11 @@ forgery probabilities. We also verified the short tag with two encryptions and a
 | CCM, 8-byte tag, one library call (chosen) | 1.1 | 1.2 | 2.0 |
 | GCM, 16-byte tag, which costs 8 more bytes of budget | 0.7 | 0.8 | 0.8 |
 
+SP 800-38C permits a 64-bit tag without further analysis, and each guess passes with a probability of
+at most 2⁻⁶⁴. No count of failures retires a key, because anyone could then disconnect a pole. An alert
+fires at 100 failures a second in a sector. Below that, ten years of guesses are 2³⁵, a risk of 2⁻²⁹
+that one upload is forged.
+
 ## Confirmed
 
 - fdatasync covers an append's change of size. After a failed sync, the vote log refuses votes
@@ -56,6 +79,11 @@ forgery probabilities. We also verified the short tag with two encryptions and a
 - Nonces are 96 bits and do not repeat under one key. Keys depend on a random boot ID or incarnation.
   A pole claims each frame once, also when window grants overlap, and an upload's nonce holds the frame
   and the ordinal. Equal hello nonces imply equal datagrams. The downlink counts its datagrams.
+- Both GCM nonces are deterministic and 96 bits long, so the limit of 2³² messages per key does not apply.
+  Two 63-bit boot IDs of a pole, or two incarnations during one boot, are equal with less than the
+  required probability of 2⁻³² for up to 65,536 starts.
+- The client ID has 22 letters and digits, which every MQTT broker must accept.
+- A standard client got all 70 events of a replay, reconnected once, and stopped at status 204.
 - recvmmsg(2) overwrites the name and control lengths of each header. Reusing the headers is safe only
   because one socket's datagrams all have the same lengths. Its timeout, which does not work as
   intended, is not used.
@@ -68,3 +96,7 @@ forgery probabilities. We also verified the short tag with two encryptions and a
   assumes it, and [says so](../docs/replication.md#assumptions).
 - Resuming one memory snapshot of a running pole twice would repeat nonces.
 - Pole key files, fitted bundles and exports are not synced. Each can be produced again.
+- The runbook's root steps ran in four Debian 12 chroots with a network namespace each. Debian lacked
+  `python3-venv`, and the steps asked for the whole site directory, with `admin/`, on every server.
+  The unit passes `systemd-analyze verify`, and its command ran as its user, but not under systemd.
+  `sysctl --system` was not applied, since it would have changed the host.

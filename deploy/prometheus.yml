@@ -1,0 +1,12 @@
+# Example Prometheus configuration. The three files that it names are in its directory.
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: polefuse
+    scheme: https
+    tls_config: {ca_file: ca.pem}
+    authorization: {credentials_file: subscriber.token}
+    static_configs:
+      - targets: ["alpha:7400", "beta:7400", "gamma:7400"]
