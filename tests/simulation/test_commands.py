@@ -108,9 +108,12 @@ def test_power_loss_of_all_nodes_changes_results_only_without_o_dsync(
     events = ",".join(f"{{{fault}, node={node}}}" for node in range(3))
     arguments = [*SMALL_SITE, "--set=duration_s=4", f"--set=events=[{events}]"]
     run_command("run", *arguments, "--output", tmp_path / "run")
-    violations = json.loads((tmp_path / "run" / "report.json").read_text())["violations"]
-    broken_promises = {violation["promise"] for violation in violations} - {"P1"}
-    assert not broken_promises if has_o_dsync else broken_promises & {"P2", "P3"}
+    report = json.loads((tmp_path / "run" / "report.json").read_text())
+    assert report["reread_count"] > 80
+    if has_o_dsync:
+        assert_safety_promises(tmp_path / "run", expected_count=80)
+    else:
+        assert {violation["promise"] for violation in report["violations"]} & {"P2", "P3"}
 
 
 @pytest.mark.processes

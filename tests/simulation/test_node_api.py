@@ -1,6 +1,7 @@
+import socket
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 
 import pytest
 
@@ -19,9 +20,35 @@ class SkewedHandler(BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def test_clock_offset_is_resolved_below_one_second(tmp_path):
+@pytest.fixture
+def api(tmp_path):
     site = build_unaddressed_site(parse_scenario({"site": {"intersections": 1}})).complete
-    api = NodeApi(write_site_directory(tmp_path, site))
+    return NodeApi(write_site_directory(tmp_path, site))
+
+
+def test_connection_is_reused_until_the_node_closes_it(api):
+    sockets = []
+
+    class KeepAliveHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            sockets.append(self.connection)
+            self.send_response_only(204)
+            self.end_headers()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), KeepAliveHandler) as server:
+        url = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        api.fetch_status(url)
+        api.fetch_status(url)
+        sockets[0].shutdown(socket.SHUT_RDWR)
+        api.fetch_status(url)
+        server.shutdown()
+    assert [item is sockets[0] for item in sockets] == [True, True, False]
+
+
+def test_clock_offset_is_resolved_below_one_second(api):
     with HTTPServer(("127.0.0.1", 0), SkewedHandler) as server:
         url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, daemon=True).start()

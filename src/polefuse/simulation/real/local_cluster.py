@@ -83,7 +83,7 @@ class LocalCluster:
 
     def sample_usage(self, meter: UsageMeter) -> None:
         for node, process in self._processes.items():
-            meter.sample_process_tree(node, process.pid)
+            meter.sample_process_group(node, process.pid)
 
     def collect_exited_nodes(self) -> list[str]:
         """Reap the nodes that exited without a kill_node event, and describe each exit."""

@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
+from multiprocessing.connection import wait
 from urllib.parse import urlsplit
 
 import msgspec
@@ -21,17 +22,21 @@ _CLOCK_REQUEST_INTERVAL_S = 0.003
 
 
 class NodeApi:
+    """Keeps one connection per base_url, because a TLS handshake delays the node's frames."""
+
     def __init__(self, directory: SiteDirectory) -> None:
         self.headers = {"Authorization": f"Bearer {directory.load_token('subscriber')}"}
         self.tls_context = ssl.create_default_context(cafile=directory.ca_path)
+        self._connections: dict[str, http.client.HTTPConnection] = {}
 
     def fetch_status(self, base_url: str) -> NodeStatus | None:
         """Return the status of the node at base_url, or None if it does not answer."""
         with self._connect(base_url) as connection:
             connection.request("GET", "/v1/status", headers=self.headers)
             response = connection.getresponse()
+            body = response.read()
             if response.status == HTTPStatus.OK:
-                return msgspec.json.decode(response.read(), type=NodeStatus)
+                return msgspec.json.decode(body, type=NodeStatus)
         return None
 
     def measure_clock_offset_ns(self, base_url: str) -> int | None:
@@ -58,14 +63,19 @@ class NodeApi:
     @contextlib.contextmanager
     def _connect(self, base_url: str) -> Iterator[http.client.HTTPConnection]:
         """Yield a connection. A network error ends the block without an exception."""
-        url = urlsplit(base_url)
-        connection = (
-            http.client.HTTPSConnection(url.netloc, timeout=_TIMEOUT_S, context=self.tls_context)
-            if url.scheme == "https"
-            else http.client.HTTPConnection(url.netloc, timeout=_TIMEOUT_S)
-        )
-        with (
-            contextlib.closing(connection),
-            contextlib.suppress(OSError, http.client.HTTPException),
-        ):
+        if base_url not in self._connections:
+            self._connections[base_url] = self._create_connection(base_url)
+        connection = self._connections[base_url]
+        # An idle socket is readable only if the node has closed it. The next request reconnects.
+        if connection.sock and wait([connection.sock], timeout=0):
+            connection.close()
+        try:
             yield connection
+        except (OSError, http.client.HTTPException):
+            connection.close()
+
+    def _create_connection(self, base_url: str) -> http.client.HTTPConnection:
+        url = urlsplit(base_url)
+        if url.scheme == "http":
+            return http.client.HTTPConnection(url.netloc, timeout=_TIMEOUT_S)
+        return http.client.HTTPSConnection(url.netloc, timeout=_TIMEOUT_S, context=self.tls_context)

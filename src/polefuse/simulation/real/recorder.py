@@ -14,15 +14,13 @@ from polefuse.simulation.recording.datagrams import DatagramLog, DatagramRecorde
 from polefuse.simulation.recording.results import DeliveryRecorder
 from polefuse.simulation.sector_context import SectorContext
 
-# The subscriber's intersection, one message of its stream, and the Unix time of receipt.
-Delivery = tuple[int, bytes, int]
+# One message of a subscriber's stream, and the Unix time of receipt.
+Delivery = tuple[bytes, int]
 Batch = DatagramLog | list[Delivery]
 
 _PRODUCER_COUNT = 2  # the radio and the subscribers
 # About two minutes, or 250 MB. A producer that reaches the limit waits, and records that as lag.
 _MAX_PENDING_BATCHES = 512
-# More than a batch of records allocates, so that batches trigger no garbage collection.
-_YOUNG_OBJECT_LIMIT = 20_000
 
 
 class RecorderQueue:
@@ -48,13 +46,13 @@ class RecorderQueue:
 
 def run_recorder(context: SectorContext, queue: RecorderQueue, records: RecordBuffer) -> None:
     """Record the batches of queue."""
-    gc.set_threshold(_YOUNG_OBJECT_LIMIT)
+    gc.disable()  # Recording creates no reference cycles, and collections took 17% of its time.
     datagrams, deliveries = DatagramRecorder(context, records), DeliveryRecorder(context, records)
     convert_to_json = RESULT_FORMATS[context.scenario.subscribers.stream].convert_to_json
     for batch in queue.iterate_batches():
         if isinstance(batch, DatagramLog):
             datagrams.record_log(batch)
             continue
-        for intersection, message, received_ns in batch:
-            deliveries.record_delivery(intersection, convert_to_json(message), received_ns)
+        for message, received_ns in batch:
+            deliveries.record_delivery(convert_to_json(message), received_ns)
     deliveries.flush()

@@ -1,11 +1,22 @@
 """CPU time and peak memory of the nodes during the recorded frames."""
 
 import contextlib
+import os
 from collections import defaultdict
 
 import psutil
 
 from polefuse.evaluation.records import RecordBuffer
+
+
+def _list_group_processes(group_id: int) -> list[psutil.Process]:
+    # Process.children parses a file for every process of the machine, which delays fault events.
+    processes = []
+    for process_id in psutil.pids():
+        with contextlib.suppress(ProcessLookupError):
+            if os.getpgid(process_id) == group_id:
+                processes.append(psutil.Process(process_id))
+    return processes
 
 
 class UsageMeter:
@@ -22,11 +33,10 @@ class UsageMeter:
         self._previous_cpu_s[node] = cpu_s
         self._peak_memory_bytes[node] = max(self._peak_memory_bytes[node], memory_bytes)
 
-    def sample_process_tree(self, node: int, process_id: int) -> None:
-        """Add a sample of the local process process_id and its descendants."""
+    def sample_process_group(self, node: int, group_id: int) -> None:
+        """Add a sample of the local process group group_id."""
         with contextlib.suppress(psutil.NoSuchProcess):
-            root = psutil.Process(process_id)
-            processes = [root, *root.children(recursive=True)]
+            processes = _list_group_processes(group_id)
             cpu_s = sum(
                 times.user + times.system + times.children_user + times.children_system
                 for times in map(psutil.Process.cpu_times, processes)

@@ -29,7 +29,10 @@ _ROUTE_TIMEOUT = aiohttp.ClientTimeout(total=0.5)
 _ROUTE_POLL_INTERVAL_S = 1
 _BLOCKED_POLL_INTERVAL_S = 0.02
 # A subscriber has a second to catch up. It pauses after each message during the first part.
-_PACED_BACKLOG_NS, _BACKLOG_PAUSE_S = 400 * MILLISECOND_NS, 0.003
+_PACED_BACKLOG_NS, _BACKLOG_PAUSE_S = 700 * MILLISECOND_NS, 0.006
+# Bounds each read, so that a backlog does not delay the other streams, and aiohttp's buffer,
+# so that a stall reaches the server.
+_READ_BYTES = 32 << 10
 _LAG_PROBE_INTERVAL_NS = 10 * MILLISECOND_NS
 _BATCH_DELIVERY_COUNT = 256
 
@@ -121,22 +124,21 @@ class _SectorSubscribers:
         async with self._connect_locks[endpoint]:
             while True:
                 with contextlib.suppress(*TRANSIENT_ERRORS):
-                    return await self._session.get(url, headers=headers)
+                    return await self._session.get(url, headers=headers, read_bufsize=_READ_BYTES)
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _receive_stream(
         self, response: aiohttp.ClientResponse, intersection: int, node: int
     ) -> None:
-        blocked_ns = 0
-        async for message in self._format.iterate_messages(response.content.iter_any()):
+        blocked_ns, chunks = 0, response.content.iter_chunked(_READ_BYTES)
+        async for message in self._format.iterate_messages(chunks):
             while self._is_blocked(intersection, node, received_ns := self._read_time_ns()):
                 await asyncio.sleep(_BLOCKED_POLL_INTERVAL_S)
                 blocked_ns = received_ns
             # Equal copies become one object, which the queue serializes once.
             if message != self._latest_messages[intersection]:
                 self._latest_messages[intersection] = message
-            delivery = intersection, self._latest_messages[intersection], received_ns
-            self._deliveries.append(delivery)
+            self._deliveries.append((self._latest_messages[intersection], received_ns))
             if len(self._deliveries) >= _BATCH_DELIVERY_COUNT:
                 self.submit_deliveries()
             if (resumed_ns := received_ns - blocked_ns) < SECOND_NS:

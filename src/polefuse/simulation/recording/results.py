@@ -1,5 +1,6 @@
 """Records of what one sector's subscribers receive and reread."""
 
+import functools
 import hashlib
 from typing import NamedTuple
 
@@ -13,6 +14,8 @@ from polefuse.simulation.recording.rows import RowBatcher
 from polefuse.simulation.sector_context import SectorContext
 
 NO_RESPONSE = 0  # the http_status of a reread that failed or timed out
+# Equal copies from several replicas are parsed once, unless they are further apart than this.
+_CACHED_RESULT_COUNT = 256
 
 
 class _Description(NamedTuple):
@@ -63,7 +66,7 @@ class DeliveryRecorder:
             intersection: bytearray(len(self._frames))
             for intersection in context.layout.intersection_ids.tolist()
         }
-        self._latest_copies: dict[int, tuple[bytes, _Description]] = {}
+        self._describe_copy = functools.lru_cache(_CACHED_RESULT_COUNT)(self._parse_copy)
         self._deliveries = RowBatcher(
             records, "deliveries", f"received_ns {' '.join(_Description._fields)}"
         )
@@ -74,12 +77,9 @@ class DeliveryRecorder:
             "intersection frame a_id a_x_m a_y_m b_id b_x_m b_y_m time_to_collision_s score",
         )
 
-    def record_delivery(self, intersection: int, data: bytes, received_ns: int) -> None:
-        """Record one copy, the JSON data, that the subscriber of intersection received."""
-        latest_data, description = self._latest_copies.get(intersection, (None, None))
-        if description is None or data != latest_data:
-            description = self._parse_copy(data)
-            self._latest_copies[intersection] = data, description
+    def record_delivery(self, data: bytes, received_ns: int) -> None:
+        """Record one copy, the JSON data, that a subscriber received."""
+        description = self._describe_copy(data)
         if description.frame in self._frames:
             self._deliveries.add_row(received_ns, *description)
 

@@ -63,7 +63,7 @@ class VirtualSubscribers:
         now_ns = self._scheduler.now_ns
         for intersection, data in self._render_results(decision.outcome, decision.frame).items():
             if not self._stalls.is_stalled(intersection, now_ns):
-                self._deliveries.record_delivery(intersection, data, now_ns)
+                self._deliveries.record_delivery(data, now_ns)
 
     def receive_answer(self, answer: ReadAnswer) -> None:
         read = self._reads.pop(answer.request_id)
