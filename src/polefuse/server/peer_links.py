@@ -24,6 +24,10 @@ _HEADER: Final = struct.Struct("<II")
 _HEARTBEAT: Final = _HEADER.pack(0, 0)
 _MAX_PAYLOAD_BYTES: Final = 64 << 20
 _MAX_QUEUED_BYTES: Final = 1 << 20
+_RECEIVE_BUFFER_BYTES: Final = 256 << 10
+# For commit traffic; Linux always permits it. BBR, a common default, sends only four packets per
+# round trip for 200 ms every 10 s.
+_CONGESTION_CONTROL: Final = b"reno"
 
 # The interval grows by the factor with each failure, since attempts cost a survivor CPU time.
 _MIN_RECONNECT_INTERVAL_S: Final = 0.1
@@ -47,7 +51,7 @@ class _LinkKey(NamedTuple):
     is_bulk: bool
 
 
-class _Connection(asyncio.Protocol):
+class _Connection(asyncio.BufferedProtocol):
     """Frames the messages of one TLS connection. key is None until the greeting has arrived."""
 
     def __init__(self, links: "PeerLinks", key: _LinkKey | None) -> None:
@@ -79,9 +83,13 @@ class _Connection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self.is_congested = False
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._links.receive_buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
         self._silent_intervals = 0
-        buffer: bytes | bytearray = data
+        data = self._links.receive_buffer[:nbytes]
+        buffer: memoryview | bytearray = data
         if self._unparsed or self.key is None:
             self._unparsed += data
             buffer = self._unparsed
@@ -147,6 +155,8 @@ class PeerLinks:
     def __init__(self, local: Replica, tls: TlsContexts, handle_messages: MessageHandler) -> None:
         self.local = local
         self.handle_messages = handle_messages
+        # Without it, each read would allocate 256 KiB, which fragments the heap.
+        self.receive_buffer = memoryview(bytearray(_RECEIVE_BUFFER_BYTES))
         self.sent_bytes = 0
         self.dropped_message_count = 0
         self._tls = tls
@@ -215,6 +225,8 @@ class PeerLinks:
             previous.transport.abort()
         self._connections_by_key[key] = connection
         if not key.is_bulk:
+            tcp_socket = connection.transport.get_extra_info("socket")
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, _CONGESTION_CONTROL)
             self._peer_connected.set()
             self._peer_connected.clear()
             log_info("peer_connected", peer=key.node, peer_worker=key.worker)
