@@ -1,15 +1,20 @@
 """Collection of a worker's status, and logging of the changes that matter to an operator."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
+from typing import Final
 
+from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.logs import log_error, log_info, log_warning
 from polefuse.server.peer_links import PeerLinks
+from polefuse.server.scheduler import CHECK_INTERVAL_NS
 from polefuse.server.sector_driver import SectorDriver
-from polefuse.server.status import NodeStatus, WorkerStatus
+from polefuse.server.status import HostedSectorStatus, NodeStatus, WorkerStatus
 from polefuse.server.status_exchange import StatusExchange, WorkerReport, measure_usage
 from polefuse.server.worker_configuration import WorkerConfiguration
+
+_CHECKS_PER_SECOND: Final = SECOND_NS // CHECK_INTERVAL_NS
 
 
 class StatusReporter:
@@ -20,27 +25,39 @@ class StatusReporter:
     def __init__(
         self, exchange: StatusExchange, links: PeerLinks, drivers: Mapping[int, SectorDriver]
     ) -> None:
-        self.is_ready = False
+        self._is_ready = False
         self._exchange = exchange
         self._links = links
         self._drivers = drivers
-        self._previous_statuses: dict[int, ReplicaStatus] = {}
+        self._statuses: dict[int, HostedSectorStatus] = {}
 
-    def publish_status(self) -> None:
-        """Make this worker's current status visible to the whole node."""
+    def refresh_status(self, check_count: int) -> None:
+        """Publish the status, with each sector updated once a second, in turn."""
+        sector_ids = list(self._drivers)
+        if self._is_ready:
+            sector_ids = sector_ids[check_count % _CHECKS_PER_SECOND :: _CHECKS_PER_SECOND]
+        self._publish_status(sector_ids)
+
+    def _publish_status(self, updated_ids: Container[int]) -> None:
+        """Make this worker's status visible to the whole node."""
         site, access = self.configuration.site, self.configuration.access
-        sectors = [driver.get_status() for driver in self._drivers.values()]
-        statuses = {sector.id: sector.replication for sector in sectors}
-        for sector, status in statuses.items():
-            _log_changes(sector, self._previous_statuses.get(sector), status)
-        self._previous_statuses = statuses
-        self.is_ready = all(
-            item.id in statuses and statuses[item.id].is_ready for item in site.sectors
+        statuses = {}
+        for sector_id, driver in self._drivers.items():
+            status = previous = self._statuses.get(sector_id)
+            if status is None or sector_id in updated_ids:
+                status = driver.get_status()
+                _log_changes(
+                    sector_id, previous.replication if previous else None, status.replication
+                )
+            statuses[sector_id] = status
+        self._statuses, sectors = statuses, list(statuses.values())
+        self._is_ready = all(
+            item.id in statuses and statuses[item.id].replication.is_ready for item in site.sectors
         )
         worker = WorkerStatus(
             index=self._links.local.worker,
             pid=os.getpid(),
-            is_ready=self.is_ready,
+            is_ready=self._is_ready,
             usage=measure_usage(),
             peer_sent_bytes=self._links.sent_bytes,
             peer_dropped_message_count=self._links.dropped_message_count,
@@ -49,7 +66,7 @@ class StatusReporter:
 
     def read_node_status(self) -> NodeStatus:
         """Return this worker's current status with the other workers' last reports."""
-        self.publish_status()
+        self._publish_status(self._drivers)
         return self._exchange.read_node_status()
 
 

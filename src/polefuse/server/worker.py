@@ -22,6 +22,7 @@ from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
 from polefuse.server.control import SupervisorChannel
 from polefuse.server.cpu_meter import CpuMeter
+from polefuse.server.heap import release_free_pages, use_single_arena
 from polefuse.server.logs import (
     BackgroundHandler,
     abort_worker,
@@ -41,7 +42,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 # The longest time for which a disk thread waits for the GIL; the default is 5 ms.
 _SWITCH_INTERVAL_S: Final = 0.001
 _START_RETRY_INTERVAL_S: Final = 0.25
-_CHECKS_PER_REPORT: Final = SECOND_NS // CHECK_INTERVAL_NS
+_CHECKS_PER_HEAP_TRIM: Final = 10 * SECOND_NS // CHECK_INTERVAL_NS
 _CHECKS_PER_CPU_SAMPLE: Final = 2
 
 
@@ -148,8 +149,9 @@ class _Worker:
         self._check_count += 1
         if self._check_count % _CHECKS_PER_CPU_SAMPLE == 0:
             self._copy_budget.cpu_share = self._cpu_meter.measure_share()
-        if self._check_count % _CHECKS_PER_REPORT == 0 or not self._reporter.is_ready:
-            self._reporter.publish_status()
+        if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
+            release_free_pages()
+        self._reporter.refresh_status(self._check_count)
 
 
 def run_worker(
@@ -167,6 +169,7 @@ def run_worker(
         except Exception as error:
             abort_worker(error)
 
+    use_single_arena()
     configure_logging(BackgroundHandler(), node=context.node.name, worker=index)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     uvloop.run(serve())

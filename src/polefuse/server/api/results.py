@@ -84,7 +84,7 @@ class ResultEndpoints:
         """Answer with one saved result."""
         intersection, route = self._find_route(request)
         frame = _parse_integer("frame", request.match_info["frame"])
-        answer = await self._read_outcomes(self._find_driver(route), frame, frame)
+        answer = await self._find_driver(route).read_outcomes(frame, 1)
         if answer.status != ReadStatus.FOUND:
             raise _build_read_error(answer.status, frame)
         await self._throttle.acquire_slice()
