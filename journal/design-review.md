@@ -135,3 +135,42 @@ too, but adds a file that can go stale. Medians of three runs, old and new in tu
 | `get` | 1.26 | 0.76 | 0.69 |
 | `subscribe --count 1` | 1.22 | 0.76 | 0.78 |
 | `keys list` | 1.16 | 0.52 | 0.51 |
+
+## Fusion, the token head and the allocator
+
+A third pass, again by a model that wrote none of the code, read all of `fusion`, `codec`, `simd`,
+`planner`, `training` and `adapters`. It followed each kernel's indices to the size of its arrays, and
+played every limit in a scripted scene.
+
+| Suspicion | Result |
+|---|---|
+| A full neighbour list | **Wrong answer, [fixed](fusion.md#a-crowd-larger-than-the-neighbour-list):** 56 pedestrians became 252 |
+| A waiting pedestrian that one camera sees | **Wrong answer, [fixed](fusion.md#a-waiting-pedestrian-with-weak-evidence)** from 20 s on; before that it is the limit of the evidence |
+| A full slot table hides new objects | With one pole sending random tokens, a new pedestrian was still confirmed within 1 s. That pole's tokens became 86 to 212 confident objects, which is now a documented limit. |
+| An index beyond a scratch array, the grid or the rate table | None found |
+| A NaN state persists | Its distance to the nearest centre is infinite, so the next frame removes the slot |
+| A seeded covariance is singular after rounding | Packing keeps it positive definite |
+| Order dependence | Tokens are sorted by pole and index before any arithmetic |
+
+A duplicate finder listed 143 pairs of six or more similar lines, and all were read. They are
+signatures, imports, constants and field lists, except for the shard options of two benchmarks. It
+missed a second motor-vehicle probability in `neighbours`, which was removed, as was support for fusing
+a frame twice, which the pipeline never does.
+
+### Ownership tests under `pair` routing
+
+Ten faults were planted in receiver choice, address announcement, ownership and the relay. Each ran
+against the three adapted tests, and against the takeover test, whose default routing had changed too.
+The `spread` cases kept their earlier assertions, and so are the reference.
+
+| Test | Planted fault that passed | Change |
+|---|---|---|
+| Restarted primary | None; it compares the receivers, where it had counted them | |
+| Primary loses its poles | A receiver without uploads is never excluded: caught under `spread` only | It checks the receivers |
+| Replacement replica | The new member becomes the owner seconds late: caught under `spread` only, because `pair` was checked 5 s later | Only the check of hellos waits |
+| Standby takes over | Standbys exchange no uploads: caught by none of the four | It runs under both routings, and counts each frame's fused poles |
+
+All ten are now caught. The other fault tests that changed since the `baseline` tag were compared
+line by line. The planted "history is not synced" now expects `check_convergence` instead of
+`check_agreement`; it is still found, and other planted faults hold the latter. The late-grant test
+moved with the latest close, from 140 to 120 ms, and has the same margins.

@@ -173,6 +173,46 @@ shipped weights were fitted before the floor was added. Fitting again with it ga
 96.53, 98.60 and 62.3 in the columns of "Later fits", so 0.2 points, and 2 of hazard AP on Bologna,
 are within the variation between fits.
 
+## A waiting pedestrian with weak evidence
+
+That floor left out a pedestrian whose tokens have ordinary objectness, and we called it the limit of
+the evidence. For the first seconds it is: with 65% of the poles cut, stationary one-camera slots aged
+4 to 6.4 s were 9% real and had an existence of 0.09. But a false candidate lasts 20 s once in 22,000
+times, and fusion could not use that. The network's age input ends at 6.4 s, and each missed detection
+removed a clutter slot, which reset its age. Generated traffic has no fixed occluders, so no score
+showed it.
+
+The test hides 10 m around one pole of each intersection from all other poles, in recorded uploads
+(seeds 101 to 103, 25 intersections, 40 s; designed on seeds from 1,900,000). Recall is at a score of 0.5.
+
+| Change | Recall after standing 10-20 s | After 20 s | After 20 s, never seen moving | Accuracy, nothing hidden | The same at night with a cut |
+|---|--:|--:|--:|--:|--:|
+| None | 71% | 65% | 22% | 98.79 | 96.36 |
+| The floor's required objectness falls with age | 72% | 77% | 60% | 98.79 | 96.33 |
+| Clutter slots older than 2 s survive a miss | 71% | 65% | 24% | 98.64 | 96.31 |
+| Both (shipped) | 85% | 99% | 97% | 98.79 | 96.28 |
+
+False objects in the hidden areas went from 3 to 4 object-frames. The cost is 9% more active slots
+and 5 to 8% of fusion's time, about 3 µs a result. Below 10 s recall stays near 70%.
+
+- **Accumulated objectness instead of its mean** was the first idea, and wrong. Of 78 one-camera slots
+  with a sum above 6, none was real: the head's range term is a prior, and repeats in every token.
+- **No dormancy** gave 80% in the third column on the design seeds, against 52% before and 96% for the
+  shipped change, and nearly doubles the evaluated slots.
+- **A takeover** lost the pedestrian again for 16 s, because a seeded slot has age 0. A published score
+  of 0.5 now counts as full age. With a new owner every 5 s that costs 0.02 points, or 0.16 with 65% of
+  the poles cut.
+
+A real sensor's false candidates may be permanent, and are now published after 18 s if their
+objectness is positive. For a signal, a false call is the safer error.
+
+## A crowd larger than the neighbour list
+
+A search returned the first 48 slots in its radius, not the nearest. In a larger crowd the remaining
+pedestrians never found their own slots, and started new ones. In a scripted scene, 56 pedestrians
+0.75 m apart became 252 confident objects, and 64 filled all 320 slots. The search now reduces its
+radius until the result fits, and gives 56 and 64. Scores on generated traffic did not change.
+
 ## Not tried
 
 Microphone tokens are unused. They concern only trucks and buses, whose AP is above 97 even at

@@ -66,6 +66,12 @@ def test_rows_must_agree_on_the_centre(tmp_path):
         read_table(tmp_path, text)
 
 
+def test_wrapped_name_becomes_one_line(tmp_path):
+    path = tmp_path / "poles.csv"
+    path.write_text('name,intersection,sector,latitude,longitude,heading\n"N\r\n\tE",A,B,38,9,0\n')
+    assert add_pole_table([], path, 20)[0].poles[0].name == "N E"
+
+
 @pytest.mark.parametrize(
     ("old", "new", "message"),
     [

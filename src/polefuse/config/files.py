@@ -30,12 +30,12 @@ def quote_toml_string(text: str) -> str:
     return f'"{_TOML_ESCAPED.sub(escape_character, text)}"'
 
 
-def read_file(path: Path, parse: Callable[[str], Value]) -> Value:
+def read_file(path: Path, parse: Callable[[str], Value], open_hint: str = "") -> Value:
     """Return parse(text of path); any failure is an InputError that names path."""
     try:
         return parse(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
-        raise InputError(f"{path}: {error.strerror}") from None
+        raise InputError(f"{path}: {error.strerror}{open_hint}") from None
     except (ValueError, msgspec.DecodeError) as error:
         raise InputError(f"{path}: {error}") from None
 

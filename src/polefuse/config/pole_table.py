@@ -31,7 +31,7 @@ _ALIASES: Final = {
     "heading_deg": "heading",
     "heading_degrees": "heading",
 }
-_CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x08\x0e-\x1f\x7f-\x9f]")
+_CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _WHOLE_NUMBER: Final = re.compile(r"([0-9]+)([.,]0{1,2})?")
 _MAX_FILE_BYTES: Final = 64 << 20
 # A larger distance is a mistyped coordinate, or two intersections that share a name.
@@ -74,7 +74,8 @@ def _normalize_name(name: str) -> str:
 
 
 def _read_names(table: CsvTable, column: str) -> list[str]:
-    names = table.get_texts(column)
+    # A spreadsheet cell may be wrapped over several lines.
+    names = [re.sub(r"[ \t-\r]+", " ", text) for text in table.get_texts(column)]
     for row, name in enumerate(names):
         if not 0 < len(name) <= MAX_NAME_LENGTH:
             raise table.build_error(row, column, f"expected 1 to {MAX_NAME_LENGTH} characters")

@@ -1,6 +1,7 @@
 """The contents of a site file: nodes, sectors, intersections and poles."""
 
 import ipaddress
+import textwrap
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator
 from datetime import datetime
@@ -203,7 +204,8 @@ class Site(Record, frozen=True):
             sector for sector in self.sectors if str(sector.id) == str(name_or_id)
         ]
         if not matches:
-            raise InputError(f"unknown sector {name_or_id!r}")
+            names = textwrap.shorten(", ".join(sector.name for sector in self.sectors), 200)
+            raise InputError(f"unknown sector {name_or_id!r}; the site has {names}")
         return matches[0]
 
     def get_pole(self, name_or_id: str) -> Pole:

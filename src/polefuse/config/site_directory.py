@@ -29,6 +29,8 @@ from polefuse.config.site_file import format_site, parse_nodes, parse_site
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 
+_SITE_HINT = "; --site selects the site directory"
+
 
 class SiteDirectory:
     """Paths, readers and writers for the files of a site directory."""
@@ -62,11 +64,11 @@ class SiteDirectory:
 
     def load_site(self) -> Site:
         """Read and validate site.toml."""
-        return read_file(self.site_path, parse_site)
+        return read_file(self.site_path, parse_site, _SITE_HINT)
 
     def load_nodes(self) -> tuple[Node, ...]:
         """Read only the nodes of site.toml, which suffice to reach the running site."""
-        return read_file(self.site_path, parse_nodes)
+        return read_file(self.site_path, parse_nodes, _SITE_HINT)
 
     def load_access(self) -> AccessList:
         """Read access.json."""
