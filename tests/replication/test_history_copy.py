@@ -73,3 +73,11 @@ def test_busy_source_or_receiver_slows_a_rebuild_but_not_reads(busy_nodes, is_sl
     cluster.environment.run_until(65 * SECOND_NS + 100 * MILLISECOND_NS)
     assert [answer.status for answer in answers] == [ReadStatus.FOUND] * 580
     assert find_violations(cluster.run_schedule()) == {}
+
+
+@pytest.mark.parametrize("kind", [FaultKind.CRASH, FaultKind.ISOLATE])
+@pytest.mark.parametrize("seed", range(5))
+def test_returning_replica_does_not_fetch_the_live_frames_that_it_missed(kind, seed):
+    log, fault = [], build_fault(2, 3 + seed / 7, kind, 2)
+    assert find_violations(Cluster(Schedule(seed, (fault,)), log.append).run_schedule()) == {}
+    assert sum("2 -> 0 Prepare" in line for line in log) <= 1

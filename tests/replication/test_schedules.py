@@ -28,6 +28,11 @@ def test_restart_does_not_restore_a_dropped_founding_epoch():
     assert violations == {}
 
 
+def test_standby_that_founds_first_does_not_start_with_a_late_frame():
+    violations, _ = check_seed(9107800)
+    assert violations == {}
+
+
 @pytest.mark.parametrize("name", PLANTED_FAULTS)
 def test_planted_fault_is_found(name, monkeypatch):
     fault = PLANTED_FAULTS[name]

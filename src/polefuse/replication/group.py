@@ -15,6 +15,7 @@ from polefuse.replication.limits import (
     MAX_FRAME,
     NEVER_NS,
     PEER_TIMEOUT_NS,
+    STANDBY_JOIN_DELAY_NS,
 )
 from polefuse.replication.messages import (
     FENCED_WEIGHT,
@@ -53,12 +54,12 @@ class Group:
         self.heard_ns: dict[int, int] = {}  # when each node's latest message arrived
         self.clock = GroupClock(now)
         self.epochs = EpochList()
-        self.joined_ns = -NEVER_NS  # when it learned the sector's first epoch, unless from its disk
         self.peers: dict[int, Peer] = {}
         self.highest_frame = NO_FRAME  # that this replica proposed, voted on or learned
         self.effects = Effects()
         self.local_messages: deque[Message] = deque()
         self._phase_ns = phase_ns
+        self._joined_ns = -NEVER_NS
 
     @property
     def is_change_pending(self) -> bool:
@@ -98,9 +99,14 @@ class Group:
         """Return the capture time of frame on the monotonic clock."""
         return frame * FRAME_PERIOD_NS + self._phase_ns - self.clock.offset_ns
 
+    def record_join(self) -> None:
+        """Note that this replica, which started with an empty disk, has learned an epoch."""
+        is_standby = self.node != self.target.members[0]
+        self._joined_ns = self.now.monotonic_ns + is_standby * STANDBY_JOIN_DELAY_NS
+
     def predates_replica(self, frame: int) -> bool:
-        """Return whether frame was captured before this replica knew the sector."""
-        return self.get_capture_ns(frame) < self.joined_ns
+        """Return whether frame was captured before this replica joined the sector."""
+        return self.get_capture_ns(frame) < self._joined_ns
 
     def get_age_ns(self, frame: int) -> int:
         """Return the time since the capture of frame."""

@@ -125,7 +125,10 @@ class Scrubber:
         self._frame: int | None = None
         # A cycle leaves out the frames that are decided during it, which would never run out.
         self._cycle_stop = MAX_FRAME
-        self._scrub_ns = group.now.monotonic_ns
+        # The sectors of a node that has just started neither add to its load nor read together.
+        interval_ns = MAX_SCRUB_FRAMES * SCRUB_PAUSE_PER_FRAME_NS
+        delay_ns = interval_ns + group.identity.incarnation % interval_ns
+        self._scrub_ns = group.now.monotonic_ns + delay_ns
 
     def scrub_batch(self) -> None:
         """Read the next stored frames when that is due."""

@@ -69,7 +69,7 @@ class Learner:
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
         """Adopt decided epochs. They reach the vote log before any vote that depends on them."""
         if not self._group.epochs.items:
-            self._group.joined_ns = self._group.now.monotonic_ns
+            self._group.record_join()
         if self._group.epochs.merge_epochs(epochs):
             self._writer.write_record(EpochsRecord(self._group.epochs.items))
 
@@ -101,9 +101,21 @@ class Learner:
             elif frame < (first_live_frame := self._group.get_first_live_frame()):
                 later_starts = (start for start in self.cache if start > frame)
                 self.stream_frame = min([first_live_frame, *later_starts])
+            elif self.is_left_to_copy(frame):
+                self.stream_frame += 1
             else:
                 break
         return decisions
+
+    def is_left_to_copy(self, frame: int) -> bool:
+        """Return whether the unknown frame extends a gap, and a peer has already streamed it.
+
+        A returning replica would otherwise fetch every live frame from both peers at once.
+        """
+        if frame >= self.stream_frame and frame - 1 in self.cache:
+            return False
+        summaries = self._group.get_current_summaries().values()
+        return any(frame in FrameSet(summary.known_bounds) for summary in summaries)
 
     def list_cached_spans(self, start: int, stop: int) -> list[Span]:
         """Return the cached spans that overlap [start, stop)."""

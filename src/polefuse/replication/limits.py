@@ -60,6 +60,9 @@ HEARTBEAT_INTERVAL_NS: Final = 450 * MILLISECOND_NS
 # A ready replica's periodic work waits this much longer for a wake-up that it can share.
 HEARTBEAT_SLACK_NS: Final = 150 * MILLISECOND_NS
 STARTUP_HEARTBEAT_INTERVAL_NS: Final = FRAME_PERIOD_NS
+# Members learn of a founding up to two heartbeats apart. The primary must choose the first frame,
+# since a standby's round would start too late.
+STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
 PEER_TIMEOUT_NS: Final = SECOND_NS
 CLOCK_SAMPLE_LIFETIME_NS: Final = 2 * SECOND_NS
 # Assumed only by a replica that restarts and reaches one peer: see Fence.

@@ -142,7 +142,7 @@ class TakeoverScheduler:
         if epoch is None or group.node not in epoch.configuration.members:
             return NEVER_NS
         # A new sector starts with a frame that can be on time. The earlier ones are an outage.
-        if group.predates_replica(frame):
+        if group.predates_replica(frame) or self._learner.is_left_to_copy(frame):
             return NEVER_NS
         # A round that cannot finish could only preempt others.
         if not self._has_quorum(frame):
