@@ -31,7 +31,7 @@ class Outcome(NamedTuple):
 
 
 def load_outcomes(history: History, run_directory: Path, sector: int) -> list[Outcome]:
-    """Return one Outcome for each audited frame and each intersection that was in service."""
+    """Return an Outcome per audited (intersection, frame) that was expected or delivered."""
     frames = load_rows(run_directory, "frames", "intersection", ds.field("sector") == sector)
     names = ("intersection", "frame", "received_ns", "abstain_reason", "digest")
     columns = {name: ds.field(name) for name in names}
@@ -39,7 +39,9 @@ def load_outcomes(history: History, run_directory: Path, sector: int) -> list[Ou
     condition = ds.field("intersection").isin({intersection for intersection, _ in frames})
     deliveries = load_rows(run_directory, "deliveries", "intersection", condition, columns)
     outcomes = []
-    for key in filter(history.is_expected, frames):
+    for key in frames:
+        if not (history.is_expected(key) or (key in deliveries and key[1] in history.frames)):
+            continue
         outcome = Outcome(*key, frames[key][0]["capture_ns"])
         if copies := deliveries.get(key):
             first = min(copies, key=lambda row: row["received_ns"])
@@ -62,7 +64,8 @@ def check_outcomes(history: History, sector: int, outcomes: list[Outcome]) -> It
                 problems.append("P1 missing in sector")
             elif outcome.latency_ns > DEADLINE_NS:
                 problems.append("P1 latency in sector")
-            if outcome.abstain_reason not in (None, "no_evidence"):
+            is_expected = history.is_expected((outcome.intersection, outcome.frame))
+            if is_expected and outcome.abstain_reason not in (None, "no_evidence"):
                 problems.append(f"abstain for {outcome.abstain_reason}")
         for problem in problems:
             elapsed_s = history.get_elapsed_s(outcome.capture_ns)
@@ -107,6 +110,7 @@ def check_missing_evidence(
         poles = range(first_pole, first_pole + POLES_PER_INTERSECTION)
         if (
             outcome.abstain_reason == "no_evidence"
+            and history.is_expected((outcome.intersection, outcome.frame))
             and not history.is_frame_in_outage(outcome.capture_ns)
             and all(has_recent_upload(traffic, pole, outcome) for pole in poles)
         ):

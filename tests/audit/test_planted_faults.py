@@ -257,6 +257,13 @@ def test_added_intersection_is_expected_from_its_first_frame():
     assert recording.find_violated_checks() == {"P1 missing from stream"}
 
 
+def test_added_intersection_may_abstain_before_its_first_frame_but_not_be_late():
+    recording = Recording()
+    recording.history.add_event("added", 0, 0, KEY[1] + 1)
+    recording.edit_outcome({"abstain_reason": "failover", "latency_ns": LATE_NS - CAPTURE_NS})
+    assert recording.find_violated_checks() == {"P1 latency in sector"}
+
+
 def test_occupied_zone_without_a_call_is_reported():
     recording = Recording()
     for frame in FRAMES:
