@@ -79,11 +79,11 @@ def test_primary_restarts_at_any_instant_without_a_deadline_miss(disk, duration_
         )
 
 
-def test_standby_takes_over_and_the_primary_returns():
+def test_standby_takes_over_and_the_primary_returns_after_its_warm_up():
     cluster = build_cluster(build_fault(2, 3, FaultKind.CRASH, 0))
     assert get_status_at(cluster, 10, 1).takeover_count == 3
     trace = run_cluster(cluster)
-    assert (list_authors(trace, 3, 5), list_authors(trace, 8, 9)) == ({1}, {0})
+    assert (list_authors(trace, 3, 8), list_authors(trace, 9, 10)) == ({1}, {0})
 
 
 @pytest.mark.parametrize("duration_s", [0.03, 0.2, 0.6, 5])

@@ -3,7 +3,7 @@
 import functools
 import heapq
 import itertools
-from collections import Counter
+from collections import Counter, defaultdict
 from datetime import UTC, datetime
 from typing import NamedTuple
 
@@ -17,6 +17,7 @@ from polefuse.config.site_builder import build_sectors, build_site
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.encoder import EncodedFrame
+from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import Instant
 from polefuse.replication.storage import Storage
 from polefuse.replication.values import Owner
@@ -46,7 +47,9 @@ class Transmission(NamedTuple):
 class Cluster:
     """A pole's ID is its address. A filter returns a Transmission's delay, or None for loss."""
 
-    def __init__(self, bundle="compact", budget_mbit_s=1.6, routing="pair", spare_count=0):
+    def __init__(
+        self, bundle="compact", budget_mbit_s=1.6, routing="pair", spare_count=0, **placement
+    ):
         """The sector starts with two intersections; the world has spare_count more."""
         self.bundle = get_bundle(bundle)
         self.world = SectorWorld(parse_scenario({"site": {"intersections": 2 + spare_count}}), 0)
@@ -56,14 +59,17 @@ class Cluster:
         nodes = [Node(index, f"node{index}", "127.0.0.1", 7400 + 100 * index) for index in range(4)]
         created_at = datetime.fromtimestamp(START_NS // SECOND_NS, UTC)
         site = build_site("test", nodes[:3], [sector], retention_days=1, created_at=created_at)
-        self.site = msgspec.structs.replace(site, nodes=tuple(nodes), routing=routing)
+        sectors = (msgspec.structs.replace(site.sectors[0], **placement),)
+        self.site = msgspec.structs.replace(
+            site, nodes=tuple(nodes), sectors=sectors, routing=routing
+        )
         self.settings = build_sector_settings(self.site, self.site.sectors[0])
         self.keys = {pole: bytes([pole + 1]) * 16 for pole in self.world.layout.pole_ids.tolist()}
         self.now_ns = START_NS
         self.replicas, self.agents, self.pole_skews_ns = {}, {}, {}
         self.uplink, self.downlink, self.outcomes, self.latencies_ns = [], [], {}, {}
         self.filter_uplink = self.filter_downlink = lambda transmission: RADIO_DELAY_NS
-        self.timer_lags_ns = Counter()
+        self.timer_lags_ns, self.copy_budgets = Counter(), defaultdict(CopyBudget)
         self._events, self._sequence = [], itertools.count(1)
         self._storages, self._timers, self._known_nodes = {}, {}, {}
         for node in self.settings.members:
@@ -89,16 +95,20 @@ class Cluster:
 
     def run_frames(self, frame_count):
         """Advance the time, and return the outcomes that were first decided meanwhile."""
-        known_count, end_ns = len(self.outcomes), self.now_ns + round(frame_count * FRAME_PERIOD_NS)
+        known_count = len(self.outcomes)
+        self.run_until(self.now_ns + round(frame_count * FRAME_PERIOD_NS))
+        return [unpack_outcome(packed) for packed in list(self.outcomes.values())[known_count:]]
+
+    def run_until(self, end_ns):
         while self._events[0][0] <= end_ns:
             self.now_ns, _, function, arguments = heapq.heappop(self._events)
             function(*arguments)
         self.now_ns = end_ns
-        return [unpack_outcome(packed) for packed in list(self.outcomes.values())[known_count:]]
 
     def start_replica(self, node):
         identity = Owner(node, next(self._sequence))
-        replica = SectorReplica(identity, self.settings, self.bundle, self.keys, self.read_clocks())
+        now, budget = self.read_clocks(), self.copy_budgets[node]
+        replica = SectorReplica(identity, self.settings, self.bundle, self.keys, now, budget)
         self.replicas[node], self._storages[node] = replica, Storage(MemoryDisk())
         self._drive_replica(replica, SectorReplica.handle_timer)
 
@@ -186,10 +196,16 @@ class Cluster:
 
     def _drive_replica(self, replica, method, *arguments):
         node = replica.identity.node
-        if self.replicas.get(node) is not replica:
-            return
-        method(replica, self.read_clocks(), *arguments)
-        effects, drive = replica.take_effects(), self._drive_replica
+        if self.replicas.get(node) is replica:
+            method(replica, self.read_clocks(), *arguments)
+            self._apply_effects(replica, replica.take_effects(), replica.take_datagrams())
+            lag_ns = self.timer_lags_ns[node]
+            self._set_timer(
+                replica, lag_ns, self._drive_replica, replica, SectorReplica.handle_timer
+            )
+
+    def _apply_effects(self, replica, effects, datagrams):
+        node, drive = replica.identity.node, self._drive_replica
         for message in effects.messages:
             if peer := self.replicas.get(message.node):
                 receive = SectorReplica.receive_message
@@ -203,13 +219,10 @@ class Cluster:
             assert self.outcomes.setdefault(frame, outcome) == outcome
             latency_ns = self.now_ns - self.settings.layout.get_capture_ns(frame)
             self.latencies_ns.setdefault(frame, latency_ns)
-        for datagram, address in replica.take_datagrams():
+        for datagram, address in datagrams:
             self.downlink.append(Transmission(self.now_ns, address, node, datagram))
             if (delay_ns := self.filter_downlink(self.downlink[-1])) is not None:
                 self.call_later(delay_ns, self.deliver_downlink, address, datagram)
-        self._set_timer(
-            replica, self.timer_lags_ns[node], drive, replica, SectorReplica.handle_timer
-        )
 
 
 def start_cluster(**options):

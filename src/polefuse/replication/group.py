@@ -58,7 +58,7 @@ class Group:
         self.highest_frame = NO_FRAME  # that this replica proposed, voted on or learned
         self.effects = Effects()
         self.local_messages: deque[Message] = deque()
-        self._phase_ns = phase_ns
+        self.phase_ns = phase_ns
         self._joined_ns = -NEVER_NS
 
     @property
@@ -84,7 +84,7 @@ class Group:
 
     def get_frame_at(self, unix_ns: int) -> int:
         """Return the newest frame captured at or before unix_ns."""
-        return (unix_ns - self._phase_ns) // FRAME_PERIOD_NS
+        return (unix_ns - self.phase_ns) // FRAME_PERIOD_NS
 
     def get_current_frame(self) -> int:
         """Return the newest captured frame by the group clock."""
@@ -93,11 +93,11 @@ class Group:
     def get_first_live_frame(self) -> int:
         """Return the oldest frame that is still taken over and streamed individually."""
         unix_ns = self.now.monotonic_ns + self.clock.offset_ns
-        return (unix_ns - self._phase_ns) // FRAME_PERIOD_NS - (LIVE_FRAMES - 1)
+        return (unix_ns - self.phase_ns) // FRAME_PERIOD_NS - (LIVE_FRAMES - 1)
 
     def get_capture_ns(self, frame: int) -> int:
         """Return the capture time of frame on the monotonic clock."""
-        return frame * FRAME_PERIOD_NS + self._phase_ns - self.clock.offset_ns
+        return frame * FRAME_PERIOD_NS + self.phase_ns - self.clock.offset_ns
 
     def record_join(self) -> None:
         """Note that this replica, which started with an empty disk, has learned an epoch."""

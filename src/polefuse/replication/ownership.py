@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.group import Group
 from polefuse.replication.interface import Decision, ProposalRequest
+from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.messages import OwnerHealth
 from polefuse.replication.values import NO_FRAME, Owner
 
@@ -22,6 +23,10 @@ _POLE_OUTAGE_PROBE_FRAMES: Final = 10 * FRAMES_PER_SECOND
 _BUSY_LAG_NS: Final = 10 * MILLISECOND_NS
 _BUSY_LAG_COUNT: Final = 4
 _BUSY_FRAMES: Final = 5 * FRAMES_PER_SECOND
+# A node that starts, resumes or reconnects is saturated for up to 2 s: see journal/node-return.md.
+_WARM_UP_FRAMES: Final = 3 * FRAMES_PER_SECOND
+# Warm-up grows by one frame per this much of the phase, so a worker gets its sectors one by one.
+_PHASE_PER_WARM_UP_FRAME_NS: Final = 4 * MILLISECOND_NS
 
 
 @dataclass(slots=True)
@@ -47,7 +52,8 @@ class _Candidate(NamedTuple):
 
     is_unready: bool
     failure_frame: int  # of a failure that load does not explain, or NO_FRAME
-    lacks_time: bool
+    is_cold: bool
+    is_cpu_bound: bool
     priority: int
     owner: Owner
 
@@ -55,7 +61,7 @@ class _Candidate(NamedTuple):
 class Ownership:
     """owner_node is the owner that the newest streamed decision names.
 
-    A slow owner is passed over only for a member with spare time. Otherwise the sectors of a busy
+    A slow owner is passed over only for a member that is not busy. Otherwise the sectors of a busy
     cluster would collect on whichever node was the last to be late.
     """
 
@@ -69,10 +75,20 @@ class Ownership:
         self._slowness: defaultdict[int, _Penalty] = defaultdict(_Penalty)  # by node
         self._missed_frames: dict[int, int] = {}  # each node's newest frame that was taken over
         self._lagging_frames = deque([NO_FRAME] * _BUSY_LAG_COUNT, _BUSY_LAG_COUNT)
+        self._warm_up_frame_count = _WARM_UP_FRAMES + group.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
+        self._streamed_frame = NO_FRAME
+        self._warm_frame = MAX_FRAME
+
+    @property
+    def _is_streaming(self) -> bool:
+        return self._streamed_frame >= self._group.get_first_live_frame()
 
     def observe_decision(self, decision: Decision) -> None:
         """Penalize an owner whose frame was taken over, and request a proposal if named."""
         group = self._group
+        if not self._is_streaming:
+            self._warm_frame = group.get_current_frame() + self._warm_up_frame_count
+        self._streamed_frame = decision.frame
         owner = self._owners.pop(decision.frame, None)
         self._unproposed_frames.discard(decision.frame)
         if owner is not None and decision.author != owner and decision.author is not None:
@@ -90,7 +106,7 @@ class Ownership:
                 group.effects.proposal_requests.append(ProposalRequest(frame, is_takeover=False))
 
     def awaits_proposal(self, frame: int) -> bool:
-        """Return whether the application owes a proposal for frame as its owner."""
+        """Return whether this replica owns frame and has not proposed it yet."""
         return frame in self._unproposed_frames
 
     def claim_owner_ballot(self, frame: int) -> bool:
@@ -122,7 +138,8 @@ class Ownership:
         starvation = self._starvation
         return OwnerHealth(
             is_ready,
-            starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
+            warm_frame=self._warm_frame if self._is_streaming else MAX_FRAME,
+            starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
             is_slow=self._slowness[self._group.node].is_active(frame),
             is_busy=frame < self._lagging_frames[0] + _BUSY_FRAMES,
         )
@@ -145,13 +162,14 @@ class Ownership:
                 is_slow = health.is_slow or self._slowness[node].is_active(frame)
             else:
                 continue
-            lacks_time = is_slow or (health.is_busy and has_slow_candidate)
-            if health.is_ready and failure_frame == NO_FRAME:
-                if not lacks_time:
+            is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
+            is_unready, is_cold = not health.is_ready, frame < health.warm_frame
+            if not (is_unready or is_cold) and failure_frame == NO_FRAME:
+                if not is_cpu_bound:
                     return owner
                 has_slow_candidate = True
             candidates.append(
-                _Candidate(not health.is_ready, failure_frame, lacks_time, priority, owner)
+                _Candidate(is_unready, failure_frame, is_cold, is_cpu_bound, priority, owner)
             )
         return min(candidates).owner if candidates else group.identity
 

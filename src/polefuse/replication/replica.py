@@ -229,6 +229,11 @@ class Replica:
             if node != group.node
         )
 
+    def get_peak_cpu_share(self) -> float:
+        """Return the highest CPU share of this replica's worker and of its peers' workers."""
+        shares = [summary.cpu_share for summary in self._group.get_current_summaries().values()]
+        return max([self._group.copy_budget.cpu_share, *shares])
+
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""
         self._group.now = now

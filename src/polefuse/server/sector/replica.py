@@ -243,7 +243,7 @@ class SectorReplica:
         is_own = decision.author == self.identity
         self._proposer.outcomes.add_outcome(decision.frame, decision.outcome, is_own)
         offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
-        self._plans.shedder.observe_decision(offset_ns)
+        self._plans.shedder.observe_decision(offset_ns, self._replica.get_peak_cpu_share())
         self._ingest.close_frames(decision.frame)
         decided = self._ingest.collections.get(decision.frame)
         if decided and decided.is_owned and not decided.plan.is_shed:

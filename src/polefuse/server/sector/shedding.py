@@ -17,6 +17,11 @@ _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 # An overloaded worker must commit before a standby starts to fuse the same frame.
 _LATEST_OVERLOADED_FUSION_NS: Final = FIRST_TAKEOVER_NS - 20 * MILLISECOND_NS
 
+# Queues grow from a CPU share of about 0.75, and a node's failure adds up to 0.2 to the others'.
+# Above this share on any member, plans give up a little accuracy before a frame is at risk.
+_ECONOMY_CPU_SHARE: Final = 0.65
+_ECONOMY_HOLD_FRAMES: Final = 10 * FRAMES_PER_SECOND
+
 # A worker lags while _LAGGING_BATCH_COUNT of its newest _BATCH_WINDOW batches started _LAG_NS late.
 # A pause delays only one batch, and a takeover only decisions.
 _LAG_NS: Final = 15 * MILLISECOND_NS
@@ -66,13 +71,15 @@ class LoadShedder:
         self._is_late: deque[bool] = deque(maxlen=_BATCH_WINDOW)
         self._decision_offset_ns = self._lag_ns = self._backlog_ns = 0
         self._is_falling_behind = False
-        self._idle_count = 0
+        self._idle_count = self._economy_frame_count = 0
         self._frame_credit = 0.0
 
     @property
     def plan_mode(self) -> PlanMode:
         """The mode in which a granted frame is planned."""
-        return PlanMode((self.level.fraction < 1) + (self.level.fraction <= _SKIPPING_FRACTION))
+        if self.level.fraction < 1:
+            return PlanMode.MINIMAL
+        return PlanMode.ECONOMY if self._economy_frame_count > 0 else PlanMode.NORMAL
 
     @property
     def is_shedding(self) -> bool:
@@ -116,8 +123,11 @@ class LoadShedder:
         self._is_late.append(lag_ns > _LAG_NS)
         self._idle_count = self._idle_count + 1 if lag_ns < _IDLE_LAG_NS else 0
 
-    def observe_decision(self, offset_ns: int) -> None:
-        """Record how long after its capture the newest frame was decided."""
+    def observe_decision(self, offset_ns: int, cpu_share: float = 0.0) -> None:
+        """Record a decision offset_ns after capture, with the members' highest CPU share."""
+        self._economy_frame_count -= 1
+        if cpu_share > _ECONOMY_CPU_SHARE:
+            self._economy_frame_count = _ECONOMY_HOLD_FRAMES
         self._is_falling_behind = offset_ns > self._decision_offset_ns > DEADLINE_NS
         self._decision_offset_ns = offset_ns
 
