@@ -148,6 +148,18 @@ def test_unreachable_replica_is_replaced_by_a_new_route(monkeypatch):
     assert run_against_replicas([[1], [1], [2]], replace_third_replica) == (1, 2)
 
 
+def test_unavailable_event_names_the_connection_error():
+    async def subscribe_with_tls(_, urls):
+        async with (
+            Client(urls[0].replace("http:", "https:"), "secret") as client,
+            aclosing(client.subscribe(0)) as stream,
+            asyncio.timeout(30),
+        ):
+            return await anext(event.last_error async for event in stream if event.last_error)
+
+    assert "SSL" in run_against_replicas([[1]], subscribe_with_tls)
+
+
 def test_client_does_not_load_numba():
     script = "import sys, polefuse.client; sys.exit('numba' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", script]).returncode == 0

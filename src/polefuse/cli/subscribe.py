@@ -25,19 +25,21 @@ from polefuse.client import Client, Gap, Result, Unavailable
 async def _print_events(
     events: AsyncGenerator[Result | Gap | Unavailable, None], count: int | None
 ) -> None:
-    printed_count, was_unavailable = 0, False
+    printed_count, printed_errors = 0, set[str]()
     async with aclosing(events):
         async for event in events:
             if isinstance(event, Result):
                 print(msgspec.json.encode(event).decode(), flush=True)
                 printed_count += 1
+                printed_errors.clear()
                 if printed_count == count:
                     return
             elif isinstance(event, Gap):
                 print(f"skipped frames {event.first_frame} to {event.last_frame}", file=sys.stderr)
-            elif not was_unavailable:
-                print("the service is unavailable: no replica delivers; retrying", file=sys.stderr)
-            was_unavailable = isinstance(event, Unavailable)
+            elif event.last_error not in printed_errors:
+                printed_errors.add(event.last_error)
+                cause = event.last_error or "the service is unavailable: no replica delivers"
+                print(f"{cause}; retrying", file=sys.stderr)
 
 
 def run_command(

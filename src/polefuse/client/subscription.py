@@ -41,6 +41,7 @@ class Unavailable(msgspec.Struct, frozen=True):
     """No replica has delivered an outcome for silence_s. This is a timeout, not an abstain."""
 
     silence_s: float
+    last_error: str = ""  # of a request since the last outcome
 
 
 class Subscription:
@@ -55,6 +56,7 @@ class Subscription:
         self._pending: dict[int, Result] = {}
         self._next_frame: int | None = None
         self._last_outcome_s = time.monotonic()
+        self._last_error = ""
         self._changed = asyncio.Event()
         self._streams: dict[str, asyncio.Task[None]] = {}
         self._open_urls: set[str] = set()
@@ -74,7 +76,7 @@ class Subscription:
                 while not self._pending:
                     await self._wait_for_change()
         if not self._pending:
-            return Unavailable(time.monotonic() - self._last_outcome_s)
+            return Unavailable(time.monotonic() - self._last_outcome_s, self._last_error)
         if self._next_frame is not None and self._next_frame not in self._pending:
             await self._wait_for_next_frame()
         frame, expected_frame = min(self._pending), self._next_frame
@@ -104,8 +106,10 @@ class Subscription:
             ended_streams = [stream for stream in self._streams.values() if stream.done()]
             if ended_streams or not self._streams:
                 await asyncio.gather(*ended_streams)
-                with contextlib.suppress(*TRANSIENT_ERRORS):
+                try:
                     await self._open_missing_streams()
+                except TRANSIENT_ERRORS as error:
+                    self._last_error = str(error)
             await asyncio.sleep(_RECONNECT_INTERVAL_S)
 
     async def _open_missing_streams(self) -> None:
@@ -129,10 +133,10 @@ class Subscription:
         while time.monotonic() < expiry_s:
             try:
                 await self._read_stream(base_url)
-            except (RequestError, ServiceUnavailableError):
-                return
-            except TRANSIENT_ERRORS:
-                pass
+            except (RequestError, *TRANSIENT_ERRORS) as error:
+                self._last_error = f"{base_url}: {error}"
+                if isinstance(error, RequestError | ServiceUnavailableError):
+                    return
             if expiry_s == math.inf:
                 expiry_s = time.monotonic() + random.uniform(*_ROUTE_LIFETIME_RANGE_S)
             await asyncio.sleep(_RECONNECT_INTERVAL_S)
@@ -156,5 +160,5 @@ class Subscription:
         self._pending[frame] = self._format.parse_result(data)
         if len(self._pending) > _MAX_PENDING_COUNT:
             del self._pending[min(self._pending)]
-        self._last_outcome_s = time.monotonic()
+        self._last_outcome_s, self._last_error = time.monotonic(), ""
         self._changed.set()
