@@ -35,6 +35,11 @@ and the member that never knew then carry on in the old epoch.
 The cost: while a member is down, even a budget change waits. We considered two seals for changes
 that keep the members, and rejected it, because a forgotten budget cut is an overrun.
 
+An outage is when an operator may need a cut most. It turned out to need no agreement: an owner
+plans with the lower of the epoch's budget and its site file's. An unknown window then counts at the
+lower share, but the frame stays within the epoch's budget, and the epoch later makes the cut binding
+for a replica that has lost its site file. With a member down, the cut applies after 9 frames instead of never.
+
 ## Dead members
 
 A destroyed node would block seals and all-three rounds for ever. An empty disk would vote yes with

@@ -55,4 +55,4 @@ With that fixed, the planted bug "founding by one replica" survived its 500 rand
 been caught through the real one. It now has a scripted schedule, with the same checker. A draft of
 that schedule showed a limit of founding. If one revision replaces two members, the third loses its
 disk, and the three hear each other before any old member, they start a second history.
-`config/migration.py` divides a site change into steps of one member for each sector.
+[founding.md](founding.md) has the fix, and a second bug that the same schedules found.

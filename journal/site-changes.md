@@ -58,3 +58,11 @@ In the first run, three of the four clusters of misses began at a revision. The 
 a replica blocks the loop was wrong: it takes 3.5 ms. All sectors were late together, which points
 to the 12 cores being saturated. The machine was also less busy in the second run, so the gain
 cannot be attributed to any one change.
+
+## A node that dies during a move
+
+Every command first waited for the moves of an interrupted earlier one. If the new member had died, that
+wait could not end, and it also blocked the command that would replace that member, and any budget
+change. We found this by listing what an operator needs in an outage, not through a failed run. An
+unfinished move now holds back only the next move of its own sector, and not even that if the next one
+replaces a destroyed node. The sector then has two retiring replicas.

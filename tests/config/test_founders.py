@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.config import site_edits
-from polefuse.config.configuration import Configuration
+from polefuse.config.configuration import Configuration, validate_founders
 from polefuse.config.site import Replica, Sector
 from polefuse.config.site_directory import write_site_directory
 from polefuse.errors import InputError
@@ -56,3 +56,9 @@ def test_node_never_runs_a_hand_edit_that_could_found_the_sector(nodes, tmp_path
         start_node(move_sector(SITE, nodes))
     assert start_node(SITE) == start_node(move_sector(SITE, nodes)) == SITE
     assert not is_foundable(start_node(move_sector(SITE, nodes, founders=())))
+
+
+def test_first_revision_without_founders_is_refused():
+    site = replace(move_sector(SITE, FOUNDERS, founders=()), revision=1)
+    with pytest.raises(InputError, match=r"sector 0: founders = \[\] .* never run"):
+        validate_founders(site)

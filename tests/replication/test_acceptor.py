@@ -18,6 +18,7 @@ from polefuse.replication.limits import EPOCH_LEAD_FRAMES, ROUND_TIMEOUT_NS
 from polefuse.replication.messages import FENCED_WEIGHT, UNFENCED_WEIGHT
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage import Storage
+from polefuse.replication.storage_requests import EpochsRecord, LoadVotes, StorageCompletion
 from polefuse.replication.values import Ballot, Configuration, Epoch, Owner, Span, Value
 from polefuse.simulation.memory_disk import MemoryDisk
 
@@ -201,3 +202,14 @@ def test_malformed_message_is_dropped(suffix, prefix_size):
 def test_target_needs_three_distinct_members():
     with pytest.raises(ValueError, match=r"3 distinct nodes, got \(0, 1, 1\)"):
         ScriptedGroup(replace(CONFIGURATION, members=(0, 1, 1)))
+
+
+def test_restart_does_not_restore_a_dropped_founding_epoch():
+    now, kept_epoch = Instant(0, 0), Epoch(0, CONFIGURATION)
+    records = [
+        EpochsRecord([Epoch(0, replace(CONFIGURATION, revision=3))]),
+        EpochsRecord([kept_epoch]),
+    ]
+    replica = Replica(IDENTITY, 0, 0, CONFIGURATION, now)
+    replica.complete_storage(now, StorageCompletion(LoadVotes(), records=records))
+    assert replica.get_epoch(0) == kept_epoch

@@ -22,12 +22,6 @@ def test_random_schedules_keep_the_promises(first_seed):
         assert violations == {}, f"python -m polefuse.simulation.schedules replay {seed}"
 
 
-def test_restart_does_not_restore_a_dropped_founding_epoch():
-    # Node 3 founds revision 3, drops it for revision 1, and restarts before its next checkpoint.
-    violations, _ = check_seed(7399123)
-    assert violations == {}
-
-
 def test_standby_that_founds_first_does_not_start_with_a_late_frame():
     violations, _ = check_seed(9107800)
     assert violations == {}

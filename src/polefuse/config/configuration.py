@@ -40,12 +40,13 @@ def merge_configurations(current: Configuration, offered: Configuration) -> Conf
 
 
 def validate_founders(site: Site) -> None:
-    """Raise InputError if a sector has left its founders, who could later found it again."""
+    """Raise InputError if a sector could never be founded, or could later be founded again."""
     for sector in site.sectors:
-        if sector.founders and not sector.is_foundable:
+        if not sector.is_foundable and (sector.founders or site.revision == 1):
             raise InputError(
                 f"sector {sector.id}: founders = {list(sector.founders)} differs from replicas; "
-                f"delete it or, if the sector has never run, set it to {list(sector.node_ids)}"
+                f"set it to {list(sector.node_ids)} if the sector has never run, and otherwise "
+                "use `polefuse site apply`"
             )
 
 

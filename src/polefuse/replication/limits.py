@@ -95,7 +95,7 @@ MAX_READ_BYTES: Final = 256 * 1024
 MAX_READ_ENTRIES: Final = 256
 MAX_PEER_READ_BYTES: Final = 128 * 1024
 # Copied history is written in batches of this size, since each write takes two fsyncs.
-COPY_WRITE_BYTES: Final = 256 * 1024
+COPY_WRITE_BYTES: Final = 512 * 1024
 # A read asks its next source after READ_HEDGE_NS, and fails after READ_TIMEOUT_NS.
 READ_HEDGE_NS: Final = 100 * MILLISECOND_NS
 READ_TIMEOUT_NS: Final = 2 * SECOND_NS
