@@ -213,3 +213,18 @@ def test_restart_does_not_restore_a_dropped_founding_epoch():
     replica = Replica(IDENTITY, 0, 0, CONFIGURATION, now)
     replica.complete_storage(now, StorageCompletion(LoadVotes(), records=records))
     assert replica.get_epoch(0) == kept_epoch
+
+
+@pytest.mark.parametrize("has_peer_with_data", [False, True])
+def test_founders_found_no_sector_that_another_node_reports(has_peer_with_data):
+    group = ScriptedGroup()
+    group.replica, group.storage = (
+        Replica(IDENTITY, 0, 0, CONFIGURATION, group.now),
+        Storage(MemoryDisk()),
+    )
+    group.collect_messages()
+    if has_peer_with_data:
+        group.send_heartbeat(3)
+    for node in (1, 2):
+        group.send_heartbeat(node, epoch_checksum=0)
+    assert (group.replica.get_epoch(0) is None) == has_peer_with_data
