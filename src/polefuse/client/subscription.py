@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import random
 import time
 from typing import Final
@@ -129,7 +128,8 @@ class Subscription:
 
         The failure of one node causes few route requests, since they would load the survivors.
         """
-        expiry_s = math.inf
+        lifetime_s = random.uniform(*_ROUTE_LIFETIME_RANGE_S)
+        expiry_s = time.monotonic() + lifetime_s
         while time.monotonic() < expiry_s:
             try:
                 await self._read_stream(base_url)
@@ -137,8 +137,9 @@ class Subscription:
                 self._last_error = f"{base_url}: {error}"
                 if isinstance(error, RequestError | ServiceUnavailableError):
                     return
-            if expiry_s == math.inf:
-                expiry_s = time.monotonic() + random.uniform(*_ROUTE_LIFETIME_RANGE_S)
+            if base_url in self._open_urls:
+                self._open_urls.remove(base_url)
+                expiry_s = time.monotonic() + lifetime_s
             await asyncio.sleep(_RECONNECT_INTERVAL_S)
             if len(self._open_urls) < _MIN_OPEN_STREAM_COUNT:
                 return
@@ -148,11 +149,8 @@ class Subscription:
         headers = {"Accept": self._format.media_type}
         async with self._connection.open_stream(url, headers) as content:
             self._open_urls.add(base_url)
-            try:
-                async for frame, data in self._format.iterate_results(content):
-                    self._add_outcome(frame, data)
-            finally:
-                self._open_urls.remove(base_url)
+            async for frame, data in self._format.iterate_results(content):
+                self._add_outcome(frame, data)
 
     def _add_outcome(self, frame: int, data: bytes) -> None:
         if frame in self._pending or frame < (self._next_frame or 0):

@@ -232,7 +232,7 @@ class PeerLinks:
             log_info("peer_connected", peer=key.node, peer_worker=key.worker)
 
     def remove_connection(self, connection: _Connection) -> None:
-        """Forget a closed connection."""
+        """Stop tracking a closed connection."""
         self._connections.discard(connection)
         if (key := connection.key) is not None and self._connections_by_key.get(key) is connection:
             del self._connections_by_key[key]

@@ -46,7 +46,7 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
     ("replica_primary", "Whether the replica is primary.", lambda sector: sector.state.is_owner),
     (
         "replica_reachable_peers",
-        "Other replicas heard from in the last second.",
+        "Other replicas that sent a message in the last second.",
         lambda sector: sum(peer.is_reachable for peer in sector.replication.peers),
     ),
     (
