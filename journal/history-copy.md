@@ -30,11 +30,11 @@ is compressed for a copy, so these were left alone.
 | The same, with the longest pause if the source's timers run late | Reacts only once frames are nearly late, and ignores the receiver |
 | A fixed rate per worker | Either too fast for a busy VM or too slow for a day of history |
 | Doubling the rate while there is spare time | A source's report is up to 1 s old, so the rate would overshoot fourfold |
-| **Adding in proportion to the spare CPU share, and halving above 60%** | Chosen |
+| **Adding in proportion to the spare CPU share, and halving above 55%** | Chosen |
 
 The share is that of the worker's cores, because the tunnel and steal time delay frames just as the
 worker's own work does. In `test_history_copy.py`, with 35 ms of CPU per MiB and reports that are 1 s old, the
-total stays under 70%. A slow link or disk uses no CPU, so a message is also charged 1.5 times its duration.
+total stays under the 65% at which plans become economical. A slow link or disk uses no CPU, so a message is also charged 1.5 times its duration.
 
 Small messages alone would have multiplied the fsyncs, so several are written together.
 

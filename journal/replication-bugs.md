@@ -55,4 +55,7 @@ With that fixed, the planted bug "founding by one replica" survived its 500 rand
 been caught through the real one. It now has a scripted schedule, with the same checker. A draft of
 that schedule showed a limit of founding. If one revision replaces two members, the third loses its
 disk, and the three hear each other before any old member, they start a second history.
-[founding.md](founding.md) has the fix, and a second bug that the same schedules found.
+[founding.md](founding.md) has the fix, and a second bug of the same kind.
+
+Seed 9121123 read a frame as "cannot tell yet" after all faults had ended. Its local record was corrupt, and
+the peers had expired it 200 ms before this replica would. A failed read now applies their watermark first.

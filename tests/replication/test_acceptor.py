@@ -215,16 +215,19 @@ def test_restart_does_not_restore_a_dropped_founding_epoch():
     assert replica.get_epoch(0) == kept_epoch
 
 
-@pytest.mark.parametrize("has_peer_with_data", [False, True])
-def test_founders_found_no_sector_that_another_node_reports(has_peer_with_data):
+@pytest.mark.parametrize(
+    ("empty_nodes", "nodes_with_data", "is_founded"),
+    [((1, 2), (), True), ((1,), (), False), ((1, 3), (), False), ((1, 2), (3,), False)],
+)
+def test_founding_takes_three_empty_founders_and_no_node_with_data(
+    empty_nodes, nodes_with_data, is_founded
+):
     group = ScriptedGroup()
-    group.replica, group.storage = (
-        Replica(IDENTITY, 0, 0, CONFIGURATION, group.now),
-        Storage(MemoryDisk()),
-    )
+    group.replica = Replica(IDENTITY, 0, 0, CONFIGURATION, group.now)
+    group.storage = Storage(MemoryDisk())
     group.collect_messages()
-    if has_peer_with_data:
-        group.send_heartbeat(3)
-    for node in (1, 2):
+    for node in nodes_with_data:
+        group.send_heartbeat(node)
+    for node in empty_nodes:
         group.send_heartbeat(node, epoch_checksum=0)
-    assert (group.replica.get_epoch(0) is None) == has_peer_with_data
+    assert (group.replica.get_epoch(0) is not None) == is_founded

@@ -43,7 +43,7 @@ def test_copy_starts_slowly_and_reaches_the_same_rate_for_any_sector_count(secto
 def test_copy_leaves_cpu_time_for_live_frames(live_share):
     share_per_rate = 0.035
     rates = measure_rates(4, lambda time_s, rate: live_share + share_per_rate * rate)
-    assert 0.55 < live_share + share_per_rate * max(rates) < 0.7
+    assert 0.5 < live_share + share_per_rate * max(rates) < 0.65
 
 
 def test_copy_yields_to_a_rising_load_but_never_stops():

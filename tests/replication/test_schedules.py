@@ -22,8 +22,15 @@ def test_random_schedules_keep_the_promises(first_seed):
         assert violations == {}, f"python -m polefuse.simulation.schedules replay {seed}"
 
 
-def test_standby_that_founds_first_does_not_start_with_a_late_frame():
-    violations, _ = check_seed(9107800)
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(9107800, id="standby founds just before a capture"),
+        pytest.param(9121123, id="corrupt frame has expired only on the peers"),
+    ],
+)
+def test_regression_schedule_keeps_the_promises(seed):
+    violations, _ = check_seed(seed)
     assert violations == {}
 
 

@@ -12,8 +12,8 @@ _START_NS: Final = 2 * SECOND_NS
 # About three times the rate at which four sectors produce history, so that every copy ends.
 _MIN_RATE: Final = 1 << 20
 _MAX_RATE: Final = 32 << 20
-# Frames become late from a CPU share of about 0.75. Above this one, the rate is halved.
-_MAX_CPU_SHARE: Final = 0.6
+# Above this CPU share, the rate is halved, well before plans give up accuracy to save CPU time.
+_MAX_CPU_SHARE: Final = 0.55
 # Below it, the rate grows by this times the spare share, which costs about half of that share.
 _RATE_PER_SPARE_SHARE: Final = 12 << 20
 _ADJUSTMENT_INTERVAL_NS: Final = 500 * MILLISECOND_NS

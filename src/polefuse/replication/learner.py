@@ -172,9 +172,10 @@ class Learner:
         self.damaged.add_range(start, stop)
         self._rebuild_known()
 
-    def advance_expiry(self, reported_frames: Iterable[int]) -> None:
+    def advance_expiry(self) -> None:
         """Expire frames by the newest decided frame, which no single clock can advance."""
-        expiry_frame = max([self.expiry_frame, *reported_frames])
+        summaries = self._group.get_current_summaries().values()
+        expiry_frame = max([self.expiry_frame, *(summary.expiry_frame for summary in summaries)])
         if epoch := self._group.epochs.get_epoch(self.newest_frame):
             retention_frames = max(epoch.configuration.retention_frames, MIN_RETENTION_FRAMES)
             expiry_frame = max(expiry_frame, self.newest_frame - retention_frames)

@@ -69,6 +69,7 @@ class Reader:
         peers = [node for node in group.list_reachable_peers() if node not in read.asked_nodes]
         is_exhausted = not peers and read.failure_count == len(read.asked_nodes)
         if is_exhausted or group.now.monotonic_ns >= read.expiry_ns:
+            self._learner.advance_expiry()  # The peers may lack the frame because it has expired.
             self._answer_read(read, self._classify_frame(read.start) or ReadStatus.UNKNOWN, [])
         elif peers:
             self._ask_node(read, max(peers, key=lambda node: self._knows_frame(node, read.start)))

@@ -280,7 +280,7 @@ class Replica:
         interval_ns = HEARTBEAT_INTERVAL_NS if has_fence else STARTUP_HEARTBEAT_INTERVAL_NS
         self._early_tick_ns = group.now.monotonic_ns + interval_ns
         self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
-        learner.advance_expiry(item.expiry_frame for item in group.get_current_summaries().values())
+        learner.advance_expiry()
         learner.delete_expired_history()
         learner.flush_history(self._fence.frame)
         self._writer.flush_manifest()
