@@ -5,15 +5,22 @@ CORE_COUNT = $(shell $(PYTHON) -c "import os; print(len(os.sched_getaffinity(0))
 # A test cluster gets four cores to itself.
 CLUSTER_COUNT = $(shell echo $$(($(CORE_COUNT) / 4)))
 
-.PHONY: run test lint kernels install
+.PHONY: run test unit-tests cluster-tests lint kernels install
 
 run: install
 	$(BIN)/polefuse run $(SCENARIO)
 
 # The BLAS threads of concurrent test workers would spin while they wait for each other.
-test: export OPENBLAS_NUM_THREADS = 1
+unit-tests cluster-tests: export OPENBLAS_NUM_THREADS = 1
+
+# The cluster tests mostly wait, so the unit tests run beside them at a lower priority.
 test: kernels
-	$(BIN)/pytest -q -n $(CORE_COUNT) --maxprocesses 16 -m "not processes"
+	$(MAKE) --jobs 2 --keep-going --no-print-directory --assume-old kernels unit-tests cluster-tests
+
+unit-tests: kernels
+	nice $(BIN)/pytest -q -n $(CORE_COUNT) --maxprocesses 16 --dist worksteal -m "not processes"
+
+cluster-tests: kernels
 	$(BIN)/pytest -q -n $(CLUSTER_COUNT) --dist loadfile -m processes
 
 # Fills the kernel cache once, so that the test workers do not each compile the same kernels.
