@@ -142,11 +142,19 @@ def generate_site_change_cases(intersection_count: int) -> Iterator[FaultCase]:
     yield FaultCase("site-replace-dead-node", events, 20, node_count=4)
 
 
+def generate_inbound_partition_cases(schedule: Schedule) -> Iterator[FaultCase]:
+    fault = {"kind": "partition_node", "one_way": "inbound", "duration_s": FAULT_DURATION_S}
+    for side in ("peers", "poles", "all"):
+        yield repeat_single_fault(f"partition-{side}-inbound", fault | {"from": side}, schedule)
+
+
 def list_cases(schedule: Schedule, intersection_count: int) -> list[FaultCase]:
+    """Return all cases. A case's index determines its seed, so new ones belong at the end."""
     return [
         *(repeat_single_fault(*item, schedule) for item in list_single_faults().items()),
         build_rebuild_case(),
         *generate_multiple_fault_cases(),
         *generate_pole_and_subscriber_cases(),
         *generate_site_change_cases(intersection_count),
+        *generate_inbound_partition_cases(schedule),
     ]

@@ -61,3 +61,8 @@ def test_overlapping_faults_last_until_the_last_one_ends():
 def test_one_way_partition_drops_only_what_the_node_sends():
     calls = play_events({"kind": "partition_node", "node": 0, "from": "peers", "one_way": True})
     assert calls == [(0, NodeFaults(drops_to_peers=True))]
+
+
+def test_inbound_partition_drops_only_what_the_node_receives():
+    calls = play_events({"kind": "partition_node", "node": 0, "one_way": "inbound"})
+    assert calls[0][-1] == NodeFaults(drops_from_peers=True, drops_from_poles=True)

@@ -100,12 +100,14 @@ def combine_faults(events: Iterable[NodeFaultEvent]) -> NodeFaults:
 def _add_partition(faults: NodeFaults, event: PartitionNode) -> NodeFaults:
     affects_peers = event.separated_from != "poles"
     affects_poles = event.separated_from != "peers"
+    drops_sent, drops_received = event.one_way != "inbound", event.one_way is not True
     return faults._replace(
-        drops_to_peers=faults.drops_to_peers or affects_peers,
-        drops_from_peers=faults.drops_from_peers or (affects_peers and not event.one_way),
-        drops_to_poles=faults.drops_to_poles or affects_poles,
-        drops_from_poles=faults.drops_from_poles or (affects_poles and not event.one_way),
-        drops_to_subscribers=faults.drops_to_subscribers or event.separated_from == "all",
+        drops_to_peers=faults.drops_to_peers or (affects_peers and drops_sent),
+        drops_from_peers=faults.drops_from_peers or (affects_peers and drops_received),
+        drops_to_poles=faults.drops_to_poles or (affects_poles and drops_sent),
+        drops_from_poles=faults.drops_from_poles or (affects_poles and drops_received),
+        drops_to_subscribers=faults.drops_to_subscribers
+        or (event.separated_from == "all" and drops_sent),
     )
 
 

@@ -152,7 +152,7 @@ class PauseNode(NodeEvent, frozen=True, tag="pause_node"):
 
 class PartitionNode(NodeEvent, frozen=True, tag="partition_node"):
     separated_from: Literal["peers", "poles", "all"] = field(name="from", default="all")
-    one_way: bool = False
+    one_way: bool | Literal["inbound"] = False
 
 
 class StallDisk(NodeEvent, frozen=True, tag="stall_disk"):
