@@ -3,16 +3,38 @@
 import itertools
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.encoding import encode_into
+from polefuse.codec.tables import TablesReference
 from polefuse.constants import TOKENS_PER_POLE
+from polefuse.jit import kernel
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
 from polefuse.wire.body import assign_datagrams, write_bodies
 from polefuse.wire.grant import Grant, pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import MAX_DATAGRAM_TOKEN_BYTES
+
+
+@kernel
+def _encode_bodies(
+    tables: TablesReference,
+    token_bits: NDArray[np.uint16],
+    selected: NDArray[np.int64],
+    summary: NDArray[np.uint8],
+    token_rates: NDArray[np.uint16],
+    limits: tuple[int, int, int, int],
+) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+    """Return the bodies of the selected token indices within limits, as write_bodies does."""
+    byte_limit, wildcard_count, wildcard_rate, protection = limits
+    indices, rates, token_counts = assign_datagrams(
+        selected, token_rates, wildcard_count, wildcard_rate, len(summary), protection, byte_limit
+    )
+    codes = np.empty(len(token_counts) * MAX_DATAGRAM_TOKEN_BYTES, np.uint8)
+    code_bytes = encode_into(tables, token_bits, indices, rates, codes, 0)
+    return write_bodies(indices, rates, token_counts, codes[:code_bytes], summary)
 
 
 class UploadBuilder:
@@ -24,20 +46,14 @@ class UploadBuilder:
     def build_bodies(self, frame: int, encoded: EncodedFrame, grant: Grant) -> list[bytes]:
         """Return the data bodies, which are within grant whatever the selector returns."""
         selection = self._selector.select_tokens(frame, encoded, grant)
-        summary = np.frombuffer(bytearray(selection.summary), np.uint8)
-        indices, rates, token_counts = assign_datagrams(
+        buffer, offsets = _encode_bodies(
+            self._bundle.reference,
+            self._bundle.get_token_bits(encoded.tokens),
             selection.indices,
+            np.frombuffer(bytearray(selection.summary), np.uint8),
             grant.token_rates,
-            grant.wildcard_count,
-            grant.wildcard_rate,
-            len(summary),
-            grant.protection,
-            grant.byte_limit,
+            (grant.byte_limit, grant.wildcard_count, grant.wildcard_rate, grant.protection),
         )
-        codes = np.empty(len(token_counts) * MAX_DATAGRAM_TOKEN_BYTES, np.uint8)
-        token_bits = self._bundle.get_token_bits(encoded.tokens)
-        code_bytes = encode_into(self._bundle.reference, token_bits, indices, rates, codes, 0)
-        buffer, offsets = write_bodies(indices, rates, token_counts, codes[:code_bytes], summary)
         content = buffer.tobytes()
         return [content[start:end] for start, end in itertools.pairwise(offsets.tolist())]
 

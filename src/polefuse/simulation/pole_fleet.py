@@ -17,8 +17,9 @@ from polefuse.simulation.sector_context import SectorContext
 
 # Real poles quantize their views at the same time, each in about 0.1 ms. One process would delay
 # the last pole by the sum, so the agents get their views early. They send nothing before capture.
-_SUBMIT_LEAD_NS = 45 * MILLISECOND_NS
-_SUBMIT_WINDOW_NS = 30 * MILLISECOND_NS
+_SUBMIT_LEAD_NS = 27 * MILLISECOND_NS
+# A shorter window keeps the caches warm, but delays the sends that are due meanwhile.
+_SUBMIT_WINDOW_NS = 12 * MILLISECOND_NS
 
 
 class PoleFleet:

@@ -27,6 +27,14 @@ def run_pole_host(
     def send_uplink(row: int, node: int, payload: bytes) -> None:
         uplink.append((row, node, scheduler.now_ns, payload))
 
+    def flush_uplink() -> None:
+        if uplink:
+            _, _, first_sent_ns, _ = uplink[0]
+            link.send_datagrams(uplink)
+            uplink.clear()
+            now_ns = context.read_time_ns()
+            lag.record_lag(now_ns, now_ns - first_sent_ns)
+
     fleet = PoleFleet(context, scheduler, ring.read_views, send_uplink)
     layout = context.layout
     lag = LagRecorder(context, records, "poles")
@@ -35,15 +43,13 @@ def run_pole_host(
         batch_end_ns = min(context.read_time_ns(), end_ns)
         for row, _, delivered_ns, payload in link.receive_datagrams():
             scheduler.call_at(delivered_ns, fleet.receive_datagram, row, payload)
-        due_ns = layout.get_capture_ns(layout.get_frame(scheduler.now_ns) + 1)
+        capture_ns = layout.get_capture_ns(layout.get_frame(scheduler.now_ns) + 1)
+        # A batch with many views takes milliseconds, for which its oldest sends should not wait.
+        scheduler.call_at((scheduler.now_ns + batch_end_ns) // 2, flush_uplink)
         scheduler.run_until(batch_end_ns)
-        if uplink:
-            _, _, first_sent_ns, _ = uplink[0]
-            due_ns = min(due_ns, first_sent_ns)
-            link.send_datagrams(uplink)
-            uplink.clear()
+        flush_uplink()
         now_ns = context.read_time_ns()
-        lag.record_lag(now_ns, now_ns - due_ns)
+        lag.record_lag(now_ns, now_ns - capture_ns)
         if (min_sleep_ns := batch_end_ns + interval_ns - now_ns) > 0:
             sleep_until_due(scheduler, now_ns, min_sleep_ns, _MAX_IDLE_INTERVALS * interval_ns)
     lag.flush()

@@ -47,7 +47,6 @@ class PoleLink:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _RECEIVE_BUFFER_BYTES)
         self._socket.setblocking(False)
         self._socket.bind((LOOPBACK_HOST, 0))
-        self._buffer = memoryview(bytearray(_MAX_BATCH_BYTES))
 
     def connect_end(self, other: "PoleLink") -> None:
         self._socket.connect(other._socket.getsockname())
@@ -64,7 +63,7 @@ class PoleLink:
         datagrams = []
         try:
             while True:
-                datagrams += _decode_batch(self._buffer[: self._socket.recv_into(self._buffer)])
+                datagrams += _decode_batch(self._socket.recv(_MAX_BATCH_BYTES))
         except (BlockingIOError, ConnectionRefusedError):
             return datagrams
 

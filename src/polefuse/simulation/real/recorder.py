@@ -21,6 +21,8 @@ Batch = DatagramLog | list[Delivery]
 _PRODUCER_COUNT = 2  # the radio and the subscribers
 # About two minutes, or 250 MB. A producer that reaches the limit waits, and records that as lag.
 _MAX_PENDING_BATCHES = 512
+# More than a batch of records allocates, so that batches trigger no garbage collection.
+_YOUNG_OBJECT_LIMIT = 20_000
 
 
 class RecorderQueue:
@@ -46,7 +48,7 @@ class RecorderQueue:
 
 def run_recorder(context: SectorContext, queue: RecorderQueue, records: RecordBuffer) -> None:
     """Record the batches of queue."""
-    gc.disable()  # Recording creates no reference cycles, and collections took 17% of its time.
+    gc.set_threshold(_YOUNG_OBJECT_LIMIT)
     datagrams, deliveries = DatagramRecorder(context, records), DeliveryRecorder(context, records)
     convert_to_json = RESULT_FORMATS[context.scenario.subscribers.stream].convert_to_json
     for batch in queue.iterate_batches():
