@@ -13,7 +13,7 @@ from polefuse.cli.scenario_options import (
     ScenarioArgument,
     handle_run_exit,
 )
-from polefuse.simulation.output_directory import open_output_directory
+from polefuse.simulation.output_directory import check_output_directory, open_output_directory
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.real.launcher import run_real
@@ -41,6 +41,7 @@ def run_command(
     """
     scenario = load_scenario(source, overrides or ())
     with handle_run_exit(), ProgressDisplay() as progress:
+        check_output_directory(output)
         bundle = prepare_scenario(scenario, progress)
         with open_output_directory(output, scenario) as output_directory:
             if clock is Clock.REAL:

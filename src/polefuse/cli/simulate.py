@@ -16,7 +16,7 @@ from polefuse.cli.scenario_options import (
 from polefuse.cli.server_addresses import ServersOption, parse_server_addresses
 from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from polefuse.errors import InputError
-from polefuse.simulation.output_directory import open_output_directory
+from polefuse.simulation.output_directory import check_output_directory, open_output_directory
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.real.distributed import check_scenario, run_load
@@ -69,6 +69,7 @@ def generate_load(
     directory = SiteDirectory(site)
     check_scenario(scenario, directory.load_site())
     with handle_run_exit(), ProgressDisplay() as progress:
+        check_output_directory(output)
         bundle = prepare_scenario(scenario, progress)
         with open_output_directory(output, scenario) as output_directory:
             run_load(scenario, bundle, directory, sectors, start_time, output_directory, progress)

@@ -9,7 +9,7 @@ from polefuse.cli.scenario_options import (
     handle_run_exit,
 )
 from polefuse.config.site import Site
-from polefuse.simulation.output_directory import open_output_directory
+from polefuse.simulation.output_directory import check_output_directory, open_output_directory
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
@@ -35,6 +35,7 @@ def run_command(
         print("Press Ctrl-C to stop.", flush=True)
 
     with handle_run_exit(stop_exit_code=0), ProgressDisplay() as progress:
+        check_output_directory(output)
         bundle = prepare_scenario(scenario, progress)
         with open_output_directory(output, scenario) as output_directory:
             run_real(scenario, bundle, output_directory, progress, announce_site)

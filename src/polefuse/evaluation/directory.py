@@ -28,6 +28,8 @@ def evaluate_directory(output_directory: Path) -> Report:
     summaries/, so machines can exchange those small files instead of their records. A directory
     that has neither is taken to hold the shards of one run, at any depth.
     """
+    if not output_directory.is_dir():
+        raise InputError(f"{output_directory}: no such directory")
     try:
         _summarize_records(output_directory)
     except pa.ArrowException as error:

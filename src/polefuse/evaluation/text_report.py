@@ -159,6 +159,8 @@ def print_report(report: Report) -> None:
         for label, value in lines.items():
             table.add_row(Text(f"  {label}"), Text(value))
     exit_code = report.get_exit_code()
-    Console().print(
-        table, Text(VERDICTS[exit_code], style="bold red" if exit_code else "bold green")
-    )
+    verdict = Text(VERDICTS[exit_code], style="bold red" if exit_code else "bold green")
+    console = Console()
+    with console.capture() as capture:
+        console.print(table, verdict)
+    print(*map(str.rstrip, capture.get().splitlines()), sep="\n")

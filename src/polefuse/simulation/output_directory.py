@@ -30,20 +30,41 @@ _OUTPUT_NAMES = (
 )
 
 
+def check_output_directory(path: Path | None) -> None:
+    """Raise InputError if path is in use or holds other files of a run's names. Change nothing."""
+    if path is None:
+        return
+    with _convert_os_errors(path):
+        try:
+            with (path / _SCENARIO_FILE_NAME).open("r+b") as scenario_file:
+                _lock_directory(path, scenario_file)
+        except FileNotFoundError:
+            for existing in filter(Path.exists, (path / name for name in _OUTPUT_NAMES)):
+                message = f"--output: {existing} exists and is not from an earlier run"
+                raise InputError(message) from None
+
+
 @contextlib.contextmanager
 def open_output_directory(path: Path | None, scenario: Scenario) -> Iterator[Path]:
     """Lock path, or a new directory under runs/, and remove an earlier run's files from it."""
+    check_output_directory(path)
     with contextlib.ExitStack() as stack:
-        try:
+        with _convert_os_errors(path):
             path = _create_directory(path)
             scenario_file = stack.enter_context((path / _SCENARIO_FILE_NAME).open("ab", 0))
             _lock_directory(path, scenario_file)
             _remove_outputs(path)
             scenario_file.truncate(0)
             scenario_file.write(msgspec.json.format(msgspec.json.encode(scenario)))
-        except OSError as error:
-            raise InputError(f"--output: {error.filename or path}: {error.strerror}") from None
         yield path
+
+
+@contextlib.contextmanager
+def _convert_os_errors(path: Path | None) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"--output: {error.filename or path}: {error.strerror}") from None
 
 
 def _create_directory(path: Path | None) -> Path:
@@ -52,9 +73,6 @@ def _create_directory(path: Path | None) -> Path:
         prefix = time.strftime("%Y%m%d-%H%M%S-")
         return Path(tempfile.mkdtemp(prefix=prefix, dir=DEFAULT_PARENT_DIRECTORY))
     path.mkdir(parents=True, exist_ok=True)
-    for name in _OUTPUT_NAMES:
-        if (path / name).exists() and not (path / _SCENARIO_FILE_NAME).exists():
-            raise InputError(f"--output: {path / name} exists and is not from an earlier run")
     return path
 
 

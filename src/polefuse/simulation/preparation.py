@@ -37,7 +37,7 @@ def create_world(scenario: Scenario, sector: int) -> SectorWorld:
 def prepare_scenario(scenario: Scenario, progress: ProgressDisplay) -> ModelBundle:
     """Return the scenario's bundle, with every kernel loaded into this process and cached."""
     bundle = load_inputs(scenario)
-    progress.show_stage("Loading kernels (the first run compiles them, for about a minute)")
+    progress.show_stage("Loading kernels (the first run compiles them, for one to three minutes)")
     with compile_in_background(build_sector_layout(scenario, 0), bundle, scenario.planner.policy):
         token_width = create_world(scenario, 0).advance_frame().tokens.shape[-1]
     if token_width != bundle.token_width:
