@@ -154,6 +154,7 @@ the mean of six conditions).
 "Crowds" are larger groups, pedestrians displaced towards the lanes, and uneven speeds. They were
 designed after looking at Bologna's errors and accelerations, so that column is no longer a blind
 test. We expected them to fix its hazards. They gave 1 to 3 points, and simply training longer gave 4.
+The shipped fit took 25 minutes on 8 cores, about 20 GB of memory and 9 GB of disk.
 
 ## A stationary object that one camera sees
 
