@@ -69,3 +69,39 @@ UDP port until the load generator exited.
 The launcher chose node ports below 32,768, to stay out of the ephemeral range. On these VMs that
 range is 16,384 to 32,767, so one of the radio's 800 sockets had taken the port. Founding needs all
 three replicas. The launcher now reads the range, and 28 of 28 runs pass.
+
+## Power loss kept the last vote
+
+When votes became `O_DSYNC` overwrites, the real `power_loss` no longer touched them: whatever had
+reached the page cache survived. With `O_DSYNC` removed from every `open`, a power loss of all three
+nodes still broke no promise.
+
+Each overwritten file now has a copy with its durable content. A write enters the copy only after it
+has returned, and only if `F_GETFL` shows `O_DSYNC`. Power loss reverts all, a prefix or a suffix of the
+bytes that differ. We did not build an undo log, which needs a read before each write and records
+that survive SIGKILL. The same planted fault now changes 9 delivered results, and is a test. An
+independent review found the model as strict as the virtual disk. Neither loses directory entries.
+
+## Why four real `dense` cases were late
+
+We replayed the cases at half size on four cores, and sampled CPU time, run-queue time and page faults of
+each process every 100 ms. None was late there, but each burst showed at the instant of the old misses.
+
+| Case | Burst | Whose |
+|---|---|---|
+| Stalled subscribers | On resuming, the subscribers took 119 ms of CPU and 7,100 page faults in 100 ms. Each stream joined and split its whole backlog before the pacing began. | Simulator |
+| Restarts after 50 ms | The new worker took 230 ms of CPU and 17,000 page faults in its first 0.3 s, and the survivors' load doubled. The shared cores were 85 to 93% busy. | Service, worsened by the shared cores |
+| Pause of 5 s (not replayed) | One sector was late as its primary resumed, while radio and subscribers lagged by only 11 ms | Service |
+
+| Change for stalled subscribers | Page faults in the first 100 ms | Their CPU time then |
+|---|---|---|
+| None | 7,100 | 119 ms |
+| Reads of at most 32 KiB | 600 | 72 ms |
+| aiohttp's buffer limited as well | 1,900 | 94 ms |
+
+The second change makes the case stricter. aiohttp had buffered 512 KiB per stream, so a stall of 10 s
+never made a server skip a frame; now 234 of 15,000 results are skipped. The backlog is also spread over 0.7 s
+instead of 0.4, which was not measured alone. The subscriber still has 1 s to catch up.
+
+Running world, poles and radio at 5 more niceness cut the nodes' run-queue time during the burst by about a
+fifth, but doubled that of the poles, whose lag reached 45 ms. It was not kept.

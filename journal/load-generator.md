@@ -92,6 +92,28 @@ Rereading 5,000 intersections for 300 s from three replicas is about 320 GB of J
 stream, the subscribers now fetch the stored outcomes and render equal copies once. The sampled
 rereads during the run still compare the servers' own JSON. The fault matrix keeps JSON throughout.
 
+## `dense` on load machines
+
+At 5,000 intersections `dense` took 0.57 cores per sector. The profile is flat, and the pole agents are
+the largest part. Each variant ran in two of four sectors, beside the old code in the other two, and
+then with the sectors swapped. Unchanged processes agree within 2% that way, the recorder within 5%.
+
+| Change | Process | Before | After | Kept |
+|---|---|---|---|---|
+| One kernel call instead of three packs an upload | Poles | 16.1 | 15.5 | Yes |
+| The views are handed over within 12 ms instead of 30 | Poles | 20.0 | 18.0 | Not alone: lag at p99 rose from 14 to 18 ms |
+| The same, and each batch sends after its first half too | Poles | 19.4 | 17.8 | Yes: lag at p99 is 13 instead of 16 ms |
+| The radio receives into one buffer | Radio | 7.0 | 7.0 | No |
+| The radio polls only every 4 ms | Radio | 7.1 | 7.0 | No |
+| No garbage collection. We misread a `perf` report as 17% for it. | Recorder | 5.9 | 5.9 | No |
+| Batches of 1,024 results instead of 256 | Recorder | 5.9 | 5.6 | No: within the noise |
+| No read timeout on streams | Subscribers | 5.3 | 4.9 | No: it detects a machine that lost power |
+
+The launcher had two side effects on the nodes. Every 2 s it spent 40 ms finding their child processes,
+and a fault that was due waited for that; asking for each process's group takes 6 ms. On several
+machines it opened a TLS connection for each status poll, which cost the node's first worker 3.5 ms.
+It now keeps the connection.
+
 ## Test time
 
 The cluster tests mostly wait, and took five minutes in sequence. They now run one file per four
