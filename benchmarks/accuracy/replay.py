@@ -27,25 +27,26 @@ from polefuse.evaluation.scoring import ScoreCounts, allocate_counts, count_matc
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.close_rule import TARGET_CLOSE_NS
 from polefuse.planner.observations import FrameBatch
-from polefuse.planner.sector_planner import SectorPlanner
+from polefuse.planner.sector_planner import SectorPlanner, create_policy
+from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import Selection, TokenSelector
 from polefuse.results.tables import HazardTable, ObjectTable
 from polefuse.simulation.radio.channel import DOWNLINK, ChannelState
 from polefuse.simulation.radio.link import SectorRadio
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
-from polefuse.wire.grant import Grant, get_grant
+from polefuse.wire.grant import Grant
 from polefuse.wire.plan import Plan, allocate_plan
 from polefuse.wire.reassembly import Arrivals
 from polefuse.wire.sizes import (
-    MAX_DATA_DATAGRAMS,
     MAX_DATAGRAM_TOKEN_BYTES,
     MAX_SUMMARY_BYTES,
-    PARITY_HEADER_BYTES,
     PROTECTION_NONE,
-    PROTECTION_PARITY,
+    PROTECTION_REPEAT,
+    REPEAT_DELAY_NS,
     compute_upload_wire_bytes,
 )
+from polefuse.wire.upload import REPEAT_ORDINAL
 
 GRANT_OFFSETS_NS = tuple(offset_ms * MILLISECOND_NS for offset_ms in (0, 90))
 BATCH_PERIOD_NS = 20 * MILLISECOND_NS
@@ -63,7 +64,6 @@ class Upload(NamedTuple):
     selection: Selection
     token_ordinals: np.ndarray  # [token], the datagram that holds it
     datagram_count: int
-    protection: int
 
 
 class ReplayResult(NamedTuple):
@@ -85,16 +85,12 @@ def split_upload(pole: int, grant: Grant, selection: Selection) -> tuple[Upload,
     for ordinal, sizes in enumerate(zip(token_counts, payload_bytes, strict=True)):
         summary_bytes = 0 if ordinal else len(selection.summary)
         wire_bytes = compute_upload_wire_bytes(*sizes, summary_bytes, PROTECTION_NONE)
-        offset_ns = grant.send_offset_ns + ordinal * grant.spacing_ns
-        datagrams.append(Datagram(offset_ns, pole, ordinal, wire_bytes))
-    extra_sizes = [datagrams[0].wire_bytes] * grant.protection
-    if grant.protection == PROTECTION_PARITY:
-        extra_sizes = [max(datagram.wire_bytes for datagram in datagrams) + PARITY_HEADER_BYTES]
-    for wire_bytes in extra_sizes:
-        offset_ns += grant.protection_delay_ns
-        datagrams.append(Datagram(offset_ns, pole, MAX_DATA_DATAGRAMS, wire_bytes))
+        datagrams.append(Datagram(grant.send_offset_ns, pole, ordinal, wire_bytes))
+    if grant.protection == PROTECTION_REPEAT:
+        offset_ns = grant.send_offset_ns + REPEAT_DELAY_NS
+        datagrams.append(Datagram(offset_ns, pole, REPEAT_ORDINAL, datagrams[0].wire_bytes))
     token_ordinals = np.arange(len(token_counts)).repeat(token_counts)
-    return Upload(selection, token_ordinals, len(token_counts), grant.protection), datagrams
+    return Upload(selection, token_ordinals, len(token_counts)), datagrams
 
 
 def convert_to_arrivals(datagrams: list[Datagram]) -> Arrivals:
@@ -109,15 +105,17 @@ def tabulate_summaries(summaries: dict[int, bytes], pole_count: int) -> tuple[np
     return content, np.fromiter(map(len, parts), np.int64)
 
 
-def find_readable_ordinals(upload: Upload, ordinals: set[int]) -> set[int]:
-    """Return the data datagrams of upload that the received ordinals contain or recover."""
-    data_ordinals = ordinals - {MAX_DATA_DATAGRAMS}
-    if data_ordinals == ordinals:
-        return ordinals
-    if upload.protection != PROTECTION_PARITY:
-        return data_ordinals | {0}
-    is_recoverable = len(data_ordinals) >= upload.datagram_count - 1
-    return set(range(upload.datagram_count)) if is_recoverable else data_ordinals
+def get_grant(plan: Plan, pole_row: int) -> Grant:
+    """Return the grant that the pole of pole_row receives for plan."""
+    return Grant(
+        int(plan.byte_limits[pole_row]),
+        int(plan.wildcard_counts[pole_row]),
+        int(plan.wildcard_rates[pole_row]),
+        int(plan.send_offsets_ns[pole_row]),
+        int(plan.protections[pole_row]),
+        plan.token_rates[pole_row],
+        plan.hints[pole_row, : plan.hint_lengths[pole_row]],
+    )
 
 
 def collect_tokens(uploads: dict[int, Upload], readable: dict[int, set[int]]) -> list[np.ndarray]:
@@ -139,7 +137,8 @@ class Replay:
     def __init__(self, scenario: Scenario, recording: Recording, bundle: ModelBundle) -> None:
         self.recording, self.layout, self.bundle = recording, recording.layout, bundle
         self.fusion = SectorFusion(self.layout, bundle)
-        self.planner = SectorPlanner(self.layout, bundle, scenario.planner.policy, self.fusion)
+        policy = create_policy(scenario.planner.policy, self.layout, bundle, self.fusion.slot_count)
+        self.planner = SectorPlanner(self.layout, bundle, policy, self.fusion)
         self.selectors = [TokenSelector(bundle) for _ in self.layout.pole_ids]
         self.radio = SectorRadio(scenario, self.layout, 0)
         self.downlink = ChannelState(scenario, self.layout.sector, self.layout.pole_ids)
@@ -168,7 +167,8 @@ class Replay:
         return ReplayResult(counts, self.totals, self.close_offsets_ns[WARM_UP_FRAMES:])
 
     def get_plan(self, frame: int) -> Plan:
-        return self.plans.pop(frame, None) or allocate_plan(self.layout.pole_count)
+        plan = self.plans.pop(frame, None) or allocate_plan(self.layout.pole_count)
+        return exclude_skipping_poles(plan, frame)
 
     def plan_ahead(self, frame: int) -> None:
         self.plans[frame + PLAN_LEAD_FRAMES] = self.plan_frame(frame + PLAN_LEAD_FRAMES, 0)
@@ -217,7 +217,6 @@ class Replay:
     ) -> tuple[int, dict[int, set[int]], np.ndarray]:
         """Return the count of on-time datagrams, the readable ones and the complete poles."""
         is_complete = np.zeros(self.layout.pole_count, np.bool_)
-        received: dict[int, set[int]] = {}
         readable: dict[int, set[int]] = {}
         count, now_ns = 0, TARGET_CLOSE_NS % BATCH_PERIOD_NS
         while now_ns + BATCH_PERIOD_NS <= LATEST_CLOSE_NS:
@@ -226,8 +225,7 @@ class Replay:
             now_ns += BATCH_PERIOD_NS
             while count < len(delivered) and delivered[count].offset_ns <= now_ns:
                 _, pole, ordinal, _ = delivered[count]
-                received.setdefault(pole, set()).add(ordinal)
-                readable[pole] = find_readable_ordinals(uploads[pole], received[pole])
+                readable.setdefault(pole, set()).add(0 if ordinal == REPEAT_ORDINAL else ordinal)
                 is_complete[pole] = len(readable[pole]) == uploads[pole].datagram_count
                 count += 1
         self.close_offsets_ns.append(now_ns)

@@ -46,15 +46,14 @@ CLOSE_RULES = {
 PROTECTIONS = {
     "none": NO_REPEATS,
     "always repeat": NO_REPEATS | {"replay_type": variants.AlwaysRepeat},
-    "always parity": NO_REPEATS | {"replay_type": variants.AlwaysParity},
 }
 ROUNDS = {
     "same-frame round": {"replay_type": variants.SameFrameRound},
     "same-frame round at no cost": {"replay_type": variants.FreeSameFrameRound},
 }
-THINNINGS = {
-    "three quarters": {"replay_type": variants.ThreeQuarterUploads},
-    "half": {"replay_type": variants.HalfUploads},
+MODES = {
+    "economy": {"replay_type": variants.EconomyMode},
+    "minimal": {"replay_type": variants.MinimalMode},
 }
 STRAGGLER_TRIALS = [
     Trial(*site, scenario_keys={"radio": STRAGGLER_RADIO})
@@ -64,7 +63,7 @@ STUDIES = {
     "ablations": ([Trial(0.25), Trial(0.5), Trial(3.5, "dense")], ABLATIONS),
     "close": ([Trial(20), *STRAGGLER_TRIALS], CLOSE_RULES),
     "protection": (STRAGGLER_TRIALS, PROTECTIONS),
-    "thinning": ([Trial(20), Trial(20, "dense")], THINNINGS),
+    "modes": ([Trial(20), Trial(20, "dense")], MODES),
     "rounds": ([Trial(0.5), Trial(1), Trial(5, "dense"), Trial(20, "dense")], ROUNDS),
 }
 COLUMNS = ("accuracy", "sent_mbit_s", "datagrams_per_frame", "late_percent", "median_close_ms")

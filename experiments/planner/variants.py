@@ -11,8 +11,8 @@ from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS,
 from polefuse.planner import marginal
 from polefuse.planner.allocation import allocate_bytes
 from polefuse.planner.hints import get_hint_headers
-from polefuse.planner.protection import PROTECTION_DELAY_NS
-from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, PROTECTION_PARITY, PROTECTION_REPEAT
+from polefuse.planner.modes import PlanMode
+from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, PROTECTION_REPEAT
 
 
 def _allocate_independently(senders, demands, targets, candidates, *arguments):
@@ -50,19 +50,19 @@ class TwoWildcards(Replay):
         return plan
 
 
-class ThreeQuarterUploads(Replay):
+class EconomyMode(Replay):
     """The plans of a server that sheds load."""
 
-    upload_fraction = 0.75
+    mode = PlanMode.ECONOMY
 
     def run_frames(self):
         planner = self.planner
-        planner.plan_frame = partial(planner.plan_frame, upload_fraction=self.upload_fraction)
+        planner.plan_frame = partial(planner.plan_frame, mode=self.mode)
         return super().run_frames()
 
 
-class HalfUploads(ThreeQuarterUploads):
-    upload_fraction = 0.5
+class MinimalMode(EconomyMode):
+    mode = PlanMode.MINIMAL
 
 
 class WaitForEverything(Replay):
@@ -94,22 +94,14 @@ class Timeout115(WaitForEverything):
 class AlwaysRepeat(Replay):
     """Every upload pays for its protection from its own limit, doubled if the budget allows."""
 
-    protection, spacing_ns = PROTECTION_REPEAT, 0
-
     def get_plan(self, frame):
         plan = copy.deepcopy(super().get_plan(frame))  # Full grants reuse one plan.
         if 2 * plan.byte_limits.sum() < self.budget_bytes:
             plan.byte_limits[:] *= 2
         is_affordable = plan.byte_limits >= 2 * (marginal.HEADER_BYTES + plan.wildcard_rates)
-        plan.protections[:] = self.protection * is_affordable
-        plan.protection_delays_ns[:], plan.spacings_ns[:] = PROTECTION_DELAY_NS, self.spacing_ns
+        plan.protections[:] = PROTECTION_REPEAT * is_affordable
         plan.send_offsets_ns[:] //= 2
         return plan
-
-
-class AlwaysParity(AlwaysRepeat):
-    # Datagrams without spacing are lost together, which parity cannot repair.
-    protection, spacing_ns = PROTECTION_PARITY, 15 * MILLISECOND_NS
 
 
 class FreeSameFrameRound(Replay):

@@ -10,7 +10,8 @@ from benchmarks.accuracy.replay import Replay
 from polefuse.codec.bundle import load_bundle
 from polefuse.constants import CAR, CLASS_COUNT, PLAN_LEAD_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
-from polefuse.planner.sector_planner import SectorPlanner
+from polefuse.planner.modes import PlanMode
+from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.grid import build_sector_layout
 
@@ -28,6 +29,7 @@ class StaticSector:
         self.fusion = SimpleNamespace(
             slots=fusion.slots, pole_weights=fusion.pole_weights, newest_frame=FIRST_FRAME
         )
+        policy = create_policy(policy, self.layout, self.bundle, fusion.slot_count)
         self.planner = SectorPlanner(self.layout, self.bundle, policy, self.fusion)
         self.is_reachable = np.ones(self.layout.pole_count, np.bool_)
 
@@ -44,7 +46,7 @@ class StaticSector:
         for angle in np.linspace(0, 2 * np.pi, count, endpoint=False):
             self.add_slot(row, 20 * np.array([np.cos(angle), np.sin(angle)]), variance_m2, **fields)
 
-    def plan_next_frame(self, budget_bytes, mode=0):
+    def plan_next_frame(self, budget_bytes, mode=PlanMode.NORMAL):
         self.fusion.newest_frame += 1
         frame = self.fusion.newest_frame + PLAN_LEAD_FRAMES
         return self.planner.plan_frame(frame, budget_bytes, self.is_reachable, mode)

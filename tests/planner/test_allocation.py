@@ -142,23 +142,6 @@ def test_every_intersection_sends_early_once_per_evidence_window():
     assert np.count_nonzero(windows.sum(axis=2), axis=1).min() >= 20
 
 
-@pytest.mark.parametrize("bundle", ["compact", "dense"])
-@pytest.mark.parametrize(("mode", "pole_count"), [(1, 3), (2, 2)])
-def test_thinned_plans_rotate_through_the_poles(bundle, mode, pole_count):
-    sector = StaticSector(1, bundle)
-    sector.add_ring(0, 30, 0.3)
-    limits = [sector.plan_next_frame(10_000, mode).byte_limits for _ in range(40)]
-    is_granted = np.array(limits) > 0
-    assert is_granted.sum(axis=1).max() == pole_count and is_granted.any(axis=0).all()
-    assert is_granted.any(axis=1).all()
-
-
-def test_thinning_counts_only_healthy_poles():
-    sector = StaticSector(1)
-    sector.is_reachable[0], sector.fusion.pole_weights[1] = False, 0
-    assert all(sector.plan_next_frame(10_000, 0.5).byte_limits[2:].all() for _ in range(40))
-
-
 def test_unknown_policy_is_named():
     with pytest.raises(InputError, match=r"planner\.policy .*'greedy'"):
         StaticSector(policy="greedy")

@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.accuracy.replay import tabulate_summaries
+from benchmarks.accuracy.replay import get_grant, tabulate_summaries
 from polefuse.codec.decoding import read_measurements
 from polefuse.planner.hints import HINT_HEADER, encode_priority
 from polefuse.planner.observations import FrameBatch
@@ -18,7 +18,6 @@ from polefuse.planner.predictions import (
 from polefuse.planner.token_history import decode_summaries
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
-from polefuse.wire.grant import get_grant
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import compute_upload_wire_bytes
 from tests.planner.sectors import load_cached_bundle, record_shared_sector

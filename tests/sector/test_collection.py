@@ -8,7 +8,7 @@ from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.reassembly import pack_log_entry
-from polefuse.wire.sizes import PROTECTION_NONE, PROTECTION_PARITY, PROTECTION_REPEAT_TWICE
+from polefuse.wire.sizes import PROTECTION_NONE, PROTECTION_REPEAT
 from polefuse.wire.upload import list_uploads
 from tests.wire.test_bodies import NO_NAMED_TOKENS, pack_bodies
 
@@ -27,12 +27,9 @@ def collect_uploads(uploads, trailing_bytes=b""):
     [
         (PROTECTION_NONE, [], range(10)),
         (PROTECTION_NONE, [2], range(8)),
-        (PROTECTION_REPEAT_TWICE, [], range(10)),
-        (PROTECTION_REPEAT_TWICE, [0, 3], range(10)),
-        (PROTECTION_PARITY, [], range(10)),
-        (PROTECTION_PARITY, [0], range(10)),
-        (PROTECTION_PARITY, [2], range(10)),
-        (PROTECTION_PARITY, [1, 2], range(4)),
+        (PROTECTION_REPEAT, [], range(10)),
+        (PROTECTION_REPEAT, [0], range(10)),
+        (PROTECTION_REPEAT, [1, 2], range(4)),
     ],
 )
 def test_tokens_are_recovered_in_any_arrival_order(protection, lost_positions, expected_indices):

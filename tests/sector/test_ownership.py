@@ -110,7 +110,9 @@ def run_overload(cluster, upload_lag_ms, frame_lag_ms):
         cluster.timer_lags_ns = dict.fromkeys(range(3), int(np.mean(lags_ms[-5:]) * MILLISECOND_NS))
         outcomes += cluster.run_frames(1)
         load = cluster.get_status(0).granted_bytes / normal_bytes
-        lags_ms.append(load * upload_lag_ms + (load > 0) * frame_lag_ms)
+        # Window grants also cover shed frames, which are not fused.
+        *_, newest = cluster.replicas[0]._ingest.collections.values()
+        lags_ms.append(load * upload_lag_ms + (not newest.plan.is_shed) * frame_lag_ms)
     return normal_bytes, outcomes
 
 

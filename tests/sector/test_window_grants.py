@@ -1,8 +1,11 @@
+import random
 from collections import Counter
 
 import pytest
 
 from polefuse.constants import FRAMES_PER_SECOND, GRANT_WINDOW_FRAMES, PLAN_HORIZON_FRAMES
+from polefuse.planner.modes import PlanMode
+from polefuse.server.sector.shedding import LoadShedder
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
 from tests.sector.cluster import (
     RADIO_DELAY_NS,
@@ -119,3 +122,32 @@ def test_standby_continues_the_windows_of_a_dead_primary():
     assert_all_poles_fused(cluster.run_frames(20)[6:])
     totals = sum_granted_bytes(cluster)
     assert min(totals[first_frame + age] for age in range(20)) > 0.9 * totals[first_frame]
+
+
+@pytest.mark.parametrize(
+    ("bundle", "budget_mbit_s"), [("compact", 1.6), ("dense", 1.6), ("dense", 0.45)]
+)
+def test_mode_changes_and_a_takeover_cause_no_overrun_and_no_gap(
+    bundle, budget_mbit_s, monkeypatch
+):
+    cluster, generator = start_cluster(bundle=bundle, budget_mbit_s=budget_mbit_s), random.Random(1)
+    for step in range(30):
+        monkeypatch.setattr(LoadShedder, "plan_mode", generator.choice(list(PlanMode)))
+        if step == 20:
+            del cluster.replicas[cluster.owner_node]
+        for outcome in cluster.run_frames(generator.randint(1, 7)):
+            assert list_fused_poles([outcome]) and not outcome.abstain_reasons.any()
+    assert max(sum_granted_bytes(cluster).values()) <= cluster.settings.sector.budget_bytes
+    assert not list_overruns(cluster)
+
+
+def test_minimal_mode_gives_dense_poles_windows_and_half_the_frames(monkeypatch):
+    monkeypatch.setattr(LoadShedder, "plan_mode", PlanMode.MINIMAL)
+    cluster = start_cluster(bundle="dense")
+    cluster.run_frames(60)  # until hellos have given both receivers every address
+    cluster.downlink.clear()
+    outcomes = cluster.run_frames(4 * GRANT_WINDOW_FRAMES)
+    assert {len(list_fused_poles([outcome])) for outcome in outcomes} == {4}
+    counts = Counter(item.pole for item in cluster.downlink if item.datagram[0] == GRANT_TYPE)
+    assert counts == dict.fromkeys(ALL_POLES, 4)
+    assert not any(cluster.get_status().counters.drop_counts.values())

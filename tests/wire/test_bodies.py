@@ -12,7 +12,7 @@ from polefuse.wire.index_code import (
     read_index_code,
     write_index_code,
 )
-from polefuse.wire.sizes import MAX_SUMMARY_BYTES, PROTECTION_PARITY, compute_upload_wire_bytes
+from polefuse.wire.sizes import MAX_SUMMARY_BYTES, PROTECTION_REPEAT, compute_upload_wire_bytes
 from polefuse.wire.upload import list_uploads, seal_upload
 
 seeded = settings(derandomize=True, deadline=None, max_examples=150)
@@ -20,7 +20,7 @@ index_lists = st.tuples(
     st.permutations(range(TOKENS_PER_POLE)), st.integers(0, TOKENS_PER_POLE)
 ).map(lambda drawn: drawn[0][: drawn[1]])
 rates = st.sampled_from([3, 8, 80, 144, 256, 1024])
-protections = st.integers(0, PROTECTION_PARITY)
+protections = st.integers(0, PROTECTION_REPEAT)
 summaries = st.binary(max_size=MAX_SUMMARY_BYTES)
 NO_NAMED_TOKENS = np.zeros(TOKENS_PER_POLE, np.uint16)
 

@@ -3,6 +3,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from benchmarks.accuracy.replay import get_grant
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
@@ -14,7 +15,6 @@ from polefuse.wire.downlink import (
     parse_downlink_header,
 )
 from polefuse.wire.grant import (
-    get_grant,
     pack_grants,
     parse_grant,
     unpack_grants,

@@ -24,7 +24,7 @@ SENDER: Final = np.dtype(
         ("end_candidate", "i8"),
         ("arrival_probability", "f8"),  # 0 for a pole that gets no grant
         ("is_trusted", "?"),  # its uploads count as evidence for its intersection
-        ("discovery_value", "f8"),  # of any upload, which shows what is new and what is gone
+        ("discovery_value", "f8"),  # of any upload, which shows new and ended candidates
         ("wildcard_value", "f8"),  # of the next wildcard
         ("wildcard_decay", "f8"),  # ratio of successive wildcards' values
         ("is_open", "?"),  # its datagram header is paid for
@@ -55,6 +55,7 @@ class Prices(NamedTuple):
     budget_bytes: int
     header_bytes: int
     min_gain_per_byte: float
+    min_upload_gain: float  # above the price of its tokens
     previous_gain_per_byte: float  # at which the previous frame's budget ran out
     identity_fraction: float
 
@@ -231,7 +232,7 @@ def allocate_bytes(
             if not sender["is_open"]:
                 if sender["arrival_probability"] == 0 or opening_bytes > remaining_bytes:
                     continue
-                cost = threshold * prices.header_bytes
+                cost = max(threshold * prices.header_bytes, prices.min_upload_gain)
                 cost -= demand["presence_value"] * _get_evidence_probability(sender)
                 inputs = sender, targets, candidates, rates[0], threshold, prices.identity_fraction
                 if (

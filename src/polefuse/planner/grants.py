@@ -146,7 +146,7 @@ def write_hints(
 def add_wildcards(plan: Plan, senders: Records, budget_bytes: int) -> None:
     """Raise the limits from spare budget, and allow a wildcard for every token that fits.
 
-    Any named token may be gone at capture, and then a wildcard takes its bytes.
+    Any named token may have disappeared by capture, and then a wildcard takes its bytes.
     """
     total_bytes = 0
     for byte_limit in plan.byte_limits:

@@ -6,13 +6,14 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import inline_kernel
+from polefuse.jit import inline_kernel, kernel
 
 # How the pole ranks its tokens. Plans are stored, so only append values.
 RANK_BY_PREDICTIONS: Final = 0
 RANK_BY_CONFIDENCE: Final = 1
 RANK_BY_SALIENCE: Final = 2
 RANK_NAMED_FIRST: Final = 3
+RANK_BY_STALENESS: Final = 4
 
 # A hint is one header. With RANK_BY_PREDICTIONS, a prediction per slot in the pole's range follows.
 HINT_HEADER: Final = np.dtype(
@@ -22,13 +23,16 @@ HINT_HEADER: Final = np.dtype(
         ("upload_priority", "u1"),  # of the whole upload, for the close rule of any replica
         ("min_priority", "u1"),  # a token below it is not worth its bytes
         ("novelty_priority", "u1"),  # of a real object that matches no prediction
+        ("radar_penalty_percent", "u1"),  # of the value of a token without a camera view
         ("max_range_m", "u1"),
         ("age_bonus_percent", "u1"),  # of a baseline score, per frame since the token was sent
         ("min_confidence_percent", "u1"),  # of a token that a baseline sends
+        ("skip_mask", "<u2"),  # bit frame % SKIP_PERIOD_FRAMES: the pole leaves that grant unused
     ]
 )
 HINT_HEADER_BYTES: Final = HINT_HEADER.itemsize
 UNLIMITED_RANGE: Final = 255  # as max_range_m
+SKIP_PERIOD_FRAMES: Final = 12  # whole rotations of 2, 3, 4 or 6 poles
 
 # A summary starts with a prefix that depends on the ranking:
 # - RANK_BY_PREDICTIONS: the highest priority among the tokens that did not fit, or 0.
@@ -69,3 +73,12 @@ def get_summary_prefix_bytes(ranking: int) -> int:
 def get_hint_headers(hints: NDArray[np.uint8]) -> NDArray[Any]:
     """Return a writable [pole] HINT_HEADER view of hints [pole, byte]."""
     return hints[:, :HINT_HEADER_BYTES].view(HINT_HEADER)[:, 0]
+
+
+@kernel
+def skips_frame(hint: NDArray[np.uint8], frame: int) -> bool:
+    """Return whether hint asks its pole for no upload in frame."""
+    if len(hint) < HINT_HEADER_BYTES:
+        return False
+    header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
+    return bool(header["skip_mask"] >> frame % SKIP_PERIOD_FRAMES & 1)

@@ -41,10 +41,8 @@ from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_DATAGRAM_TOKEN_BYTE
 
 # A datagram's fixed cost, with a typical index code and summary.
 HEADER_BYTES: Final = DATAGRAM_OVERHEAD_BYTES + 10
-# If the budget does not bind, the bytes sent fall with about this root of their price.
-_PRICE_EXPONENT: Final = 2
-# Lower rates are granted once the budget is this many times below scarce_token_count.
-_LOW_RATE_SCARCITY: Final = 4
+# The other scarce_ rules apply once the budget is this many times below scarce_token_count.
+_SEVERE_SCARCITY: Final = 4
 
 
 def _select_rates(bundle: ModelBundle, rules: GrantRules) -> tuple[NDArray[np.int64], Records]:
@@ -84,7 +82,7 @@ class MarginalPolicy(Policy):
         self._rates, self._rate_table = _select_rates(bundle, self._rules)
         self._min_rate = int(self._rates[0])
         self._hint_bytes = _build_hint_header(self._prior.max_range_m).view(np.uint8)
-        self._scaled_rules, self._scale_factors = self._rules, (0.0, 0.0)
+        self._scaled_rules, self._scarcity = self._rules, 0.0
         self._geometry = build_geometry(layout, self._prior)
         self._sightings = create_sightings(slot_count, self._geometry.columns)
         self._pending = np.zeros((slot_count, PLAN_LEAD_FRAMES), PENDING)
@@ -124,6 +122,7 @@ class MarginalPolicy(Policy):
             request.budget_bytes,
             HEADER_BYTES,
             rules.min_gain_per_byte,
+            rules.upload_cost * rules.min_gain_per_byte * self._min_rate,
             self._gain_per_byte,
             rules.identity_fraction,
         )
@@ -137,7 +136,7 @@ class MarginalPolicy(Policy):
             key: value for key, value in self._requests.items() if key > frame - PLAN_LEAD_FRAMES
         } | {frame: (targets, candidates, offsets)}
         plan = self._write_plan(frame, senders, targets, candidates)
-        if self._gain_per_byte <= rules.min_gain_per_byte and request.upload_fraction == 1:
+        if self._gain_per_byte <= rules.min_gain_per_byte:
             gains = senders["value"] * (1 - request.arrival_probabilities) / (plan.byte_limits + 1)
             (poles,) = (gains > rules.protection_gain_per_byte).nonzero()
             add_repeats(plan, poles[(-gains[poles]).argsort(kind="stable")], request.budget_bytes)
@@ -166,22 +165,21 @@ class MarginalPolicy(Policy):
             self._record_tokens(frame, tracked_tokens, is_received, True, slots)
 
     def _scale_rules(self, request: PlanRequest) -> GrantRules:
-        """Return the rules for the budget and the load of request, and put them in the hints."""
+        """Return the rules for the budget of request, and put them in the hints."""
         rules = self._rules
         scarce_bytes = rules.scarce_token_count * self._min_rate * self._layout.intersection_count
         scarcity = max(scarce_bytes / max(request.budget_bytes, 1), 1.0)
-        if (scarcity, request.upload_fraction) != self._scale_factors:
-            self._scale_factors = scarcity, request.upload_fraction
-            self._scaled_rules = rules = rules._replace(
-                novelty_value=scarcity * rules.novelty_value,
-                min_gain_per_byte=rules.min_gain_per_byte
-                / request.upload_fraction**_PRICE_EXPONENT,
-            )
-            if scarcity > _LOW_RATE_SCARCITY:
+        if scarcity != self._scarcity:
+            rules = rules._replace(novelty_value=scarcity * rules.novelty_value)
+            self._scaled_rules, self._scarcity = rules, scarcity
+            radar_penalty = 0.0
+            if scarcity > _SEVERE_SCARCITY:
+                radar_penalty = rules.scarce_radar_penalty
                 rules = rules._replace(min_retained_information=rules.scarce_retained_information)
             self._rates, self._rate_table = _select_rates(self._bundle, rules)
             header = self._hint_bytes.view(HINT_HEADER)
             header["novelty_priority"] = encode_priority(rules.novelty_value)
+            header["radar_penalty_percent"] = round(100 * radar_penalty)
             header["min_priority"] = encode_priority(rules.min_gain_per_byte * self._min_rate)
         return self._scaled_rules
 

@@ -5,6 +5,7 @@ from typing import Annotated, Any, Final, NamedTuple, TypeVar
 
 import msgspec
 
+from polefuse.constants import TOKENS_PER_POLE
 from polefuse.errors import InputError
 from polefuse.planner.hints import UNLIMITED_RANGE
 
@@ -12,6 +13,7 @@ Parameters = TypeVar("Parameters", bound=NamedTuple)
 Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e6)]
+TokenCount = Annotated[int, msgspec.Meta(ge=1, le=TOKENS_PER_POLE)]
 Range = Annotated[float, msgspec.Meta(gt=0, le=600)]  # a hint's coordinates reach 655 m
 
 
@@ -71,6 +73,7 @@ class GrantRules(NamedTuple):
     """How values become grants."""
 
     min_gain_per_byte: Positive = 2e-4  # budget is left unspent below it
+    upload_cost: NonNegative = 6.0  # of a pole's grant and first datagram, in tokens at that gain
     identity_fraction: Fraction = 0.72  # of a slot's identity_loss that one token removes
     quantization_weight: NonNegative = 0.62  # on the position variance that a rate adds
     min_retained_information: Fraction = 0.7  # of the lowest rate that is granted
@@ -81,6 +84,8 @@ class GrantRules(NamedTuple):
     scarce_token_count: NonNegative = 7.0
     # At a quarter of that count, it replaces min_retained_information.
     scarce_retained_information: Fraction = 0.5
+    # Most objects then get one token, so one without a camera's class evidence loses this value.
+    scarce_radar_penalty: Fraction = 0.8
     novelty_rate: NonNegative = 0.011  # such tokens per pole, frame and object of its intersection
     discovery_value: NonNegative = (
         0.0015  # of an upload, per object and squared frame since the last
@@ -91,10 +96,20 @@ class GrantRules(NamedTuple):
     protection_gain_per_byte: NonNegative = (
         1e-3  # an upload is repeated if the copy gains this much
     )
+
+
+class StandingRules(NamedTuple):
+    """The grants that stay the same from frame to frame."""
+
     # If the budget covers every token at the lowest rate that retains this much, all are granted.
     full_retained_information: Fraction = 0.98
     full_min_confidence: Fraction = 0.15  # of a token that is then sent
     full_repeat_loss: Fraction = 0.25  # a pole that loses more of its uploads then repeats them
+    # The rest applies while a server sheds load.
+    shedding_retained_information: Fraction = 0.8  # of the one rate
+    shedding_min_token_count: TokenCount = 4  # that a pole's share of the budget must hold
+    shedding_upload_fraction: Fraction = 0.5  # of an intersection's poles, in each frame
+    shedding_min_staleness: Positive = 1.7  # of a token that is sent: see RankingWeights
 
 
 class RankingWeights(NamedTuple):
@@ -115,9 +130,16 @@ class RankingWeights(NamedTuple):
     # Beyond it an unmatched token has no value, so a hint omits the slots that are not worth one.
     novelty_range_m: Range = 60.0
     novelty_log_odds: float = -1.1  # that an unmatched token is real, before its objectness
+    # Without predictions, a token's value is the frames since it was last sent, weighted by these.
+    staleness_novelty_weight: NonNegative = 2.5  # divided by how often its candidate has been sent
+    staleness_speed_weight: NonNegative = 0.4  # per m/s of radial speed
+    staleness_camera_only_weight: NonNegative = 0.55
+    staleness_long_weight: NonNegative = 0.45  # of a bus or a truck, which yields several tokens
+    staleness_range_m: Range = 80.0  # at which the value is halved
+    staleness_confidence_exponent: NonNegative = 1.8
 
 
-PARAMETER_TYPES: Final = (LossWeights, SensorPrior, GrantRules, RankingWeights)
+PARAMETER_TYPES: Final = (LossWeights, SensorPrior, GrantRules, StandingRules, RankingWeights)
 
 
 def read_parameters(parameter_type: type[Parameters], values: Mapping[str, Any]) -> Parameters:

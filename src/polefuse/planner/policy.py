@@ -18,7 +18,6 @@ class PlanRequest(NamedTuple):
     frame: int
     lead_frames: int  # from the newest fused frame
     budget_bytes: int
-    upload_fraction: float  # below 1 while the server sheds load; budget_bytes includes it
     arrival_probabilities: NDArray[np.float64]  # [pole]; 0 for a pole that must get no grant
     pole_weights: NDArray[np.float32]  # [pole], the weight of its tokens in fusion
     slots: SlotView

@@ -14,26 +14,29 @@ EARLY_PROBE_AGES: Final = (4, 15)
 MAX_EARLY_PROBE_BUDGET_FRACTION: Final = 0.1
 # It is also probed at this period, from spare budget and a reserved fraction.
 PROBE_PERIOD_FRAMES: Final = 4
-MAX_PERIODIC_PROBE_BUDGET_FRACTION: Final = 0.012
+MAX_PERIODIC_PROBE_BUDGET_FRACTION: Final = 0.03
 
 
 @kernel
 def select_probes(
-    links: Records, is_reachable: NDArray[np.bool_], frame: int
+    links: Records, is_reachable: NDArray[np.bool_], frame: int, first_pole: int
 ) -> tuple[NDArray[np.int64], int]:
-    """Return the poles to probe in frame, and how many of the first are early probes."""
-    poles, count, early_count = np.empty(len(links), np.int64), 0, 0
-    for offset in range(len(links)):
-        pole = (frame + offset) % len(links)
-        age = frame - links[pole]["silent_since_frame"]
-        is_early = age == EARLY_PROBE_AGES[0] or age == EARLY_PROBE_AGES[1]
-        is_due = is_early or age % PROBE_PERIOD_FRAMES == 0
-        if is_due and links[pole]["is_silent"] and is_reachable[pole]:
-            poles[count] = pole
-            if is_early:
-                poles[count], poles[early_count] = poles[early_count], pole
-            count, early_count = count + 1, early_count + is_early
-    return poles[:count], early_count
+    """Return the poles to probe in frame, and how many of the first are early probes.
+
+    The periodic probes follow in cyclic order from first_pole.
+    """
+    poles, count = np.empty(len(links), np.int64), 0
+    early_count = 0
+    for is_early_pass in (True, False):
+        early_count = count
+        for offset in range(len(links)):
+            pole = (first_pole + offset) % len(links)
+            age = frame - links[pole]["silent_since_frame"]
+            is_early = age == EARLY_PROBE_AGES[0] or age == EARLY_PROBE_AGES[1]
+            if is_early == is_early_pass and links[pole]["is_silent"] and is_reachable[pole]:
+                poles[count], count = pole, count + 1
+    periodic_count = (count - early_count + frame % PROBE_PERIOD_FRAMES) // PROBE_PERIOD_FRAMES
+    return poles[: early_count + periodic_count], early_count
 
 
 def count_reserved_probes(count: int, early_count: int, affordable_count: int) -> int:

@@ -1,17 +1,12 @@
 """Spends budget that no token needs on protection against loss."""
 
-from typing import Final
-
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES, MILLISECOND_NS
+from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import kernel
 from polefuse.wire.plan import Plan
 from polefuse.wire.sizes import PROTECTION_REPEAT
-
-# Longer than a mean loss burst, and short enough for the copy to arrive by TARGET_CLOSE_NS.
-PROTECTION_DELAY_NS: Final = 35 * MILLISECOND_NS
 
 
 @kernel
@@ -26,4 +21,3 @@ def add_repeats(plan: Plan, poles: NDArray[np.int64], budget_bytes: int) -> None
             break
         plan.byte_limits[pole] += repeat_bytes
         plan.protections[pole] = PROTECTION_REPEAT
-        plan.protection_delays_ns[pole] = PROTECTION_DELAY_NS

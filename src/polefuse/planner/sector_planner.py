@@ -22,7 +22,6 @@ from polefuse.planner.baselines import (
     SectorTopKPolicy,
     load_settings_table,
 )
-from polefuse.planner.full_grants import FullGrants
 from polefuse.planner.hints import get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.modes import PlanMode
@@ -33,7 +32,7 @@ from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.probes import add_probes, count_reserved_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
-from polefuse.planner.thinning import select_uploading_poles
+from polefuse.planner.standing_grants import StandingGrants
 from polefuse.planner.token_history import (
     Summaries,
     compute_query_masks,
@@ -86,20 +85,19 @@ class SectorPlanner:
     """Per frame: compute_close_offset_ns, compute_coverage, observe_frame, then plan_frame."""
 
     def __init__(
-        self, layout: SectorLayout, bundle: ModelBundle, policy: str | Policy, fusion: FusionState
+        self, layout: SectorLayout, bundle: ModelBundle, policy: Policy, fusion: FusionState
     ) -> None:
-        if isinstance(policy, str):
-            policy = create_policy(policy, layout, bundle, len(fusion.slots.is_active))
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
         self._intersection_count = layout.intersection_count
         self._rules = read_parameters(GrantRules, bundle.planner_parameters)
         self._probe_rate = int(bundle.rates[0])
         self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)
+        self._next_probe_pole = 0
         self._tracked_tokens = create_tracked_tokens(layout.pole_count)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
         is_marginal = isinstance(policy, MarginalPolicy)
-        self._full_grants = FullGrants(layout, bundle, self.radio) if is_marginal else None
+        self._standing_grants = StandingGrants(layout, bundle, self.radio) if is_marginal else None
         self._is_choosing = True  # the newest plan came from the policy, which needs feedback
         self._decoded: tuple[FrameBatch, Summaries] | None = None
 
@@ -112,37 +110,31 @@ class SectorPlanner:
     ) -> Plan:
         """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes.
 
-        An upload_fraction below 1 asks for about that part of the usual poles and bytes. The caller
-        must not modify the plan, which may be returned again.
+        The caller must not modify the plan, which may be returned again.
         """
-        upload_fraction = (1.0, 0.7, 0.5)[mode]
-        if upload_fraction < 1:
-            is_reachable = select_uploading_poles(
-                self.radio.links,
-                is_reachable,
-                self._fusion.pole_weights,
-                self._intersection_count,
-                upload_fraction,
-                frame,
-            )
         link_bytes = self.radio.limit_budget(max(int(budget_bytes), 0))
         budget_bytes = int(ON_TIME_LINK_FRACTION * link_bytes)
-        if self._full_grants and budget_bytes >= self._full_grants.min_budget_bytes:
+        if self._standing_grants and (
+            plan := self._standing_grants.update_plan(
+                frame, budget_bytes, link_bytes, is_reachable, self._fusion.pole_weights, mode
+            )
+        ):
             self._is_choosing = False
-            # A busy server misses uploads by its own lag, and repeats would add to its load.
-            may_repeat = upload_fraction == 1
-            return self._full_grants.update_plan(budget_bytes, link_bytes, is_reachable, may_repeat)
+            return plan
         self._is_choosing = True
-        probes, early_count = select_probes(self.radio.links, is_reachable, frame)
+        probes, early_count = select_probes(
+            self.radio.links, is_reachable, frame, self._next_probe_pole
+        )
         reserved_bytes = self._probe_bytes * count_reserved_probes(
             len(probes), early_count, budget_bytes // self._probe_bytes
         )
-        plan = self._choose_tokens(
-            frame, budget_bytes - reserved_bytes, link_bytes, is_reachable, upload_fraction
-        )
+        plan = self._choose_tokens(frame, budget_bytes - reserved_bytes, link_bytes, is_reachable)
         if len(probes):
             probe_count = (budget_bytes - int(plan.byte_limits.sum())) // self._probe_bytes
-            add_probes(plan, probes[:probe_count], self._probe_rate, self._probe_bytes)
+            probes = probes[:probe_count]
+            add_probes(plan, probes, self._probe_rate, self._probe_bytes)
+            if len(probes) > early_count:
+                self._next_probe_pole = int(probes[-1]) + 1
         return plan
 
     def compute_close_offset_ns(
@@ -196,19 +188,13 @@ class SectorPlanner:
         record_hellos(self.radio.links, pole_rows)
 
     def _choose_tokens(
-        self,
-        frame: int,
-        budget_bytes: int,
-        link_bytes: int,
-        is_reachable: NDArray[np.bool_],
-        upload_fraction: float,
+        self, frame: int, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
     ) -> Plan:
         radio, slots, tracked_tokens = self.radio, self._fusion.slots, self._tracked_tokens
         request = PlanRequest(
             frame,
             min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
-            int(upload_fraction * budget_bytes),
-            upload_fraction,
+            budget_bytes,
             compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable),
             self._fusion.pole_weights,
             slots,

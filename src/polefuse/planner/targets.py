@@ -57,10 +57,10 @@ def _weigh_target(
 ) -> None:
     slot = target["slot"]
     classes = slots.class_probabilities[slot]
-    class_weight, class_doubt = 0.0, 0.0
+    class_weight, class_uncertainty = 0.0, 0.0
     for index in range(CLASS_COUNT):
         class_weight += weights.class_weights[index] * classes[index]
-        class_doubt += weights.class_weights[index] * classes[index] * (1 - classes[index])
+        class_uncertainty += weights.class_weights[index] * classes[index] * (1 - classes[index])
     target["small_probability"] = classes[PEDESTRIAN] + classes[CYCLIST]
     existence = slots.existence[slot]
     conflict = weights.forecast_weight * slots.hazard_forecast[slot] ** weights.forecast_exponent
@@ -84,11 +84,13 @@ def _weigh_target(
     _add_weighted_square(target, xx, xy, yy, scale * position_weight)
     _add_weighted_square(target, horizon_xx, horizon_xy, horizon_yy, scale * horizon_weight)
 
-    existence_doubt = weights.existence_weight * (1 - existence)
-    existence_doubt += weights.staleness_weight * slots.frames_since_update[slot]
-    existence_doubt *= class_weight + weights.hazard_identity_weight * conflict
-    target["class_loss"] = relevance * weights.class_weight * class_doubt
-    target["identity_loss"] = relevance * (existence_doubt + weights.hazard_token_value * conflict)
+    existence_uncertainty = weights.existence_weight * (1 - existence)
+    existence_uncertainty += weights.staleness_weight * slots.frames_since_update[slot]
+    existence_uncertainty *= class_weight + weights.hazard_identity_weight * conflict
+    target["class_loss"] = relevance * weights.class_weight * class_uncertainty
+    target["identity_loss"] = relevance * (
+        existence_uncertainty + weights.hazard_token_value * conflict
+    )
 
 
 @internal_kernel

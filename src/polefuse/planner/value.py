@@ -33,8 +33,8 @@ TARGET: Final = np.dtype(
         ("information", "f8", 3),  # expected J of the tokens granted so far
         ("miss_probability", "f8"),  # that none of those tokens arrives
         ("loss_reduction", "f8"),  # expected from those tokens
-        ("identity_loss", "f8"),  # from the remaining doubt about existence, heading and speed
-        ("class_loss", "f8"),  # from the remaining doubt about class, which only a camera removes
+        ("identity_loss", "f8"),  # from the uncertainty about existence, heading and speed
+        ("class_loss", "f8"),  # from the uncertainty about class, which only a camera removes
     ],
     align=True,
 )

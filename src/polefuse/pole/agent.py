@@ -33,7 +33,8 @@ from polefuse.wire.downlink import (
 from polefuse.wire.drops import DropReason
 from polefuse.wire.grant import Grant, parse_grant
 from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello, seal_hello
-from polefuse.wire.upload import list_uploads, seal_upload, select_receiver
+from polefuse.wire.sizes import REPEAT_DELAY_NS
+from polefuse.wire.upload import REPEAT_ORDINAL, list_uploads, seal_upload, select_receiver
 
 # A grant is accepted only if it is within this many frames of the newest accepted grant.
 _REPLAY_WINDOW_FRAMES: Final = 16
@@ -241,9 +242,10 @@ class PoleAgent:
         lead_frames = min(record.frame_count, _WINDOW_REQUEST_FRAMES)
         needs_grant = self.newest_granted_frame < frame + lead_frames
         send_ns = max(time_ns, capture_ns + grant.send_offset_ns)
-        for count, upload in enumerate(list_uploads(pole_row, bodies, grant.protection), 1):
-            node = select_receiver(record.receivers, frame, pole_row, ordinal=upload[1])
+        for upload in list_uploads(pole_row, bodies, grant.protection):
+            _, ordinal, _, _ = upload
+            node = select_receiver(record.receivers, frame, pole_row, ordinal)
             self._hellos.upload_frames[node] = frame
             datagram = seal_upload(self._upload_cipher, frame, upload, node, needs_grant)
-            heapq.heappush(self._queue, (send_ns, capture_ns + DEADLINE_NS, node, datagram))
-            send_ns += grant.spacing_ns if count < len(bodies) else grant.protection_delay_ns
+            due_ns = send_ns + (REPEAT_DELAY_NS if ordinal == REPEAT_ORDINAL else 0)
+            heapq.heappush(self._queue, (due_ns, capture_ns + DEADLINE_NS, node, datagram))

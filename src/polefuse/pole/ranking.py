@@ -1,4 +1,4 @@
-"""Values a pole's tokens against the server's predictions, with knowledge of the frame itself."""
+"""Values a pole's tokens from the frame itself, with or without the server's predictions."""
 
 import math
 from typing import Final
@@ -16,6 +16,9 @@ _UNMATCHED: Final = -1
 _MATCHING_ROUND_COUNT: Final = 3
 _MAX_SPEED_ERROR_M_S: Final = 3.0
 _REFERENCE_VARIANCE_M2: Final = 0.5  # of a typical token, summed over both axes
+# The staleness of a candidate that has never been sent.
+_UNSENT_STALENESS_FRAMES: Final = 40.0
+_MAX_STALENESS_SPEED_M_S: Final = 6.0
 
 
 @kernel
@@ -83,12 +86,39 @@ def _read_value(prediction: Record, has_camera: bool) -> float:
     return decode_priority(prediction["camera_priority"] if has_camera else prediction["priority"])
 
 
+@internal_kernel
+def _may_be_long(measurements: Measurements, row: int, weights: Record) -> bool:
+    likelihoods = measurements.class_log_likelihood
+    return bool(max(likelihoods[row, BUS], likelihoods[row, TRUCK]) > weights.long_log_likelihood)
+
+
+@internal_kernel
+def compute_staleness_value(
+    measurements: Measurements, row: int, confidence: float, state: Record, weights: Record
+) -> float:
+    """Return the weighted frames since the token in row was last sent; 0 without a position."""
+    if math.isinf(measurements.position_covariance_m2[row, 0]):
+        return 0.0
+    has_radar, value = measurements.modalities[row, RADAR], _UNSENT_STALENESS_FRAMES
+    if state["is_reported"]:
+        speed_m_s = min(abs(measurements.radial_speed_m_s[row]), _MAX_STALENESS_SPEED_M_S)
+        value = 1 + weights.staleness_novelty_weight / state["sent_count"]
+        value += weights.staleness_speed_weight * speed_m_s if has_radar else 0.0
+        value *= state["seen_frame"] - state["sent_frame"]
+    value *= 1.0 if has_radar else weights.staleness_camera_only_weight
+    if measurements.modalities[row, CAMERA] and _may_be_long(measurements, row, weights):
+        value *= weights.staleness_long_weight
+    range_m = math.hypot(measurements.position_xy_m[row, 0], measurements.position_xy_m[row, 1])
+    value /= 1 + (range_m / weights.staleness_range_m) ** 3
+    return float(value * confidence**weights.staleness_confidence_exponent)
+
+
 @kernel
 def compute_token_values(
     measurements: Measurements,
     is_reported: NDArray[np.bool_],
     predictions: Records,
-    novelty_value: float,
+    header: Record,
     weights: Record,
 ) -> NDArray[np.float64]:
     """Return each token's value, 0 without a position. weights has RankingWeights' fields."""
@@ -97,6 +127,8 @@ def compute_token_values(
     distances = _compute_distances(positions_m, covariances_m2, predictions)
     matches = _match_mutually_nearest(distances, weights.match_gate)
     values = np.zeros(len(matches))
+    novelty_value = decode_priority(header["novelty_priority"])
+    radar_only_weight = weights.radar_only_weight * (1 - header["radar_penalty_percent"] / 100)
     for row, column in enumerate(matches):
         variance_m2 = covariances_m2[row, 0] + covariances_m2[row, 2]
         if math.isinf(variance_m2):
@@ -120,13 +152,12 @@ def compute_token_values(
             if nearest != _UNMATCHED:
                 # A long vehicle yields several tokens, whose count is evidence of its class.
                 # Other objects may be side by side.
-                likelihoods = measurements.class_log_likelihood[row]
                 value *= weights.duplicate_weight
-                if max(likelihoods[BUS], likelihoods[TRUCK]) > weights.long_log_likelihood:
+                if _may_be_long(measurements, row, weights):
                     value = decode_priority(predictions[nearest]["camera_priority"])
                     value *= weights.long_duplicate_weight
         value *= 1.0 if has_radar else weights.camera_only_weight
-        value *= 1.0 if has_camera else weights.radar_only_weight
+        value *= 1.0 if has_camera else radar_only_weight
         exponent = weights.novelty_exponent if column == _UNMATCHED else weights.quality_exponent
         values[row] = value * (_REFERENCE_VARIANCE_M2 / variance_m2) ** exponent
     return values

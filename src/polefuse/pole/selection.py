@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.decoding import measure_tokens
+from polefuse.codec.measurements import Measurements
 from polefuse.codec.tables import TablesReference
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
@@ -17,6 +18,7 @@ from polefuse.planner.hints import (
     RANK_BY_CONFIDENCE,
     RANK_BY_PREDICTIONS,
     RANK_BY_SALIENCE,
+    RANK_BY_STALENESS,
     RANK_NAMED_FIRST,
     SALIENCE_QUANTILE_COUNT,
     UNLIMITED_RANGE,
@@ -28,7 +30,7 @@ from polefuse.planner.parameters import RankingWeights, read_parameters
 from polefuse.planner.predictions import PREDICTION_BYTES, decode_predictions
 from polefuse.planner.value import Record, Records
 from polefuse.pole.encoder import EncodedFrame
-from polefuse.pole.ranking import compute_token_values
+from polefuse.pole.ranking import compute_staleness_value, compute_token_values
 from polefuse.wire.grant import Grant
 from polefuse.wire.sizes import (
     MAX_DATAGRAM_TOKEN_BYTES,
@@ -48,6 +50,7 @@ _TOKEN_STATE: Final = np.dtype(
         ("seen_frame", "i8"),
         ("x_m", "f4"),  # coarse location in seen_frame
         ("y_m", "f4"),
+        ("sent_count", "i4"),  # of this candidate
         ("is_reported", "?"),  # this candidate has been sent
     ],
     align=True,
@@ -90,13 +93,38 @@ def _track_candidates(
 def _compute_baseline_score(
     header: Record, state: Record, confidence: float, salience: float, is_named: bool
 ) -> float:
-    if 100 * confidence < header["min_confidence_percent"]:
-        return 0.0
     age = state["seen_frame"] - state["sent_frame"] if state["is_reported"] else _MAX_AGE_FRAMES
     score = salience if header["ranking"] == RANK_BY_SALIENCE else confidence
     score *= 1 + min(age, _MAX_AGE_FRAMES) * header["age_bonus_percent"] / 100
     has_precedence = header["ranking"] == RANK_NAMED_FIRST and is_named
     return float(score * _PRECEDENCE_FACTOR if has_precedence else score)
+
+
+@kernel
+def _compute_local_values(
+    header: Record,
+    states: Records,
+    indices: NDArray[np.int64],
+    measurements: Measurements,
+    salience: NDArray[np.float32],
+    token_rates: NDArray[np.uint16],
+    object_log_odds: float,
+    weights: Record,
+) -> NDArray[np.float64]:
+    """Return the value of each of indices under a ranking that has no predictions."""
+    values = np.empty(len(indices))
+    for row, index in enumerate(indices):
+        log_odds = object_log_odds + measurements.objectness_log_ratio[row]
+        confidence, state = 1 / (1 + math.exp(-log_odds)), states[index]
+        if 100 * confidence < header["min_confidence_percent"]:
+            values[row] = 0.0
+        elif header["ranking"] == RANK_BY_STALENESS:
+            values[row] = compute_staleness_value(measurements, row, confidence, state, weights)
+        else:
+            values[row] = _compute_baseline_score(
+                header, state, confidence, salience[index], token_rates[index] > 0
+            )
+    return values
 
 
 @internal_kernel
@@ -179,7 +207,9 @@ def _fill_grant(
             cutoff_value = max(cutoff_value, values[rank])
             continue
         indices[count], rates[count] = index, rate
-        states[index]["sent_frame"], states[index]["is_reported"] = frame, True
+        state = states[index]
+        state["sent_count"] = state["sent_count"] + 1 if state["is_reported"] else 1
+        state["sent_frame"], state["is_reported"] = frame, True
         count, payload_bytes = count + 1, payload_bytes + rate
         wildcard_count -= is_wildcard
         query_mask, bit_count = query_mask & ~(1 << index), bit_count - is_queried
@@ -206,7 +236,7 @@ def _select_tokens(
     weights: Records,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
     token_bits, salience, location_xy_m = encoded
-    header, min_value = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], 0.0
+    header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
     indices = _track_candidates(states, salience, location_xy_m, header["max_range_m"], frame)
     measurements = measure_tokens(tables, token_bits, indices)
     if header["ranking"] == RANK_BY_PREDICTIONS:
@@ -214,17 +244,19 @@ def _select_tokens(
         is_reported = np.empty(len(indices), np.bool_)
         for row, index in enumerate(indices):
             is_reported[row] = states[index]["is_reported"]
-        novelty = decode_priority(header["novelty_priority"])
-        values = compute_token_values(measurements, is_reported, predictions, novelty, weights[0])
-        min_value = decode_priority(header["min_priority"])
+        values = compute_token_values(measurements, is_reported, predictions, header, weights[0])
     else:
-        values = np.empty(len(indices))
-        for row, index in enumerate(indices):
-            log_odds = object_log_odds + measurements.objectness_log_ratio[row]
-            confidence, is_named = 1 / (1 + math.exp(-log_odds)), token_rates[index] > 0
-            values[row] = _compute_baseline_score(
-                header, states[index], confidence, salience[index], is_named
-            )
+        values = _compute_local_values(
+            header,
+            states,
+            indices,
+            measurements,
+            salience,
+            token_rates,
+            object_log_odds,
+            weights[0],
+        )
+    min_value = decode_priority(header["min_priority"]) if header["min_priority"] else 0.0
     count = _sort_by_value(indices, values, min_value)
     if min_value:
         _, _, wildcard_rate, _ = limits

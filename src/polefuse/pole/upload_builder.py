@@ -10,6 +10,7 @@ from polefuse.codec.encoding import encode_into
 from polefuse.codec.tables import TablesReference
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import kernel
+from polefuse.planner.hints import skips_frame
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
 from polefuse.wire.body import assign_datagrams, write_bodies
@@ -45,6 +46,8 @@ class UploadBuilder:
 
     def build_bodies(self, frame: int, encoded: EncodedFrame, grant: Grant) -> list[bytes]:
         """Return the data bodies, which are within grant whatever the selector returns."""
+        if skips_frame(grant.hint, frame):
+            return []
         selection = self._selector.select_tokens(frame, encoded, grant)
         buffer, offsets = _encode_bodies(
             self._bundle.reference,

@@ -12,7 +12,7 @@ from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import CLASS_COUNT, MODALITY_NAMES, PLAN_LEAD_FRAMES, compute_budget_bytes
 from polefuse.fusion.sector_fusion import SectorFusion
-from polefuse.planner.sector_planner import SectorPlanner
+from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.pole.upload_builder import compile_pole_kernels
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
@@ -57,7 +57,10 @@ def _compile_fusion(layout: SectorLayout, bundle: ModelBundle) -> None:
 
 
 def _compile_planner(layout: SectorLayout, bundle: ModelBundle, policy: str) -> None:
-    planner = SectorPlanner(layout, bundle, policy, SectorFusion(layout, bundle))
+    fusion = SectorFusion(layout, bundle)
+    planner = SectorPlanner(
+        layout, bundle, create_policy(policy, layout, bundle, fusion.slot_count), fusion
+    )
     planner.plan_frame(PLAN_LEAD_FRAMES, compute_budget_bytes(1), np.ones(layout.pole_count, bool))
 
 

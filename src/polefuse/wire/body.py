@@ -22,7 +22,6 @@ from polefuse.wire.sizes import (
     MAX_DATA_DATAGRAMS,
     MAX_DATAGRAM_TOKEN_BYTES,
     MAX_SUMMARY_BYTES,
-    compute_protection_wire_bytes,
 )
 
 _UNSENT: Final = -1
@@ -59,8 +58,8 @@ def assign_datagrams(
     ordinals = np.full(TOKENS_PER_POLE, _UNSENT, np.int64)
     ordinal, count, payload_bytes = 0, 0, 0
     open_bytes = DATAGRAM_OVERHEAD_BYTES + get_index_code_bytes(0) + summary_bytes
-    closed_bytes, first_bytes, longest_bytes = 0, open_bytes, open_bytes
-    if open_bytes + compute_protection_wire_bytes(protection, open_bytes, open_bytes) > byte_limit:
+    closed_bytes, first_bytes = 0, open_bytes
+    if (1 + protection) * open_bytes > byte_limit:
         return _sort_tokens(ordinals, ordinal, token_rates, wildcard_rate)
     for index in token_indices:
         if not 0 <= index < TOKENS_PER_POLE or ordinals[index] != _UNSENT:
@@ -75,14 +74,10 @@ def assign_datagrams(
         size = DATAGRAM_OVERHEAD_BYTES + get_index_code_bytes(new_count) + new_payload_bytes
         size += summary_bytes if new_ordinal == 0 else 0
         new_first_bytes = size if new_ordinal == 0 else first_bytes
-        protection_bytes = compute_protection_wire_bytes(
-            protection, new_first_bytes, max(longest_bytes, size)
-        )
-        total_bytes = new_closed_bytes + size + protection_bytes
+        total_bytes = new_closed_bytes + size + protection * new_first_bytes
         if total_bytes <= byte_limit and new_ordinal < MAX_DATA_DATAGRAMS:
             ordinal, count, payload_bytes = new_ordinal, new_count, new_payload_bytes
             closed_bytes, open_bytes, first_bytes = new_closed_bytes, size, new_first_bytes
-            longest_bytes = max(longest_bytes, size)
             ordinals[index] = ordinal
             wildcard_count -= is_wildcard
     return _sort_tokens(ordinals, ordinal + 1, token_rates, wildcard_rate)

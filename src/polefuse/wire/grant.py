@@ -17,9 +17,7 @@ _HEADER_FIELDS: Final = {
     "wildcard_count": "B",
     "wildcard_rate": "H",
     "send_offset_ns": "I",
-    "spacing_ns": "I",
     "protection": "B",
-    "protection_delay_ns": "I",
     "named_count": "B",
     "hint_length": "H",
 }
@@ -38,26 +36,9 @@ class Grant(NamedTuple):
     wildcard_count: int
     wildcard_rate: int
     send_offset_ns: int
-    spacing_ns: int
     protection: int
-    protection_delay_ns: int
     token_rates: NDArray[np.uint16]  # [TOKENS_PER_POLE]
     hint: NDArray[np.uint8]
-
-
-def get_grant(plan: Plan, pole_row: int) -> Grant:
-    """Return the grant that the pole of pole_row receives for plan."""
-    return Grant(
-        int(plan.byte_limits[pole_row]),
-        int(plan.wildcard_counts[pole_row]),
-        int(plan.wildcard_rates[pole_row]),
-        int(plan.send_offsets_ns[pole_row]),
-        int(plan.spacings_ns[pole_row]),
-        int(plan.protections[pole_row]),
-        int(plan.protection_delays_ns[pole_row]),
-        plan.token_rates[pole_row],
-        plan.hints[pole_row, : plan.hint_lengths[pole_row]],
-    )
 
 
 @kernel
@@ -82,9 +63,7 @@ def _write_grants(
         header["wildcard_count"] = plan.wildcard_counts[row]
         header["wildcard_rate"] = plan.wildcard_rates[row]
         header["send_offset_ns"] = plan.send_offsets_ns[row]
-        header["spacing_ns"] = plan.spacings_ns[row]
         header["protection"] = plan.protections[row]
-        header["protection_delay_ns"] = plan.protection_delays_ns[row]
         tokens, named_count = _view_named_tokens(content[end:], TOKENS_PER_POLE), 0
         for index in range(TOKENS_PER_POLE):
             token = tokens[named_count]
@@ -115,9 +94,7 @@ def _read_grants(content: NDArray[np.uint8], pole_rows: NDArray[np.int64], plan:
         plan.wildcard_counts[row] = header["wildcard_count"]
         plan.wildcard_rates[row] = header["wildcard_rate"]
         plan.send_offsets_ns[row] = header["send_offset_ns"]
-        plan.spacings_ns[row] = header["spacing_ns"]
         plan.protections[row] = header["protection"]
-        plan.protection_delays_ns[row] = header["protection_delay_ns"]
         named_count = int(np.int64(header["named_count"]))
         _read_token_rates(content[start:], named_count, plan.token_rates[row])
         start += _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES

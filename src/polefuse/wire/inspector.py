@@ -27,7 +27,6 @@ from polefuse.wire.upload import (
     FRAME_WINDOW,
     MAX_ORDINAL,
     NOT_AN_UPLOAD,
-    PARITY_ORDINAL,
     ROW_MASK,
     UPLOAD_HEADER,
     encode_destination,
@@ -64,9 +63,8 @@ class WireInspector:
         self._pole_ids: list[int] = layout.pole_ids.tolist()
         self._keys = {pole: PoleKey(secret) for pole, secret in pole_keys.items()}
         self._get_cipher = functools.lru_cache(2 * len(pole_keys))(PoleKey.derive_upload_cipher)
-        # By frame and pole ID: the records that grant it, and the data bodies sent under them.
+        # By frame and pole ID: the records that grant it.
         self._records: dict[int, dict[int, list[_SeenRecord]]] = {}
-        self._bodies: dict[int, dict[int, list[bytes]]] = {}
 
     def inspect_grants(self, datagrams: Sequence[bytes]) -> tuple[NDArray[np.int64], Columns]:
         """Return the columns of the `grants` record: a row per frame of each authentic grant."""
@@ -104,8 +102,7 @@ class WireInspector:
     ) -> tuple[NDArray[np.int64], Columns]:
         """Return the columns of the `uploads` record for datagrams, which are in send order.
 
-        A parity datagram lists the tokens that it protects. An upload that no grant decodes is
-        listed without tokens, so that its bytes are still checked.
+        An upload that no grant decodes is listed without tokens, so its bytes are still checked.
         """
         current_frames = ((np.asarray(sent_ns) - self._layout.phase_ns) // FRAME_PERIOD_NS).tolist()
         fields: list[int] = []
@@ -119,9 +116,9 @@ class WireInspector:
                 if pole_row >= len(self._pole_ids):
                     continue
                 if opened := self._open_upload(datagram, frame, pole_row, flags & MAX_ORDINAL):
-                    frame, grant_body, covered = opened
-                    bodies += covered
-                    grant_bodies += [grant_body] * len(covered)
+                    frame, grant_body, body = opened
+                    bodies.append(body)
+                    grant_bodies.append(grant_body)
                 fields += (index, self._pole_ids[pole_row], frame, wire_bytes, False, len(bodies))
             elif hello := parse_hello(datagram):
                 fields += (index, hello.pole, hello.frame, wire_bytes, True, len(bodies))
@@ -133,14 +130,13 @@ class WireInspector:
         return indices, columns | _tabulate_tokens(bodies, grant_bodies, columns.pop("body_end"))
 
     def _discard_frames(self, oldest_frame: int) -> None:
-        for table in (self._records, self._bodies):
-            for frame in [frame for frame in table if frame < oldest_frame]:
-                del table[frame]
+        for frame in [frame for frame in self._records if frame < oldest_frame]:
+            del self._records[frame]
 
     def _open_upload(
         self, datagram: bytes, nearest_frame: int, row: int, ordinal: int
-    ) -> tuple[int, bytes, list[bytes]] | None:
-        """Return the frame and the grant under which datagram is authentic, and its data bodies."""
+    ) -> tuple[int, bytes, bytes] | None:
+        """Return the frame and the grant under which datagram is authentic, and its body."""
         pole = self._pole_ids[row]
         for shift in _FRAME_SHIFTS:
             frame = nearest_frame + shift
@@ -148,11 +144,7 @@ class WireInspector:
                 node = select_receiver(record.receivers, frame, row, ordinal)
                 context = encode_nonce_prefix(frame), encode_destination(node)
                 if body := open_upload(cipher, datagram, *context):
-                    sent_bodies = self._bodies.setdefault(frame, {}).setdefault(pole, [])
-                    if ordinal == PARITY_ORDINAL:
-                        return frame, record.body, sent_bodies
-                    sent_bodies.append(body)
-                    return frame, record.body, [body]
+                    return frame, record.body, body
         return None
 
     def _tabulate_fields(

@@ -13,8 +13,7 @@ MAX_HINT_BYTES: Final = 768
 class Plan(NamedTuple):
     """One row per pole of the sector's layout.
 
-    A pole sends data datagram k at send_offsets_ns + k * spacings_ns after capture. Repeats or
-    parity follow the last data datagram at intervals of protection_delays_ns.
+    A pole sends its data datagrams at send_offsets_ns after capture.
     """
 
     byte_limits: NDArray[np.int64]  # [pole], wire bytes without the hello; 0 is no grant
@@ -22,9 +21,7 @@ class Plan(NamedTuple):
     wildcard_counts: NDArray[np.int64]  # [pole], unnamed tokens that the pole may choose
     wildcard_rates: NDArray[np.int64]  # [pole], bytes
     send_offsets_ns: NDArray[np.int64]  # [pole]
-    spacings_ns: NDArray[np.int64]  # [pole]
     protections: NDArray[np.int64]  # [pole], a PROTECTION constant of polefuse.wire.sizes
-    protection_delays_ns: NDArray[np.int64]  # [pole]
     hints: NDArray[np.uint8]  # [pole, MAX_HINT_BYTES], passed to the pole's token selector
     hint_lengths: NDArray[np.int64]  # [pole]
     is_repeatable: NDArray[np.bool_]  # [pole], the row also suits the following frames
@@ -38,9 +35,7 @@ def allocate_plan(pole_count: int) -> Plan:
         wildcard_counts=np.zeros(pole_count, np.int64),
         wildcard_rates=np.zeros(pole_count, np.int64),
         send_offsets_ns=np.zeros(pole_count, np.int64),
-        spacings_ns=np.zeros(pole_count, np.int64),
         protections=np.zeros(pole_count, np.int64),
-        protection_delays_ns=np.zeros(pole_count, np.int64),
         hints=np.zeros((pole_count, MAX_HINT_BYTES), np.uint8),
         hint_lengths=np.zeros(pole_count, np.int64),
         is_repeatable=np.zeros(pole_count, np.bool_),

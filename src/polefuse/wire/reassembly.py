@@ -13,13 +13,10 @@ from numpy.typing import NDArray
 from polefuse.jit import inline_kernel, kernel
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
-    MAX_DATA_DATAGRAMS,
-    PARITY_HEADER_BYTES,
     UPLOAD_HEADER_BYTES,
 )
 from polefuse.wire.upload import (
-    FIRST_REPEAT_ORDINAL,
-    PARITY_ORDINAL,
+    REPEAT_ORDINAL,
     Upload,
     pack_upload_header,
     read_upload_header,
@@ -39,15 +36,13 @@ _POLE_STATE: Final = np.dtype(
         ("wire_bytes", "i8"),
         ("received_mask", "i8"),
         ("body_mask", "i8"),
-        ("sent_mask", "i8"),  # 0 until the last datagram or the parity arrives
-        ("parity_start", "i8"),
-        ("parity_length", "i8"),
+        ("sent_mask", "i8"),  # 0 until the last datagram arrives
     ]
 )
 
 
 class Arrivals(NamedTuple):
-    """The granted datagrams of one frame, repeats and parity included and hellos excluded."""
+    """The granted datagrams of one frame, repeats included and hellos excluded."""
 
     pole_rows: NDArray[np.int64]  # [datagram]
     ordinals: NDArray[np.int64]  # [datagram], position in its pole's send order, from 0
@@ -56,7 +51,7 @@ class Arrivals(NamedTuple):
 
 
 class Bodies(NamedTuple):
-    """Distinct data bodies, received or recovered."""
+    """Distinct data bodies."""
 
     pole_rows: NDArray[np.int64]  # [body]
     ordinals: NDArray[np.int64]  # [body]
@@ -112,33 +107,10 @@ def _count_entries(log: NDArray[np.uint8], pole_count: int) -> int:
 
 
 @kernel
-def _recover_body(
-    log: NDArray[np.uint8], bodies: NDArray[np.int64], body_count: int, pole_row: int, state: Any
-) -> int:
-    """Turn the pole's parity into its one missing body, in place; return the new body count."""
-    start = state["parity_start"] + PARITY_HEADER_BYTES
-    capacity = state["parity_length"] - PARITY_HEADER_BYTES
-    length, missing_ordinal = log[start - 2] + 256 * log[start - 1], 0
-    while state["body_mask"] >> missing_ordinal & 1:
-        missing_ordinal += 1
-    for body in range(body_count):
-        body_pole_row, _, body_start, body_length = bodies[:, body]
-        if body_pole_row == pole_row:
-            length ^= body_length
-            source, target = log[body_start:], log[start:]
-            for position in range(min(body_length, capacity)):
-                target[position] ^= source[position]
-    state["body_mask"] |= 1 << missing_ordinal
-    return _append_column(
-        bodies, body_count, (pole_row, missing_ordinal, start, min(length, capacity))
-    )
-
-
-@kernel
 def reassemble_uploads(
     log: NDArray[np.uint8], first_position: int, byte_limits: NDArray[np.int64]
 ) -> Reassembly:
-    """Enforce byte_limits, remove duplicates and apply parity, which overwrites parts of log."""
+    """Enforce byte_limits and remove duplicates."""
     states = np.zeros(len(byte_limits), _POLE_STATE)
     entry_count = _count_entries(log, len(states))
     arrivals, bodies = np.empty((4, entry_count), np.int64), np.empty((4, entry_count), np.int64)
@@ -160,12 +132,7 @@ def reassemble_uploads(
             arrival = (row, ordinal, wire_bytes, entry["offset_ns"])
             arrival_count = _append_column(arrivals, arrival_count, arrival)
             arrived_bytes += wire_bytes
-        if ordinal == PARITY_ORDINAL:
-            if length > PARITY_HEADER_BYTES and log[start] <= MAX_DATA_DATAGRAMS:
-                state["parity_start"], state["parity_length"] = start, length
-                state["sent_mask"] = (1 << log[start]) - 1
-            continue
-        ordinal = ordinal if ordinal < FIRST_REPEAT_ORDINAL else 0
+        ordinal = ordinal if ordinal < REPEAT_ORDINAL else 0
         if is_last:
             state["sent_mask"] = (2 << ordinal) - 1
         if is_new and not state["body_mask"] >> ordinal & 1:
@@ -174,10 +141,6 @@ def reassemble_uploads(
 
     is_complete = np.empty(len(states), np.bool_)
     for row, state in enumerate(states):
-        missing_mask = state["sent_mask"] & ~state["body_mask"]
-        lacks_one_body = missing_mask != 0 and missing_mask & missing_mask - 1 == 0
-        if lacks_one_body and state["parity_length"] and first_position == 0:
-            body_count = _recover_body(log, bodies, body_count, row, state)
         is_complete[row] = 0 != state["sent_mask"] == state["body_mask"]
     return Reassembly(
         Arrivals(*_split_rows(arrivals, arrival_count)),

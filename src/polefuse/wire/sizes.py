@@ -2,33 +2,24 @@
 
 from typing import Final
 
-from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
-from polefuse.jit import inline_kernel, kernel
+from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES, MILLISECOND_NS
+from polefuse.jit import kernel
 from polefuse.wire.index_code import MAX_INDEX_CODE_BYTES, get_index_code_bytes
 
 # What a pole sends after its data datagrams. Plans are stored, so only append values.
 PROTECTION_NONE: Final = 0
 PROTECTION_REPEAT: Final = 1  # one copy of the first datagram
-PROTECTION_REPEAT_TWICE: Final = 2  # two copies of the first datagram
-PROTECTION_PARITY: Final = 3  # the XOR of all data datagrams, which recovers any one of them
+# Longer than a mean loss burst, and short enough for the copy to arrive before most frames close.
+REPEAT_DELAY_NS: Final = 35 * MILLISECOND_NS
 
 UPLOAD_HEADER_BYTES: Final = 3
 UPLOAD_TAG_BYTES: Final = 8
 DATAGRAM_OVERHEAD_BYTES: Final = IP_UDP_HEADER_BYTES + UPLOAD_HEADER_BYTES + UPLOAD_TAG_BYTES
-PARITY_HEADER_BYTES: Final = 3
 MAX_SUMMARY_BYTES: Final = 16
 MAX_DATA_DATAGRAMS: Final = 60
-MAX_BODY_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - DATAGRAM_OVERHEAD_BYTES - PARITY_HEADER_BYTES
+MAX_BODY_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - DATAGRAM_OVERHEAD_BYTES
 # The token bytes that one datagram holds, and so the highest usable rate.
 MAX_DATAGRAM_TOKEN_BYTES: Final = MAX_BODY_BYTES - MAX_INDEX_CODE_BYTES - MAX_SUMMARY_BYTES
-
-
-@inline_kernel
-def compute_protection_wire_bytes(protection: int, first_bytes: int, longest_bytes: int) -> int:
-    """Return the cost of protection, given the wire bytes of the first and the longest datagram."""
-    if protection == PROTECTION_PARITY:
-        return longest_bytes + PARITY_HEADER_BYTES
-    return protection * first_bytes
 
 
 @kernel
@@ -51,4 +42,4 @@ def compute_upload_wire_bytes(
     if remainder:
         total += DATAGRAM_OVERHEAD_BYTES + get_index_code_bytes(remainder)
     first_bytes = overhead + full_payload_bytes + summary_bytes
-    return total + compute_protection_wire_bytes(protection, first_bytes, first_bytes)
+    return total + protection * first_bytes

@@ -20,8 +20,7 @@ from polefuse.jit import inline_kernel
 from polefuse.wire.crypto import NONCE_BYTES
 from polefuse.wire.sizes import (
     MAX_DATA_DATAGRAMS,
-    PARITY_HEADER_BYTES,
-    PROTECTION_PARITY,
+    PROTECTION_REPEAT,
     UPLOAD_HEADER_BYTES,
     UPLOAD_TAG_BYTES,
 )
@@ -29,8 +28,7 @@ from polefuse.wire.sizes import (
 # Pole row, ordinal, is_last, plaintext body.
 Upload = tuple[int, int, bool, bytes]
 
-FIRST_REPEAT_ORDINAL: Final = MAX_DATA_DATAGRAMS
-PARITY_ORDINAL: Final = FIRST_REPEAT_ORDINAL + 2
+REPEAT_ORDINAL: Final = MAX_DATA_DATAGRAMS
 MAX_ORDINAL: Final = 63
 FRAME_WINDOW: Final = 16
 # A header's frame is resolved within the FRAME_WINDOW frames that end this far in the future.
@@ -52,8 +50,6 @@ _FRAME_RESIDUES: Final = [
 ]
 _MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + UPLOAD_TAG_BYTES
 _MAX_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
-_PARITY_HEADER: Final = struct.Struct("<BH")  # data datagram count, XOR of their body lengths
-assert _PARITY_HEADER.size == PARITY_HEADER_BYTES
 
 
 def encode_destination(node: int) -> bytes:
@@ -114,26 +110,14 @@ def open_upload(
 
 def select_receiver(receivers: Sequence[int], frame: int, pole_row: int, ordinal: int) -> int:
     """Return the node to which a datagram goes. A repeat avoids the node of its original."""
-    rotation = ordinal if ordinal < FIRST_REPEAT_ORDINAL else ordinal - FIRST_REPEAT_ORDINAL + 1
+    rotation = ordinal if ordinal < REPEAT_ORDINAL else 1
     return receivers[(frame + pole_row + rotation) % len(receivers)]
 
 
 def list_uploads(pole_row: int, bodies: Sequence[bytes], protection: int) -> list[Upload]:
-    """Return the data datagrams of bodies, followed by their repeats or parity."""
+    """Return the data datagrams of bodies, followed by the repeat that protection asks for."""
     count = len(bodies)
     uploads = [(pole_row, index, index == count - 1, body) for index, body in enumerate(bodies)]
-    if protection == PROTECTION_PARITY:
-        uploads.append((pole_row, PARITY_ORDINAL, False, _compute_parity(bodies)))
-    else:
-        for repeat in range(protection):
-            uploads.append((pole_row, FIRST_REPEAT_ORDINAL + repeat, count == 1, bodies[0]))
+    if protection == PROTECTION_REPEAT:
+        uploads.append((pole_row, REPEAT_ORDINAL, count == 1, bodies[0]))
     return uploads
-
-
-def _compute_parity(bodies: Sequence[bytes]) -> bytes:
-    length = content = 0
-    for body in bodies:
-        length ^= len(body)
-        content ^= int.from_bytes(body, "little")
-    header = _PARITY_HEADER.pack(len(bodies), length)
-    return header + content.to_bytes(max(map(len, bodies)), "little")

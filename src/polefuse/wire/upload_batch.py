@@ -21,12 +21,12 @@ class UploadBatch(NamedTuple):
     rates: NDArray[np.int64]  # [token]
     payload_offsets: NDArray[np.int64]  # [token], into log
     arrivals: Arrivals
-    is_complete: NDArray[np.bool_]  # [pole], all of its data has arrived or was recovered
+    is_complete: NDArray[np.bool_]  # [pole], all of its data has arrived
     has_body: NDArray[np.bool_]  # [pole], the batch has a valid body of it
     summaries: NDArray[np.uint8]  # [pole, MAX_SUMMARY_BYTES]
     summary_lengths: NDArray[np.int64]  # [pole]
     arrived_wire_bytes: int
-    fused_wire_bytes: int  # arrived_wire_bytes without unneeded repeats and parity
+    fused_wire_bytes: int  # arrived_wire_bytes without unneeded repeats
     malformed_count: int
     ungranted_count: int
 

@@ -57,7 +57,7 @@ class CloseTimer:
             return True
         nominal_ns = offset_ns + RELAY_DELAY_NS
         wait_ns = pipeline.compute_close_offset_ns(collection, self.plan, nominal_ns) - nominal_ns
-        if not collection.log and collection.granted_bytes:
+        if not collection.log and self.plan.byte_limits.any():
             # A new owner's close rule may not have seen a sector-wide delay spike yet.
             wait_ns = max(wait_ns, BATCH_INTERVAL_NS)
         if wait_ns > 0:

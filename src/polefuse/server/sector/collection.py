@@ -37,17 +37,12 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
         self.received_masks = [0] * len(self.pole_ids)
 
     @property
-    def granted_bytes(self) -> int:
-        """The sum of the frame's byte limits, without hellos."""
-        return sum([grants.total_bytes for grants in self.grant_sets])
-
-    @property
     def has_arrivals(self) -> bool:
         """Whether log has grown since the last take_batch."""
         return len(self.log) > self._taken_bytes
 
     def find_complete_poles(self, plan: Plan) -> NDArray[np.bool_]:
-        """Return, per pole, whether all of its data has arrived or can be recovered."""
+        """Return, per pole, whether all of its data has arrived."""
         return self._parse_log(plan).is_complete
 
     def take_batch(self, plan: Plan) -> UploadBatch:

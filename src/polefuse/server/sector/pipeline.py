@@ -134,7 +134,7 @@ class SectorPipeline:
         self._planner.observe_frame(plan, batch, fused.token_slots)
         self._fused_frame = frame
         self._closed.append((collection, plan))
-        self._counters.granted_bytes += collection.granted_bytes
+        self._counters.granted_bytes += int(plan.byte_limits.sum())
         self._counters.arrived_bytes += uploads.arrived_wire_bytes
         self._counters.fused_bytes += uploads.fused_wire_bytes
         self._counters.fused_token_count += len(uploads.rates)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.replication.values import NO_FRAME
 from polefuse.server.sector.batching import EARLIEST_BATCH_OFFSET_NS, ClosePredictor
 from polefuse.server.sector.collection import FrameCollection
@@ -127,7 +128,12 @@ class PlanBuilder:
         else:
             *_, plan = self._restored
         self._restored = grant_sets, pole_count, plan
-        return plan
+        return exclude_skipping_poles(plan, collection.frame)
+
+    def sum_granted_bytes(self, collection: FrameCollection) -> int:
+        """Return the bytes that poles may send in the frame of collection, hellos included."""
+        plan = self.restore_plan(collection, len(collection.pole_ids))
+        return int(plan.byte_limits.sum()) + collection.plan.hello_bytes
 
     def _run_planner(
         self, frame: int, settings: SectorSettings, pipeline: SectorPipeline
@@ -149,6 +155,4 @@ class PlanBuilder:
 
     def _choose_receivers(self, settings: SectorSettings, owner_node: int) -> tuple[int, ...]:
         granted_count = self._draft.granted_count if self._draft else 0
-        # Poles that skip frames to relieve a busy worker are no reason to add a relay to its load.
-        unshed_count = round(granted_count / (1.0, 0.7, 0.5)[self.shedder.plan_mode])
-        return self.receivers.choose_receivers(settings, owner_node, unshed_count)
+        return self.receivers.choose_receivers(settings, owner_node, granted_count)

@@ -88,9 +88,12 @@ class Relay:
         """Return, for the other standby, this replica's uploads of the frame at exchange_ns."""
         collection = next(item for item in self._open if item.frame == self._exchange_frame)
         self.schedule_exchange(collection.frame)
+        # A takeover completes the proposal of a closed frame, and needs no uploads.
+        if collection.is_closed or not collection.direct_logs:
+            return {}
         message = RelayMessage(logs={collection.frame: b"".join(collection.direct_logs)})
         standbys = [node for node in members if node not in (self._node, collection.owner_node)]
-        return dict.fromkeys(standbys, message) if collection.direct_logs else {}
+        return dict.fromkeys(standbys, message)
 
     def _add_hellos(
         self, messages: dict[int, RelayMessage], batch_ns: int, owner_node: int, hellos: list[Hello]

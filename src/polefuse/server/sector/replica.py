@@ -182,7 +182,7 @@ class SectorReplica:
             replica=self._replica.get_status(now),
             is_owner=is_owner,
             budget_bytes=self._settings.sector.budget_bytes,
-            granted_bytes=newest.granted_bytes + newest.plan.hello_bytes if newest else 0,
+            granted_bytes=self._plans.sum_granted_bytes(newest) if newest else 0,
             receivers=newest.plan.receivers if newest else (),
             decided_frame_count=outcomes.frame_count,
             counters=replace(self._counters, drop_counts=dict(self._counters.drop_counts)),

@@ -17,7 +17,7 @@ class SectorCounters(msgspec.Struct):
     overload_frame_count: int = 0  # abstained, or planned with a reduced budget
     granted_bytes: int = 0
     arrived_bytes: int = 0  # before the frame closed
-    fused_bytes: int = 0  # arrived_bytes without unneeded repeats and parity
+    fused_bytes: int = 0  # arrived_bytes without unneeded repeats
     late_bytes: int = 0
     fused_token_count: int = 0
     datagram_count: int = 0  # received from the network, dropped ones included

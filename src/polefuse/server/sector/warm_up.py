@@ -6,6 +6,7 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
+from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.results.packing import pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.row_stream import split_rows
@@ -47,6 +48,7 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
             frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, PlanMode.NORMAL
         )
         plan = unpack_grants(pack_grants(plan, [0, 1])[0], [0, 1], layout.pole_count)
+        plan = exclude_skipping_poles(plan, frame)
         frame_plan = FramePlan(bundle.hash, (0,), 0)
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
         collection.log += pack_log_entry((0, 0, True, _EMPTY_BODY))

@@ -1,0 +1,164 @@
+"""Plans that stay the same from frame to frame, and leave the choice of tokens to the poles."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.codec.bundle import ModelBundle
+from polefuse.config.layout import SectorLayout
+from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES, TOKENS_PER_POLE
+from polefuse.jit import kernel
+from polefuse.planner.hints import (
+    HINT_HEADER,
+    HINT_HEADER_BYTES,
+    RANK_BY_CONFIDENCE,
+    RANK_BY_STALENESS,
+    encode_priority,
+    get_hint_headers,
+)
+from polefuse.planner.modes import PlanMode
+from polefuse.planner.pacing import pace_uploads
+from polefuse.planner.parameters import SensorPrior, StandingRules, read_parameters
+from polefuse.planner.protection import add_repeats
+from polefuse.planner.radio import RadioEstimate
+from polefuse.planner.thinning import compute_skip_masks
+from polefuse.planner.token_history import MAX_SUMMARY_BYTES
+from polefuse.planner.value import Records
+from polefuse.wire.plan import Plan, allocate_plan
+from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
+
+_QUERY_MASK: Final = -1  # the summary reports on every unsent token
+# A pole keeps its repeat until its loss is below this fraction of full_repeat_loss.
+_REPEAT_HYSTERESIS: Final = 0.8
+# Send times are recomputed once the link's rate has changed by this fraction.
+_PACING_TOLERANCE: Final = 0.05
+
+
+class _Terms(NamedTuple):
+    """The grant of every pole in one PlanMode."""
+
+    rate: int
+    min_byte_limit: int  # with a smaller share of the budget, the planner chooses the tokens
+    max_byte_limit: int
+    hint: NDArray[np.uint8]
+    upload_fraction: float  # of an intersection's poles, in each frame
+    repeat_loss: float
+
+
+def _compute_byte_limit(token_count: int, rate: int) -> int:
+    return compute_upload_wire_bytes(
+        token_count, token_count * rate, MAX_SUMMARY_BYTES, PROTECTION_NONE
+    )
+
+
+def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
+    rules = read_parameters(StandingRules, bundle.planner_parameters)
+    header = np.zeros(1, HINT_HEADER)
+    header["query_mask"], header["upload_priority"] = _QUERY_MASK, encode_priority(1.0)
+    header["max_range_m"] = read_parameters(SensorPrior, bundle.planner_parameters).max_range_m
+    header["min_confidence_percent"] = round(100 * rules.full_min_confidence)
+    if mode == PlanMode.NORMAL:
+        header["ranking"] = RANK_BY_CONFIDENCE
+        retained_information, min_token_count = rules.full_retained_information, TOKENS_PER_POLE
+        upload_fraction, repeat_loss = 1.0, rules.full_repeat_loss
+    else:
+        header["ranking"] = RANK_BY_STALENESS
+        header["min_priority"] = encode_priority(rules.shedding_min_staleness)
+        retained_information = rules.shedding_retained_information
+        min_token_count = rules.shedding_min_token_count
+        # A busy server misses uploads by its own lag, and repeats would add to its load.
+        upload_fraction, repeat_loss = rules.shedding_upload_fraction, np.inf
+    is_sufficient = bundle.rate_noise.retained_information >= retained_information
+    rate = int(bundle.rates[is_sufficient].min(initial=bundle.rates[-1]))
+    min_byte_limit = _compute_byte_limit(min_token_count, rate)
+    max_byte_limit = _compute_byte_limit(TOKENS_PER_POLE, rate)
+    if mode == PlanMode.MINIMAL:
+        max_byte_limit = min(max_byte_limit, max(MAX_DATAGRAM_WIRE_BYTES, min_byte_limit))
+    return _Terms(
+        rate,
+        min_byte_limit,
+        max_byte_limit,
+        header.view(np.uint8),
+        upload_fraction,
+        repeat_loss,
+    )
+
+
+@kernel
+def _update_copy_counts(
+    copy_counts: NDArray[np.int8],
+    links: Records,
+    is_reachable: NDArray[np.bool_],
+    sector_loss: float,
+    repeat_loss: float,
+) -> bool:
+    """Set how many copies of its upload each pole should send; return whether any changed."""
+    has_changed = False
+    for pole, previous_count in enumerate(copy_counts):
+        max_loss = repeat_loss * _REPEAT_HYSTERESIS if previous_count > 1 else repeat_loss
+        count = is_reachable[pole] * (1 + (sector_loss + links[pole]["excess_loss"] > max_loss))
+        has_changed |= count != previous_count
+        copy_counts[pole] = count
+    return has_changed
+
+
+class StandingGrants:
+    """Gives each pole an equal share of wildcards, without predictions.
+
+    PlanMode.NORMAL uses them if the share covers every token, and the other modes to save CPU time.
+    A silent pole keeps its grant.
+    """
+
+    def __init__(self, layout: SectorLayout, bundle: ModelBundle, radio: RadioEstimate) -> None:
+        self._layout, self._radio = layout, radio
+        self._terms = [_build_terms(bundle, mode) for mode in PlanMode]
+        self._plan = allocate_plan(layout.pole_count)
+        # The inputs of _plan, and the sum of its byte limits.
+        self._mode = PlanMode.NORMAL
+        self._copy_counts = np.zeros(layout.pole_count, np.int8)
+        self._skip_masks = np.zeros(layout.pole_count, np.uint16)
+        self._link_bytes = self._granted_bytes = 0
+
+    def update_plan(
+        self,
+        frame: int,
+        budget_bytes: int,
+        link_bytes: int,
+        is_reachable: NDArray[np.bool_],
+        pole_weights: NDArray[np.float32],
+        mode: PlanMode,
+    ) -> Plan | None:
+        """Return the plan, as the same object while it is unchanged; None for a small budget."""
+        layout, radio, terms = self._layout, self._radio, self._terms[mode]
+        if budget_bytes < terms.min_byte_limit * layout.pole_count:
+            return None
+        has_changed = _update_copy_counts(
+            self._copy_counts, radio.links, is_reachable, radio.sector_loss, terms.repeat_loss
+        )
+        health = radio.links, is_reachable, pole_weights
+        masks = compute_skip_masks(*health, layout.intersection_count, terms.upload_fraction, frame)
+        has_changed |= mode != self._mode or masks.tobytes() != self._skip_masks.tobytes()
+        is_pacing_stale = abs(link_bytes - self._link_bytes) > _PACING_TOLERANCE * link_bytes
+        if has_changed or is_pacing_stale or self._granted_bytes > budget_bytes:
+            self._mode, self._skip_masks, self._link_bytes = mode, masks, link_bytes
+            self._plan = self._build_plan(budget_bytes)
+            self._granted_bytes = int(self._plan.byte_limits.sum())
+        return self._plan
+
+    def _build_plan(self, budget_bytes: int) -> Plan:
+        terms, rows = self._terms[self._mode], self._layout.pole_intersection_rows
+        byte_limit = min(budget_bytes // len(rows), terms.max_byte_limit)
+        plan, poles = allocate_plan(len(rows)), self._copy_counts.nonzero()[0]
+        plan.byte_limits[poles], plan.wildcard_counts[poles] = byte_limit, TOKENS_PER_POLE
+        plan.wildcard_rates[poles], plan.is_repeatable[poles] = terms.rate, True
+        plan.hints[poles, :HINT_HEADER_BYTES] = terms.hint
+        plan.hint_lengths[poles] = HINT_HEADER_BYTES
+        get_hint_headers(plan.hints)["skip_mask"] = self._skip_masks
+        # A typical pole fills about half of its grant, or of its first datagram. Send times
+        # ignore repeats and missing poles, so that one pole's change leaves other rows equal.
+        expected_bytes = np.full(len(rows), min(byte_limit, MAX_DATAGRAM_WIRE_BYTES) // 2)
+        order = np.arange(len(rows))
+        pace_uploads(plan.send_offsets_ns, order, rows, expected_bytes, self._link_bytes, 0)
+        add_repeats(plan, np.flatnonzero(self._copy_counts > 1), budget_bytes)
+        return plan
