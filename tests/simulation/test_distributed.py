@@ -1,0 +1,33 @@
+"""`polefuse simulate` against nodes that run separately."""
+
+import contextlib
+
+import pytest
+
+from polefuse.simulation.real.ports import reserve_ports
+from tests.simulation.commands import (
+    SMALL_SITE,
+    assert_safety_promises,
+    run_command,
+    start_command,
+)
+
+
+@pytest.mark.processes
+def test_simulate_shards_merge_into_one_report(tmp_path):
+    scenario = [*SMALL_SITE, "--set=duration_s=2", "--site", tmp_path / "site"]
+    with contextlib.ExitStack() as stack:
+        port = stack.enter_context(reserve_ports(6))
+        servers = ",".join(f"127.0.0.1:{port + 2 * node}" for node in range(3))
+        assert run_command("simulate", "init", *scenario, "--servers", servers).returncode == 0
+        for node in range(3):
+            options = ["--site", tmp_path / "site", "--data", tmp_path / f"data-{node}"]
+            stack.enter_context(start_command("serve", "--node", node, *options))
+        for shard in range(2):
+            options = ["--shard", f"{shard}/2", "--output", tmp_path / f"shard-{shard}"]
+            result = run_command("simulate", "load", *scenario, *options)
+            assert "Deadline misses" in result.stdout, result.stderr
+    summary_name = "summaries/sector-1.npz"
+    (tmp_path / "shard-1" / summary_name).rename(tmp_path / "shard-0" / summary_name)
+    run_command("report", tmp_path / "shard-0")
+    assert_safety_promises(tmp_path / "shard-0", expected_count=40)
