@@ -21,7 +21,7 @@ FIXED_NAMES = {
     *("camera_range_m", "small_camera_range_m", "radar_range_m"),
     *StandingRules._fields,
     *(name for name in RankingWeights._fields if name.startswith("staleness_")),
-    *("upload_cost", "scarce_radar_penalty"),
+    "scarce_radar_penalty",
     *("novelty_range_m", "min_hint_probability", "datagram_cost", "scarce_retained_information"),
 }
 FRACTION_NAMES = {

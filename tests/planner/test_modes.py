@@ -58,6 +58,12 @@ def test_each_mode_sends_fewer_datagrams_and_still_finds_the_objects(bundle, mon
     assert economy["mean_ap"] > normal["mean_ap"] - 1 and minimal["mean_ap"] > normal["mean_ap"] - 3
 
 
+def test_economy_mode_keeps_choosing_tokens_if_the_budget_binds_hard():
+    sector = StaticSector(1, "dense")
+    assert not sector.plan_next_frame(5000, PlanMode.ECONOMY).is_repeatable.any()
+    assert sector.plan_next_frame(5000, PlanMode.MINIMAL).is_repeatable.all()
+
+
 def test_scarce_probes_reach_silent_poles_in_turn():
     sector = StaticSector(25)
     for row in range(25):

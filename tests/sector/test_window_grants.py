@@ -125,7 +125,7 @@ def test_standby_continues_the_windows_of_a_dead_primary():
 
 
 @pytest.mark.parametrize(
-    ("bundle", "budget_mbit_s"), [("compact", 1.6), ("dense", 1.6), ("dense", 0.45)]
+    ("bundle", "budget_mbit_s"), [("compact", 1.6), ("dense", 1.6), ("dense", 0.9)]
 )
 def test_mode_changes_and_a_takeover_cause_no_overrun_and_no_gap(
     bundle, budget_mbit_s, monkeypatch

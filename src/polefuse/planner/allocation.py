@@ -55,7 +55,6 @@ class Prices(NamedTuple):
     budget_bytes: int
     header_bytes: int
     min_gain_per_byte: float
-    min_upload_gain: float  # above the price of its tokens
     previous_gain_per_byte: float  # at which the previous frame's budget ran out
     identity_fraction: float
 
@@ -232,7 +231,7 @@ def allocate_bytes(
             if not sender["is_open"]:
                 if sender["arrival_probability"] == 0 or opening_bytes > remaining_bytes:
                     continue
-                cost = max(threshold * prices.header_bytes, prices.min_upload_gain)
+                cost = threshold * prices.header_bytes
                 cost -= demand["presence_value"] * _get_evidence_probability(sender)
                 inputs = sender, targets, candidates, rates[0], threshold, prices.identity_fraction
                 if (

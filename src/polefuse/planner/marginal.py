@@ -122,7 +122,6 @@ class MarginalPolicy(Policy):
             request.budget_bytes,
             HEADER_BYTES,
             rules.min_gain_per_byte,
-            rules.upload_cost * rules.min_gain_per_byte * self._min_rate,
             self._gain_per_byte,
             rules.identity_fraction,
         )

@@ -73,7 +73,6 @@ class GrantRules(NamedTuple):
     """How values become grants."""
 
     min_gain_per_byte: Positive = 2e-4  # budget is left unspent below it
-    upload_cost: NonNegative = 6.0  # of a pole's grant and first datagram, in tokens at that gain
     identity_fraction: Fraction = 0.72  # of a slot's identity_loss that one token removes
     quantization_weight: NonNegative = 0.62  # on the position variance that a rate adds
     min_retained_information: Fraction = 0.7  # of the lowest rate that is granted
@@ -84,7 +83,7 @@ class GrantRules(NamedTuple):
     scarce_token_count: NonNegative = 7.0
     # At a quarter of that count, it replaces min_retained_information.
     scarce_retained_information: Fraction = 0.5
-    # Most objects then get one token, so one without a camera's class evidence loses this value.
+    # Most objects then get one token, and one without a camera view loses this much of its value.
     scarce_radar_penalty: Fraction = 0.8
     novelty_rate: NonNegative = 0.011  # such tokens per pole, frame and object of its intersection
     discovery_value: NonNegative = (
@@ -107,9 +106,11 @@ class StandingRules(NamedTuple):
     full_repeat_loss: Fraction = 0.25  # a pole that loses more of its uploads then repeats them
     # The rest applies while a server sheds load.
     shedding_retained_information: Fraction = 0.8  # of the one rate
-    shedding_min_token_count: TokenCount = 4  # that a pole's share of the budget must hold
     shedding_upload_fraction: Fraction = 0.5  # of an intersection's poles, in each frame
     shedding_min_staleness: Positive = 1.7  # of a token that is sent: see RankingWeights
+    # A mode has no effect unless a pole's share of the budget holds this many tokens.
+    economy_min_token_count: TokenCount = 16
+    minimal_min_token_count: TokenCount = 8
 
 
 class RankingWeights(NamedTuple):

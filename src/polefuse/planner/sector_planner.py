@@ -89,7 +89,6 @@ class SectorPlanner:
     ) -> None:
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
-        self._intersection_count = layout.intersection_count
         self._rules = read_parameters(GrantRules, bundle.planner_parameters)
         self._probe_rate = int(bundle.rates[0])
         self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)

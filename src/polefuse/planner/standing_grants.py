@@ -66,7 +66,10 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
         header["ranking"] = RANK_BY_STALENESS
         header["min_priority"] = encode_priority(rules.shedding_min_staleness)
         retained_information = rules.shedding_retained_information
-        min_token_count = rules.shedding_min_token_count
+        is_minimal = mode == PlanMode.MINIMAL
+        min_token_count = (
+            rules.minimal_min_token_count if is_minimal else rules.economy_min_token_count
+        )
         # A busy server misses uploads by its own lag, and repeats would add to its load.
         upload_fraction, repeat_loss = rules.shedding_upload_fraction, np.inf
     is_sufficient = bundle.rate_noise.retained_information >= retained_information

@@ -11,7 +11,7 @@ from polefuse.planner.hints import SKIP_PERIOD_FRAMES, skips_frame
 from polefuse.planner.value import Records
 from polefuse.wire.plan import Plan
 
-# Consecutive poles upload to different receivers, so two survive the loss of either receiver.
+# With one upload per frame, ordinary loss or a failed receiver would often cause an abstain.
 MIN_POLE_COUNT: Final = 2
 # A burst of loss also makes a pole silent, but ends before a changed window grant takes effect.
 _LASTING_SILENCE_FRAMES: Final = FRAMES_PER_SECOND // 2
