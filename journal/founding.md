@@ -24,8 +24,8 @@ A file whose `founders` differ from its `replicas` is refused, so a series of ha
 key along until it matches again. Without the rule, Spin finds the second history after 3.3 million
 states, and the scripted schedule finds it too.
 
-The planted bug "founding by one replica" needed three empty members of a founded sector, who now stop
-at this rule. "Founding by later members" replaces it.
+We expected this rule to make "unanimous founding" redundant, and removed its planted bug. With that bug,
+1 of 2,500 schedules still gave two answers, so both stay.
 
 ## A second way to a second answer
 

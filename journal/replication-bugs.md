@@ -59,3 +59,13 @@ disk, and the three hear each other before any old member, they start a second h
 
 Seed 9121123 read a frame as "cannot tell yet" after all faults had ended. Its local record was corrupt, and
 the peers had expired it 200 ms before this replica would. A failed read now applies their watermark first.
+
+The same 50,000 seeds found two more.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 9137848 | **Two answers for one frame.** A member decided an epoch, and its vote log was then corrupted. It recovered the deciding frame from its own history files, which do not hold the epoch, and passed it on to a sealed member. That lifted the seal, and the two continued in the old epoch. The search of the local files required two peers with the same epochs, but accepted a sealed peer and a heartbeat from before the restart. | It takes the same fresh, conclusive reports as the fence |
+| 9138829 | After all three members were replaced, two old frames stayed undecided, and nobody could retire. Removed members sent heartbeats to each other only while they received them, and message loss had ended that. | They keep contacting the members of their epochs |
+
+The first had survived 200,000 earlier schedules, and the Spin models lack that search. Both are planted
+bugs now, because a plain regression seed stops covering its case when the timing changes, as 7399123 did.

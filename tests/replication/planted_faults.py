@@ -46,7 +46,9 @@ class PlantedFault(NamedTuple):
     schedule: Schedule | None = None
 
     def get_schedule(self, seed):
-        return replace(self.schedule, seed=seed) if self.schedule else generate_schedule(seed)
+        if self.schedule is None:
+            return generate_schedule(seed)
+        return replace(self.schedule, seed=self.schedule.seed + seed)
 
     def apply(self, monkeypatch):
         source = textwrap.dedent(inspect.getsource(self.function))
@@ -97,6 +99,27 @@ PLANTED_FAULTS = {
         "return None",
         "check_agreement",
         build_split_during_change(isolation_s=2.5),
+    ),
+    "founding by one replica": PlantedFault(
+        Reconfigurer.found_sector,
+        "not is_founded and agreeing_nodes.issuperset(group.target.members)",
+        "True",
+        "check_agreement",
+        generate_schedule(9300089),
+    ),
+    "local files are trusted on an old or sealed report": PlantedFault(
+        Group.confirms_epochs,
+        "return self",
+        "return True or self",
+        "check_agreement",
+        generate_schedule(9137848),
+    ),
+    "former members do not contact each other": PlantedFault(
+        Group.list_contacts,
+        "self.node not in members",
+        "False",
+        "check_convergence",
+        generate_schedule(9138829),
     ),
     "founding by later members": PlantedFault(
         Reconfigurer.found_sector,

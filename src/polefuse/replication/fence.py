@@ -35,11 +35,11 @@ class Fence:
     def add_report(self, node: int, summary: Summary) -> None:
         """Lower the fence by a summary that node produced after this incarnation started."""
         group = self._group
-        if self._is_exact or not self._is_conclusive(node, summary):
+        if self._is_exact or not group.is_conclusive(node, summary):
             return
         self._reports[node] = summary
         reports = {
-            peer: item for peer, item in self._reports.items() if self._is_conclusive(peer, item)
+            peer: item for peer, item in self._reports.items() if group.is_conclusive(peer, item)
         }
         bound = max(
             group.highest_frame,
@@ -53,15 +53,6 @@ class Fence:
             bound = max(bound, self._compute_clock_bound(summary))
         self._restart_frame = min(self._restart_frame, bound)
         self.frame = max(self._restart_frame, self._corrupt_frame)
-
-    def _is_conclusive(self, node: int, summary: Summary) -> bool:
-        """Safeguard "conclusive report": node rules out an epoch that this replica lost."""
-        epochs = self._group.epochs
-        return (
-            node in epochs.get_members(MAX_FRAME)
-            and summary.epoch_checksum == epochs.checksum
-            and summary.sealed_frame is None
-        )
 
     def _compute_clock_bound(self, summary: Summary) -> int:
         group = self._group

@@ -79,7 +79,12 @@ class Group:
 
     def list_contacts(self) -> list[int]:
         """Return the other members of the newest epoch and of the target, and reachable peers."""
-        members = self.epochs.get_members(MAX_FRAME)
+        members = set(self.epochs.get_members(MAX_FRAME))
+        if self.node not in members:
+            # Former members need each other for the undecided frames of their epochs.
+            for epoch in self.epochs.items:
+                if self.node in epoch.configuration.members:
+                    members.update(epoch.configuration.members)
         return sorted({*members, *self.target.members, *self.list_reachable_peers()} - {self.node})
 
     def get_frame_at(self, unix_ns: int) -> int:
@@ -132,6 +137,18 @@ class Group:
             for node, peer in self.peers.items()
             if peer.received_ns > oldest_ns and peer.summary.epoch_checksum == self.epochs.checksum
         }
+
+    def is_conclusive(self, node: int, summary: Summary) -> bool:
+        """Safeguard "conclusive report": node rules out an epoch that this replica lost."""
+        return (
+            node in self.epochs.get_members(MAX_FRAME)
+            and summary.epoch_checksum == self.epochs.checksum
+            and summary.sealed_frame is None
+        )
+
+    def confirms_epochs(self, node: int) -> bool:
+        """Return whether the latest summary of the peer node is fresh and conclusive."""
+        return self.peers[node].is_fresh and self.is_conclusive(node, self.peers[node].summary)
 
     def reaches_later_epochs(self, frame: int) -> bool:
         """Return whether two members of each epoch after that of frame have a fresh summary.

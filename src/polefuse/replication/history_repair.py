@@ -86,9 +86,8 @@ class HistoryCopier:
         for node, summary in summaries.items():
             available = missing.subtract(missing.subtract(FrameSet(summary.known_bounds)))
             offers += [(node, start, stop) for start, stop in available.list_ranges()[:1]]
-        # Safeguard "epochs before values": two members must confirm that no epoch is unknown.
-        members = summaries.keys() & self._group.epochs.get_members(MAX_FRAME)
-        if offers or len(members) < REPLICA_COUNT - 1:
+        # Safeguard "epochs before values": two members must rule out an epoch that this disk lost.
+        if offers or sum(map(self._group.confirms_epochs, summaries)) < REPLICA_COUNT - 1:
             return offers
         # The local files outlive a lost manifest.
         return [(self._group.node, start, stop) for start, stop in missing.list_ranges()]
