@@ -122,3 +122,9 @@ Compiling upload parsing and result rendering in two more processes took a first
 
 CI used 102 CPU-minutes on 32 cores and 18 on two. We first blamed compilation, but the training tests
 take 488 s with three workers of eight BLAS threads on eight shared cores, and 29 s with one thread each.
+
+On two cores of a busy machine, a first `make test` took 1:45 to compile, 8:15 for the unit tests and
+8:39 for the cluster tests, which left 70% of the cores idle. Running both groups at once, the unit tests
+at niceness 10, gave 11:33 in all, with 93 more tests. That is within 30% of their 18 CPU-minutes divided
+by two. We found no repeated compilation worth removing: a process starts in about 2 s, and the longest
+tests are simulations, fits and model checks, which shorter runs would weaken.
