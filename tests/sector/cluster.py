@@ -70,6 +70,7 @@ class Cluster:
         self.uplink, self.downlink, self.outcomes, self.latencies_ns = [], [], {}, {}
         self.filter_uplink = self.filter_downlink = lambda transmission: RADIO_DELAY_NS
         self.timer_lags_ns, self.copy_budgets = Counter(), defaultdict(CopyBudget)
+        self.cut_links = set()  # (sending node, receiving node)
         self._events, self._sequence = [], itertools.count(1)
         self._storages, self._timers, self._known_nodes = {}, {}, {}
         for node in self.settings.members:
@@ -207,7 +208,10 @@ class Cluster:
     def _apply_effects(self, replica, effects, datagrams):
         node, drive = replica.identity.node, self._drive_replica
         for message in effects.messages:
-            if peer := self.replicas.get(message.node):
+            if (peer := self.replicas.get(message.node)) and (
+                node,
+                message.node,
+            ) not in self.cut_links:
                 receive = SectorReplica.receive_message
                 self.call_later(PEER_DELAY_NS, drive, peer, receive, node, message.payload)
         for completion in self._storages[node].execute_requests(effects.storage_requests):

@@ -20,7 +20,7 @@ COSTS_MS = {
     "sent_datagram": 0.5,
     "fusion": 6.0,
 }
-TICK_NS = MILLISECOND_NS // 2
+TICK_NS = MILLISECOND_NS
 CPU_SAMPLE_INTERVAL_NS = 500 * MILLISECOND_NS
 # Phase in ms and members in priority order.
 PLACEMENTS = [

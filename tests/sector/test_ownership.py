@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from polefuse.config.site import Replica
-from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, FIRST_TAKEOVER_NS, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
@@ -228,7 +228,7 @@ def test_owner_with_slow_commits_still_waits_for_a_sector_wide_delay_spike(monke
     assert_fresh_results(cluster, cluster.run_frames(8))
 
 
-def test_thinned_sector_moves_to_a_member_with_spare_time():
+def test_thinned_sector_moves_to_a_member_with_idle_cpu():
     cluster = start_cluster()
     cluster.timer_lags_ns = dict.fromkeys(range(3), 120 * MILLISECOND_NS)
     cluster.run_frames(8)
@@ -238,3 +238,51 @@ def test_thinned_sector_moves_to_a_member_with_spare_time():
     cluster.timer_lags_ns = dict.fromkeys(range(3), 0) | {busy_node: 50 * MILLISECOND_NS}
     assert len(list_fused_poles(cluster.run_frames(120)[-1:])) == 8
     assert cluster.owner_node != busy_node
+
+
+@pytest.mark.parametrize("offset_frames", [0.1, 0.3, 0.5, 0.9])
+def test_owner_that_stops_receiving_publishes_no_frame_without_tokens(offset_frames):
+    cluster = start_cluster()
+    cluster.run_frames(offset_frames)
+    primary = cluster.owner_node
+    cluster.cut_links = {(node, primary) for node in cluster.replicas}
+    cluster.filter_uplink = lambda item: None if item.node == primary else RADIO_DELAY_NS
+    outcomes = cluster.run_frames(10)
+    assert len(outcomes) >= 9
+    assert_fresh_results(cluster, outcomes)
+
+
+def test_restarted_primary_proposes_no_frame_during_its_warm_up():
+    cluster = start_cluster()
+    cluster.run_frames(30)
+    cluster.start_replica(primary := cluster.owner_node)
+    assert_fresh_results(cluster, cluster.run_frames(30))
+    assert cluster.get_status(primary).counters.proposed_frame_count == 0
+
+
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
+def test_owner_does_not_wait_for_a_dead_receiver(bundle):
+    cluster = start_cluster(bundle=bundle)
+    del cluster.replicas[cluster.settings.members[1]]
+    cluster.run_frames(10)
+    assert max(cluster.latencies_ns.values()) < FIRST_TAKEOVER_NS
+
+
+def test_standby_without_uploads_leaves_the_frame_to_a_slow_owner():
+    cluster = start_cluster()
+    del cluster.replicas[third_node := cluster.settings.members[2]]
+    cluster.run_frames(20)
+    cluster.start_replica(third_node)
+    cluster.timer_lags_ns[cluster.owner_node] = 65 * MILLISECOND_NS
+    cluster.filter_uplink = lambda item: 100 * MILLISECOND_NS
+    assert_fresh_results(cluster, cluster.run_frames(6))
+
+
+@pytest.mark.parametrize("priority", [1, 2])
+def test_owner_that_misses_one_peer_keeps_the_other_as_a_receiver(priority):
+    cluster = start_cluster()
+    primary, peer = cluster.owner_node, cluster.settings.members[priority]
+    cluster.cut_links = {(primary, peer), (peer, primary)}
+    cluster.run_frames(40)
+    del cluster.replicas[primary]
+    assert_fresh_results(cluster, cluster.run_frames(12))

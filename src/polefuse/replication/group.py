@@ -11,6 +11,7 @@ from polefuse.replication.epochs import EpochList
 from polefuse.replication.group_clock import GroupClock
 from polefuse.replication.interface import Effects, Instant, PeerMessage
 from polefuse.replication.limits import (
+    CONGESTION_HOLD_NS,
     LIVE_FRAMES,
     MAX_FRAME,
     NEVER_NS,
@@ -59,6 +60,7 @@ class Group:
         self.effects = Effects()
         self.local_messages: deque[Message] = deque()
         self.phase_ns = phase_ns
+        self._congestion_end_ns = now.monotonic_ns
         self._joined_ns = -NEVER_NS
 
     @property
@@ -66,6 +68,15 @@ class Group:
         """Whether no decided epoch has the target's revision yet."""
         epochs = self.epochs.items
         return not epochs or epochs[-1].configuration.revision < self.target.revision
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether decisions are late for lack of CPU time, which redundant rounds would worsen."""
+        return self.now.monotonic_ns < self._congestion_end_ns
+
+    def report_congestion(self) -> None:
+        """Set is_congested for CONGESTION_HOLD_NS."""
+        self._congestion_end_ns = self.now.monotonic_ns + CONGESTION_HOLD_NS
 
     def send_message(self, nodes: Iterable[int], message: Message, is_bulk: bool = False) -> None:
         """Send message to nodes, which may include this replica."""

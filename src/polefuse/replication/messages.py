@@ -130,6 +130,7 @@ class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """How well a replica can own frames."""
 
     is_ready: bool
+    are_peers_ready: bool  # it reaches both other members, and they are ready
     warm_frame: int  # the end of its warm-up after a start, a pause or a partition
     starved_frame: int  # when it received no uploads as the owner; NO_FRAME after the back-off
     is_slow: bool  # in the back-off after takeovers or an overload

@@ -77,7 +77,7 @@ class Ownership:
         self._lagging_frames = deque([NO_FRAME] * _BUSY_LAG_COUNT, _BUSY_LAG_COUNT)
         self._warm_up_frame_count = _WARM_UP_FRAMES + group.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
         self._streamed_frame = NO_FRAME
-        self._warm_frame = MAX_FRAME
+        self._stream_start_frame = self._warm_frame = MAX_FRAME
 
     @property
     def _is_streaming(self) -> bool:
@@ -87,6 +87,7 @@ class Ownership:
         """Penalize an owner whose frame was taken over, and request a proposal if named."""
         group = self._group
         if not self._is_streaming:
+            self._stream_start_frame = decision.frame
             self._warm_frame = group.get_current_frame() + self._warm_up_frame_count
         self._streamed_frame = decision.frame
         owner = self._owners.pop(decision.frame, None)
@@ -104,6 +105,10 @@ class Ownership:
             if decision.next_owner == group.identity and frame >= group.get_first_live_frame():
                 self._unproposed_frames.add(frame)
                 group.effects.proposal_requests.append(ProposalRequest(frame, is_takeover=False))
+
+    def has_missed_plan(self, frame: int) -> bool:
+        """Return whether frame was planned before this replica joined, so it has no uploads."""
+        return frame - PLAN_LEAD_FRAMES < self._stream_start_frame
 
     def awaits_proposal(self, frame: int) -> bool:
         """Return whether this replica owns frame and has not proposed it yet."""
@@ -124,20 +129,33 @@ class Ownership:
             # The poles are down, so a growing back-off would only delay the primary's return.
             self._starvation = _Penalty(frame, 2 * _POLE_OUTAGE_PROBE_FRAMES)
 
-    def report_overload(self, frame: int) -> None:
-        """Penalize this replica, whose worker would have to shed load from frame on."""
-        self._slowness[self._group.node].add_failure(frame)
+    def report_overload(self, frame: int) -> bool:
+        """Penalize this replica, whose worker lags at frame. Return whether a back-off starts."""
+        penalty = self._slowness[self._group.node]
+        is_new = not penalty.is_active(frame)
+        penalty.add_failure(frame)
+        return is_new
 
     def observe_lag(self, lag_ns: int) -> None:
         """Record how late one of the worker's timers ran."""
         if lag_ns > _BUSY_LAG_NS:
             self._lagging_frames.append(self._group.get_current_frame())
 
+    def are_peers_ready(self, frame: int) -> bool:
+        """Return whether every other member of frame is reachable and votes on current frames."""
+        group = self._group
+        return all(
+            group.is_reachable(node) and group.peers[node].summary.health.is_ready
+            for node in group.epochs.get_members(frame)
+            if node != group.node
+        )
+
     def build_health(self, frame: int, is_ready: bool) -> OwnerHealth:
         """Return how well this replica can own frames, as of frame."""
         starvation = self._starvation
         return OwnerHealth(
             is_ready,
+            are_peers_ready=self.are_peers_ready(frame),
             warm_frame=self._warm_frame if self._is_streaming else MAX_FRAME,
             starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
             is_slow=self._slowness[self._group.node].is_active(frame),

@@ -168,7 +168,7 @@ class Proposer:
             is_asked = node in first_nodes or node == group.node or not first_nodes
             (nodes if is_asked else round_.skipped_nodes).append(node)
         self._send_request(round_, nodes)
-        if round_.skipped_nodes:
+        if round_.skipped_nodes and not group.is_congested:
             hedge_ns = group.get_capture_ns(round_.start) + HEDGE_OFFSET_NS
             round_.retransmit_ns = min(hedge_ns, group.now.monotonic_ns + HEDGE_TIMEOUT_NS)
 

@@ -155,15 +155,22 @@ class Replica:
         self._group.now = now
         if is_starved:
             self._ownership.report_starvation(frame)
-        if is_overloaded:
-            self._ownership.report_overload(frame)
-        if is_starved or is_overloaded:
+        if (is_overloaded and self._ownership.report_overload(frame)) or is_starved:
             self._heartbeats.send_heartbeats()
         return self._ownership.choose_next_owner(frame, self._heartbeats.is_ready)
 
     def observe_lag(self, lag_ns: int) -> None:
         """Record how late one of the worker's timers ran. Call it about once per frame."""
         self._ownership.observe_lag(lag_ns)
+
+    def defer_takeover(self, frame: int) -> None:
+        """Leave frames up to frame to their owner while it runs, as no standby has uploads."""
+        self._takeovers.deferred_frame = frame
+
+    def report_congestion(self, now: Instant) -> None:
+        """Record that this worker is overloaded, so that it takes over only abandoned frames."""
+        self._group.now = now
+        self._group.report_congestion()
 
     def propose_outcome(
         self, now: Instant, frame: int, outcome: bytes, plan: bytes, next_owner: Owner
@@ -220,19 +227,18 @@ class Replica:
         """Whether the replica has learned a live frame that is above its fence."""
         return self._heartbeats.is_ready
 
-    def are_peers_ready(self, members: tuple[int, ...]) -> bool:
-        """Return whether every peer among members is reachable and votes on current frames."""
-        group = self._group
-        return all(
-            group.is_reachable(node) and group.peers[node].summary.health.is_ready
-            for node in members
-            if node != group.node
+    def is_member_down(self, frame: int) -> bool:
+        """Return whether this replica and its reachable peers all miss a ready member of frame."""
+        summaries = self._group.get_current_summaries().values()
+        return not (
+            self._ownership.are_peers_ready(frame)
+            or any(summary.health.are_peers_ready for summary in summaries)
         )
 
-    def get_peak_cpu_share(self) -> float:
-        """Return the highest CPU share of this replica's worker and of its peers' workers."""
+    def get_cpu_shares(self) -> tuple[float, float]:
+        """Return the CPU share of this replica's worker, and the highest of its peers' workers."""
         shares = [summary.cpu_share for summary in self._group.get_current_summaries().values()]
-        return max([self._group.copy_budget.cpu_share, *shares])
+        return self._group.copy_budget.cpu_share, max(shares, default=0.0)
 
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""

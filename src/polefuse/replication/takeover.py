@@ -12,9 +12,9 @@ from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     CONGESTED_STAGGER_NS,
-    CONGESTION_HOLD_NS,
     INPUT_DRAIN_NS,
     LATEST_PROPOSAL_NS,
+    LIVE_FRAMES,
     MAX_FRAME,
     MAX_OUTAGE_ROUNDS,
     NEVER_NS,
@@ -29,7 +29,7 @@ from polefuse.replication.limits import (
 from polefuse.replication.messages import QUORUM_WEIGHT
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
-from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner
+from polefuse.replication.values import NO_BALLOT, NO_FRAME, OWNER_BALLOT_NUMBER, Ballot, Owner
 
 
 class _Contention(msgspec.Struct, gc=False):
@@ -58,6 +58,7 @@ class TakeoverScheduler:
         self, group: Group, fence: Fence, learner: Learner, proposer: Proposer, ownership: Ownership
     ) -> None:
         self.first_due_ns = 0  # No takeover is due earlier, unless a clock or a disk changes.
+        self.deferred_frame = NO_FRAME
         self._group = group
         self._fence = fence
         self._learner = learner
@@ -65,7 +66,6 @@ class TakeoverScheduler:
         self._ownership = ownership
         self._contentions: dict[int, _Contention] = {}
         self._drain_ends_ns: dict[int, int] = {}  # by frame whose takeover has been due
-        self._congestion_end_ns = group.now.monotonic_ns
         self._outage_progress_ns = group.now.monotonic_ns
 
     def observe_progress(self, start: int, ballot: Ballot, phase: int) -> None:
@@ -148,7 +148,7 @@ class TakeoverScheduler:
         if not self._has_quorum(frame):
             return NEVER_NS
         if self._shows_congestion(frame):
-            self._congestion_end_ns = now_ns + CONGESTION_HOLD_NS
+            group.report_congestion()
         if self._proposer.has_round(frame, frame + 1):
             return NEVER_NS
         takeover_ns = self._compute_takeover_ns(frame, epoch.configuration.members)
@@ -180,21 +180,21 @@ class TakeoverScheduler:
         owner = self._get_owner(frame)
         owner_node = owner.node if owner else None
         order = sorted(members, key=lambda node: (not group.is_reachable(node), node == owner_node))
-        if group.now.monotonic_ns < self._congestion_end_ns:
+        if group.is_congested:
             stagger_ns = order.index(group.node) * CONGESTED_STAGGER_NS
             due_ns = group.get_capture_ns(frame) + FIRST_TAKEOVER_NS
             return max(due_ns, self._compute_abandonment_ns(frame)) + stagger_ns
         offset_ns, timeout_ns = TAKEOVER_OFFSETS_NS[order.index(group.node)], PROGRESS_TIMEOUT_NS
+        # With the third member down, a takeover needs the late owner's vote and saves no time.
+        is_deferred = frame <= self.deferred_frame or not all(map(group.is_reachable, members))
         if owner == group.identity:
             offset_ns = TAKEOVER_OFFSETS_NS[-1]
-        elif owner and self._is_running(owner) and not all(map(group.is_reachable, members)):
-            # With the third member down, a takeover needs the late owner's vote and saves no time.
+        elif owner and self._is_running(owner) and is_deferred:
             offset_ns = TAKEOVER_OFFSETS_NS[-1] + PROGRESS_TIMEOUT_NS
         if frame in self._proposer.proposals:
             # A preempted proposer needs no time for fusion, so it retries before the third member.
             offset_ns, timeout_ns = min(offset_ns, OWNER_RETRY_NS), timeout_ns // 2
-        naming_frame = frame - PLAN_LEAD_FRAMES
-        if naming_frame not in self._learner.known and not group.predates_replica(naming_frame):
+        if self._lacks_plan(frame):
             # This replica is behind, so its view of the order must not override the others'.
             offset_ns += PROGRESS_TIMEOUT_NS
         takeover_ns = group.get_capture_ns(frame) + offset_ns
@@ -203,6 +203,14 @@ class TakeoverScheduler:
             commit_ns = contention.owner_accept_ns + OWNER_COMMIT_TIMEOUT_NS
             return max(takeover_ns, commit_ns, contention.progress_ns + backoff_ns)
         return takeover_ns
+
+    def _lacks_plan(self, frame: int) -> bool:
+        """Return whether a peer may have the plan and the uploads of frame, unlike this replica."""
+        if not self._ownership.has_missed_plan(frame):
+            return frame - PLAN_LEAD_FRAMES not in self._learner.known
+        # After a founding or an outage, no member has a plan.
+        summaries = self._group.get_current_summaries().values()
+        return any(frame - LIVE_FRAMES in FrameSet(item.known_bounds) for item in summaries)
 
     def _compute_abandonment_ns(self, frame: int) -> int:
         """Return the time from which neither a takeover nor an active owner will lead to frame."""

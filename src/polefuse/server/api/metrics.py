@@ -81,8 +81,13 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
         lambda sector: sum(item.abstain_count for item in sector.state.intersections),
     ),
     (
+        "economy_frames_total",
+        "Frames planned with fewer uploads to save CPU time.",
+        lambda sector: sector.state.counters.economy_frame_count,
+    ),
+    (
         "overload_frames_total",
-        "Frames abstained or reduced because of overload.",
+        "Frames proposed while some were too late to fuse.",
         lambda sector: sector.state.counters.overload_frame_count,
     ),
     ("frame_budget_bytes", "Uplink budget per frame.", lambda sector: sector.state.budget_bytes),

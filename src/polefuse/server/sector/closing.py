@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
+from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS, SECOND_TAKEOVER_NS
 from polefuse.server.sector.batching import (
     BATCH_INTERVAL_NS,
     RELAY_DELAY_NS,
@@ -22,26 +22,36 @@ _RELAY_TIMEOUT_NS: Final = 15 * MILLISECOND_NS
 # its slots and evidence ages continue. Results are streamed in order, so waiting costs little.
 _PREDECESSOR_TIMEOUT_NS: Final = 120 * MILLISECOND_NS
 _LATEST_OFFSET_NS: Final = get_newest_batch_ns(LATEST_CLOSE_NS - RELAY_DELAY_NS, phase_ns=0)
+# An owner that gets neither uploads nor relays may be unable to receive. It waits until the first
+# standby has started its takeover, which would otherwise complete a proposal without tokens.
+_LATEST_ISOLATED_OFFSET_NS: Final = get_newest_batch_ns(SECOND_TAKEOVER_NS, phase_ns=0)
 _MIN_COMPLETE_FRACTION: Final = 0.25
 assert _RELAY_TIMEOUT_NS < BATCH_INTERVAL_NS
 assert _PREDECESSOR_TIMEOUT_NS <= LATEST_CLOSE_NS
 
 
 class CloseTimer:
-    """The close of the frame of collection, on the group clock."""
+    """The close of the frame of collection, on the group clock.
 
-    def __init__(self, collection: FrameCollection, plan: Plan) -> None:
+    relayed_batches_ns is a live view of each peer's newest relayed batch.
+    """
+
+    def __init__(
+        self, collection: FrameCollection, plan: Plan, relayed_batches_ns: Mapping[int, int]
+    ) -> None:
         self.collection, self.plan = collection, plan
         self._latest_ns = collection.capture_ns + LATEST_CLOSE_NS
+        self._first_batch_ns = collection.capture_ns + collection.plan.first_batch_offset_ns
         self.peers = [node for node in collection.plan.receivers if node != collection.owner_node]
+        self._relayed_batches_ns = relayed_batches_ns
 
-    def get_deadline_ns(self, relayed_batches_ns: Mapping[int, int], decided_frame: int) -> int:
-        """Return when check_close is due, given each peer's newest relayed batch."""
+    def get_deadline_ns(self, decided_frame: int) -> int:
+        """Return when check_close is due, given the newest decided frame."""
         deadline_ns = self.collection.batch_ns
         if self.collection.plan.is_shed:
             return deadline_ns
-        if any(relayed_batches_ns.get(node, 0) < self.collection.batch_ns for node in self.peers):
-            deadline_ns = min(deadline_ns + _RELAY_TIMEOUT_NS, self._latest_ns)
+        if self._count_relays(deadline_ns) < len(self.peers):
+            deadline_ns = max(deadline_ns, min(deadline_ns + _RELAY_TIMEOUT_NS, self._latest_ns))
         if decided_frame < self.collection.frame - 1:
             deadline_ns = max(deadline_ns, self.collection.capture_ns + _PREDECESSOR_TIMEOUT_NS)
         return deadline_ns
@@ -50,6 +60,11 @@ class CloseTimer:
         """Return whether the frame closes; otherwise advance its batch_ns, up to last_offset_ns."""
         collection, capture_ns = self.collection, self.collection.capture_ns
         offset_ns = collection.batch_ns - capture_ns
+        if self._is_isolated():
+            if time_ns >= capture_ns + _LATEST_ISOLATED_OFFSET_NS:
+                return True
+            collection.batch_ns = get_newest_batch_ns(time_ns, capture_ns) + BATCH_INTERVAL_NS
+            return False
         if last_offset_ns < _LATEST_OFFSET_NS and self._lacks_most_uploads():
             # In a sector-wide delay spike, a takeover does less harm than a frame without tokens.
             last_offset_ns = _LATEST_OFFSET_NS
@@ -64,6 +79,16 @@ class CloseTimer:
             offset_ns += math.ceil(wait_ns / BATCH_INTERVAL_NS) * BATCH_INTERVAL_NS
             collection.batch_ns = capture_ns + min(offset_ns, last_offset_ns)
         return wait_ns <= 0
+
+    def _count_relays(self, batch_ns: int) -> int:
+        return sum([self._relayed_batches_ns.get(node, 0) >= batch_ns for node in self.peers])
+
+    def _is_isolated(self) -> bool:
+        if not self.peers or self._count_relays(self._first_batch_ns):
+            return False
+        expected_count = np.count_nonzero(self.plan.byte_limits) / (len(self.peers) + 1)
+        heard_count = sum(map(bool, self.collection.received_masks))
+        return bool(heard_count < _MIN_COMPLETE_FRACTION * expected_count)
 
     def _lacks_most_uploads(self) -> bool:
         complete_count = np.count_nonzero(self.collection.find_complete_poles(self.plan))

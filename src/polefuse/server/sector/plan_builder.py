@@ -76,7 +76,7 @@ class PlanBuilder:
             self._bundle_hash,
             self._choose_receivers(settings, owner_node),
             EARLIEST_BATCH_OFFSET_NS,
-            self.shedder.level,
+            self.shedder.capacity,
             is_shed=self.shedder.is_shedding,
             excluded_nodes=self.receivers.excluded_nodes,
         )
@@ -107,7 +107,7 @@ class PlanBuilder:
             bundle_hash=self._bundle_hash,
             receivers=self._choose_receivers(settings, owner_node),
             first_batch_offset_ns=self.close_predictor.choose_first_batch_offset_ns(frame),
-            load_level=self.shedder.level,
+            capacity=self.shedder.capacity,
             is_shed=not is_admitted,
             revision=last_settings.revision,
             hello_bytes=settings.get_hello_bytes(frame),

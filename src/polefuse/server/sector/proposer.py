@@ -4,6 +4,7 @@ from typing import Final
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Instant, ProposalRequest
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica import Replica
@@ -53,6 +54,11 @@ class FrameProposer:
             self._settings.clear()
         self._target = settings
 
+    @property
+    def oldest_requested_frame(self) -> int:
+        """The frame that closes at deadline_ns, unless that is NEVER_NS."""
+        return min(self._is_takeover)
+
     def get_settings(self, frame: int) -> SectorSettings:
         """Return the settings of the epoch of frame, or the newest used if it is unknown."""
         epoch = self._replica.get_epoch(frame)
@@ -83,9 +89,7 @@ class FrameProposer:
             return
         deadline_ns = 0
         if not any(self._is_takeover.values()):
-            deadline_ns = self._get_close_timer().get_deadline_ns(
-                self._ingest.relayed_batches_ns, self.outcomes.newest_frame
-            )
+            deadline_ns = self._get_close_timer().get_deadline_ns(self.outcomes.newest_frame)
         # Lag is measured from deadline_ns, so it is never earlier than the frame became due.
         self.deadline_ns = max(deadline_ns, min(time_ns, self.deadline_ns))
 
@@ -106,11 +110,11 @@ class FrameProposer:
         return requests
 
     def _get_close_timer(self) -> CloseTimer:
-        frame = min(self._is_takeover)
+        frame = self.oldest_requested_frame
         if self._close_timer is None or self._close_timer.collection.frame != frame:
             collection = self._prepare_frame(frame)
             plan = self._plans.restore_plan(collection, self.pipeline.layout.pole_count)
-            self._close_timer = CloseTimer(collection, plan)
+            self._close_timer = CloseTimer(collection, plan, self._ingest.relayed_batches_ns)
         return self._close_timer
 
     def _propose_frame(self, now: Instant, time_ns: int) -> None:
@@ -131,16 +135,18 @@ class FrameProposer:
         if not collection.plan.is_shed:  # Its uploads are not relayed.
             plans.receivers.observe_frame(collection)
         frame = collection.frame + PLAN_LEAD_FRAMES
+        plans.receivers.is_member_down = self._replica.is_member_down(frame)
         # An owner that is starved of uploads or of CPU time lets a peer try.
         next_owner = self._replica.choose_next_owner(
             now,
             collection.frame,
             plans.receivers.is_starved and not is_takeover,
-            plans.shedder.prefers_other_owner(frame) and not is_takeover,
+            plans.shedder.prefers_other_owner and not is_takeover,
         )
-        is_on_time = plans.shedder.can_fuse(time_ns - collection.capture_ns)
+        is_on_time = plans.shedder.admit_fusion(time_ns - collection.capture_ns)
         is_overload = plans.shedder.is_shedding or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
+        self._counters.economy_frame_count += plans.shedder.plan_mode != PlanMode.NORMAL
         is_fusable = not collection.plan.is_shed and collection.frame > pipeline.fusion.newest_frame
         if is_on_time and is_fusable:
             is_failover = is_takeover and not collection.has_arrivals
@@ -153,8 +159,8 @@ class FrameProposer:
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
-        plans.shedder.update_level(frame)
-        if is_on_time:
+        # After a mere stall, the planned frame can still be on time.
+        if is_on_time or not plans.shedder.is_shedding:
             plan = plans.build_plan(frame, self.get_settings, pipeline, next_owner.node)
         else:
             plan = plans.build_empty_plan(self.get_settings(frame), next_owner.node)

@@ -27,7 +27,7 @@ class ReceiverMonitor:
     """
 
     def __init__(self, node: int) -> None:
-        self.are_peers_ready = True
+        self.is_member_down = False
         self._node = node
         self._loss_counts: dict[int, dict[int, int]] = {}  # by node, then frame
         self._starved_count = 0
@@ -85,7 +85,7 @@ class ReceiverMonitor:
     ) -> tuple[int, ...]:
         """Return the receivers of a frame in which granted_count poles upload."""
         # With a member down, every quorum needs the owner, so a standby has no use for uploads.
-        if settings.routing == "owner" or not self.are_peers_ready:
+        if settings.routing == "owner" or self.is_member_down:
             return (owner_node,)
         nodes = tuple([node for node in settings.members if node not in self._excluded_frames])
         is_redundant = granted_count >= _PAIR_GRANTED_FRACTION * len(settings.pole_ids)

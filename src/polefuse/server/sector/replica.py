@@ -10,7 +10,7 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage
-from polefuse.replication.limits import MAX_FRAME
+from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
@@ -90,16 +90,18 @@ class SectorReplica:
         self._replica.complete_storage(now, completion)
         self._collect_effects(now)
 
-    def handle_timer(self, now: Instant) -> None:
+    def handle_timer(self, now: Instant, can_close: bool = True) -> None:
         """Do the work that is due. Pass in the datagrams that have arrived first.
 
-        Frames are fused only here, one per call, so that no commit or result waits for fusion.
+        With can_close, it fuses at most one frame, so that no commit or result waits for more.
         """
         time_ns = now.monotonic_ns + self.clock_offset_ns
         if now.monotonic_ns >= self._batch_deadline_ns:
             lag_ns = now.monotonic_ns - self._batch_deadline_ns
             self._plans.shedder.observe_lag(lag_ns)
             self._replica.observe_lag(lag_ns)
+            if self._plans.shedder.is_overloaded:
+                self._replica.report_congestion(now)
             self._process_batch(time_ns)
         if time_ns >= self._relay.exchange_ns:
             self._ingest.process_datagrams(time_ns, self.clock_offset_ns)
@@ -107,9 +109,7 @@ class SectorReplica:
         if now.monotonic_ns >= self._replica.get_deadline_ns():
             self._replica.handle_timer(now)
             self._collect_effects(now)
-        elif time_ns >= self._proposer.deadline_ns:
-            members = self._settings.members
-            self._plans.receivers.are_peers_ready = self._replica.are_peers_ready(members)
+        elif can_close and time_ns >= self._proposer.deadline_ns:
             self._send_relays(self._proposer.handle_deadline(now, time_ns))
             self._schedule_batch(time_ns)
             self._collect_effects(now)
@@ -150,6 +150,12 @@ class SectorReplica:
             self._batch_deadline_ns,
             group_deadline_ns - self.clock_offset_ns,
         )
+
+    def get_due_capture_ns(self, monotonic_ns: int) -> int:
+        """Return the capture time of the frame that is due to close by then, or NEVER_NS."""
+        if monotonic_ns + self.clock_offset_ns < self._proposer.deadline_ns:
+            return NEVER_NS
+        return self._settings.layout.get_capture_ns(self._proposer.oldest_requested_frame)
 
     @property
     def clock_offset_ns(self) -> int:
@@ -243,7 +249,7 @@ class SectorReplica:
         is_own = decision.author == self.identity
         self._proposer.outcomes.add_outcome(decision.frame, decision.outcome, is_own)
         offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
-        self._plans.shedder.observe_decision(offset_ns, self._replica.get_peak_cpu_share())
+        self._plans.shedder.observe_decision(offset_ns, *self._replica.get_cpu_shares())
         self._ingest.close_frames(decision.frame)
         decided = self._ingest.collections.get(decision.frame)
         if decided and decided.is_owned and not decided.plan.is_shed:
@@ -259,7 +265,7 @@ class SectorReplica:
         if plan and decision.next_owner:
             self._apply_plan(time_ns, frame, plan, decision.next_owner)
             if not is_own:
-                self._plans.shedder.adopt_level(plan.load_level)
+                self._plans.shedder.capacity = plan.capacity
                 self._plans.receivers.adopt_exclusions(frame, plan.excluded_nodes)
         elif decision.author is None:  # an outage; other plans may be valid at other replicas
             self._ledger.add_window(frame, b"")
@@ -277,6 +283,8 @@ class SectorReplica:
             grant_sets=[plan.frame_grants, *[window.grants for window in windows]],
         )
         self._ingest.add_collection(collection)
+        if plan.receivers == (owner.node,) and self._settings.routing != "owner":
+            self._replica.defer_takeover(frame)
         self._sessions.merge_boots(collection.pole_ids, plan.frame_grants.boots)
         windows.append(self._ledger.add_window(frame, plan.window_content))
         if windows[-1].is_changed:

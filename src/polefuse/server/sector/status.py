@@ -14,7 +14,8 @@ class SectorCounters(msgspec.Struct):
     """
 
     proposed_frame_count: int = 0
-    overload_frame_count: int = 0  # abstained, or planned with a reduced budget
+    economy_frame_count: int = 0  # planned in a cheaper PlanMode than NORMAL
+    overload_frame_count: int = 0  # proposed while some frames were too late to fuse
     granted_bytes: int = 0
     arrived_bytes: int = 0  # before the frame closed
     fused_bytes: int = 0  # arrived_bytes without unneeded repeats
