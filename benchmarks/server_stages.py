@@ -64,7 +64,7 @@ STAGES = {
         "server.scheduler:Scheduler._run_timers",
         "server.scheduler:Scheduler.finish_inputs",
     ],
-    "status": ["server.status_reporter:StatusReporter.publish_status"],
+    "status": ["server.status_reporter:StatusReporter._publish_status"],
 }
 
 
