@@ -106,3 +106,27 @@ bytes. They are shipped, and the ratio on the report seeds is 1.89.
 
 With 15 tokens a frame, most objects get one token, and a radar's carries little class evidence. No policy is
 usable there, so we did not add a field to the hint for it.
+
+## A third attempt
+
+On 12 tuning seeds unless stated.
+
+**No bitmap for `marginal`.** The ablation had shown a small gain at each of three budgets, which we had
+dismissed as noise. It repeated at five more sites, always through hazard AP. The baselines do not gain,
+so they keep the bitmap.
+
+| Policy | Site | With | Without |
+|---|---|---|---|
+| `marginal` | `compact` 0.18, 0.22, 0.25 | 95.83, 96.98, 97.20 | 95.87, 97.21, 97.48 |
+| `marginal` | `dense` 2.5, 20 | 96.69, 98.21 | 96.85, 98.33 |
+| `filling` | `compact` 0.35, 0.5, `dense` 7 | 96.40, 97.53, 96.73 | 96.45, 97.39, 96.59 |
+| `sector_top_k`, `rotating` | `compact` 0.5 | 97.54, 96.77 | 97.52, 96.74 |
+
+At 0.22 Mbit/s, a higher price for an upload lost 0.09 to 0.13, and a fixed rate of 3 or 4 bytes 0.15 and 0.10.
+
+**`dense` at 0.25 Mbit/s.** The hint now has the field that lowers radar-only tokens at the smallest
+budgets: 35.1 to 37.3 on six seeds, where `rotating` has 36.2. At 0.5 Mbit/s it changed 62.8 to 62.7.
+
+**Returning poles** took up to 3.5 s at 1 Mbit/s. We had blamed the scarcity of probes, but their order
+advanced by one pole a frame, so the same few poles got them for seconds. With probes in turn, and up to 3%
+of the budget instead of 1.2%, the slowest of 200 took 1.4 s. The two changes were not measured apart.

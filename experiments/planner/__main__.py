@@ -34,7 +34,6 @@ ABLATIONS = {
     "no discovery value": zero_parameters("discovery_value"),
     "no innovation": zero_parameters("innovation_weight", "speed_innovation_weight"),
     "two wildcards": {"replay_type": variants.TwoWildcards},
-    "no bitmap in summaries": {"replay_type": variants.WithoutBitmap},
 }
 CLOSE_RULES = {
     "timeout 55 ms": {"replay_type": variants.Timeout55},
@@ -63,7 +62,7 @@ STUDIES = {
     "ablations": ([Trial(0.25), Trial(0.5), Trial(3.5, "dense")], ABLATIONS),
     "close": ([Trial(20), *STRAGGLER_TRIALS], CLOSE_RULES),
     "protection": (STRAGGLER_TRIALS, PROTECTIONS),
-    "modes": ([Trial(20), Trial(20, "dense")], MODES),
+    "modes": ([Trial(20), Trial(1.2), Trial(20, "dense"), Trial(10, "dense")], MODES),
     "rounds": ([Trial(0.5), Trial(1), Trial(5, "dense"), Trial(20, "dense")], ROUNDS),
 }
 COLUMNS = ("accuracy", "sent_mbit_s", "datagrams_per_frame", "late_percent", "median_close_ms")

@@ -10,7 +10,6 @@ from benchmarks.accuracy.replay import Replay
 from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS, TOKENS_PER_POLE
 from polefuse.planner import marginal
 from polefuse.planner.allocation import allocate_bytes
-from polefuse.planner.hints import get_hint_headers
 from polefuse.planner.modes import PlanMode
 from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, PROTECTION_REPEAT
 
@@ -34,13 +33,6 @@ class WithoutLateFeedback(Replay):
     def run_frames(self):
         self.planner.observe_late = lambda *arguments: None
         return super().run_frames()
-
-
-class WithoutBitmap(Replay):
-    def get_plan(self, frame):
-        plan = super().get_plan(frame)
-        get_hint_headers(plan.hints)["query_mask"] = 0
-        return plan
 
 
 class TwoWildcards(Replay):

@@ -27,12 +27,14 @@ from polefuse.planner.hints import (
 )
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.protection import add_repeats
+from polefuse.planner.token_history import compute_query_masks
 from polefuse.wire.plan import Plan, allocate_plan
 from polefuse.wire.sizes import MAX_DATAGRAM_TOKEN_BYTES, compute_upload_wire_bytes
 
 SETTINGS_PATH: Final = Path(__file__).with_name("baseline_settings.json")
 _RANKS: Final = np.arange(TOKENS_PER_POLE)
 _FIRST_SCORE: Final = 1e6
+_MAX_QUERY_EXISTENCE: Final = 0.9  # summaries report on the tokens of less certain slots
 
 
 class BaselineSettings(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -99,7 +101,10 @@ class EqualSharePolicy(Policy):
         poles = np.roll(self._select_poles(request, settings.uploads_per_frame), request.frame)
         scores = self._score_ranks(request, settings, poles)
         scores[:, : settings.min_token_count] = _FIRST_SCORE - _RANKS[: settings.min_token_count]
-        query_counts = np.bitwise_count(request.query_masks.view(np.uint64)).astype(np.int64)
+        query_masks = compute_query_masks(
+            request.tracked_tokens, request.slots.existence, _MAX_QUERY_EXISTENCE
+        )
+        query_counts = np.bitwise_count(query_masks.view(np.uint64)).astype(np.int64)
         summary_bytes = get_summary_prefix_bytes(self.ranking) + (query_counts + 7) // 8
         ordered_poles = poles[(-scores).argsort(axis=None, kind="stable") // TOKENS_PER_POLE]
         plan = allocate_plan(pole_count)
@@ -113,6 +118,7 @@ class EqualSharePolicy(Policy):
             self.ranking,
             MAX_PRIORITY * (plan.byte_limits > 0),
         )
+        headers["query_mask"] = query_masks
         for name in ("max_range_m", "min_confidence_percent", "age_bonus_percent"):
             headers[name] = getattr(settings, name)
         if settings.has_repeats:

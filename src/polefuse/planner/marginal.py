@@ -152,10 +152,7 @@ class MarginalPolicy(Policy):
         record_requests(
             self._sightings, *requests, summaries.is_valid, feedback.batch.summaries, frame
         )
-        is_absent = summaries.coverage.absent_tokens > 0
-        self._record_tokens(frame, feedback.previous_tracked_tokens, is_absent, False, slots)
-        is_present = summaries.is_sent | summaries.coverage.is_token_alive
-        self._record_tokens(frame, feedback.tracked_tokens, is_present, True, slots)
+        self._record_tokens(frame, feedback.tracked_tokens, summaries.is_sent, True, slots)
 
     def observe_late_tokens(
         self, frame: int, is_received: NDArray[np.bool_], tracked_tokens: Records, slots: SlotView

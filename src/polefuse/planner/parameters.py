@@ -91,7 +91,6 @@ class GrantRules(NamedTuple):
     )
     abstain_value: NonNegative = 2.7  # of avoiding an abstain, per object
     min_hint_probability: Fraction = 0.25  # of detecting a slot that a hint lists without a grant
-    max_query_existence: Fraction = 0.9  # summaries report on the tokens of less certain slots
     protection_gain_per_byte: NonNegative = (
         1e-3  # an upload is repeated if the copy gains this much
     )

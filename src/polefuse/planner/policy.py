@@ -22,7 +22,6 @@ class PlanRequest(NamedTuple):
     pole_weights: NDArray[np.float32]  # [pole], the weight of its tokens in fusion
     slots: SlotView
     tracked_tokens: Records  # [pole, token], TRACKED_TOKEN
-    query_masks: NDArray[np.int64]  # [pole], the token indices that its summary reports on
 
 
 class Feedback(NamedTuple):
@@ -31,8 +30,7 @@ class Feedback(NamedTuple):
     batch: FrameBatch
     summaries: Summaries
     slots: SlotView
-    previous_tracked_tokens: Records  # [pole, token], before this frame
-    tracked_tokens: Records
+    tracked_tokens: Records  # [pole, token], after this frame
 
 
 class Policy(Protocol):

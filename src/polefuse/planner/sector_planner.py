@@ -27,7 +27,6 @@ from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.pacing import pace_uploads
-from polefuse.planner.parameters import GrantRules, read_parameters
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.probes import add_probes, count_reserved_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
@@ -35,7 +34,6 @@ from polefuse.planner.reachability import compute_arrival_probabilities, record_
 from polefuse.planner.standing_grants import StandingGrants
 from polefuse.planner.token_history import (
     Summaries,
-    compute_query_masks,
     create_tracked_tokens,
     decode_summaries,
     update_tracked_tokens,
@@ -89,7 +87,6 @@ class SectorPlanner:
     ) -> None:
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
-        self._rules = read_parameters(GrantRules, bundle.planner_parameters)
         self._probe_rate = int(bundle.rates[0])
         self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)
         self._next_probe_pole = 0
@@ -152,9 +149,9 @@ class SectorPlanner:
         if not self._is_choosing:
             return
         summaries = self._decode_batch(plan, batch)
-        slots, previous = self._fusion.slots, self._tracked_tokens
+        slots = self._fusion.slots
         self._tracked_tokens = update_tracked_tokens(
-            previous,
+            self._tracked_tokens,
             batch.pole_rows,
             batch.token_indices,
             token_slots,
@@ -162,9 +159,7 @@ class SectorPlanner:
             slots.is_active,
             slots.object_ids,
         )
-        self._policy.observe_frame(
-            Feedback(batch, summaries, slots, previous, self._tracked_tokens)
-        )
+        self._policy.observe_frame(Feedback(batch, summaries, slots, self._tracked_tokens))
 
     def observe_late(
         self,
@@ -198,12 +193,9 @@ class SectorPlanner:
             self._fusion.pole_weights,
             slots,
             tracked_tokens,
-            compute_query_masks(tracked_tokens, slots.existence, self._rules.max_query_existence),
         )
         plan, expected_bytes = self._policy.draft_plan(request)
-        headers = get_hint_headers(plan.hints)
-        headers["query_mask"] = request.query_masks
-        order = headers["upload_priority"].argsort(kind="stable")
+        order = get_hint_headers(plan.hints)["upload_priority"].argsort(kind="stable")
         pace_uploads(
             plan.send_offsets_ns, order, self._intersection_rows, expected_bytes, link_bytes, frame
         )
