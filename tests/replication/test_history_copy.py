@@ -63,7 +63,7 @@ def test_busy_source_or_receiver_slows_a_rebuild_but_not_reads(busy_nodes, is_sl
     cluster = Cluster(Schedule(1, (fault,), outcome_bytes=FRAME_BYTES))
     cluster.environment.run_until(61 * SECOND_NS)
     for node in busy_nodes:
-        cluster.processes[node].copy_budget.cpu_share = 0.8
+        cluster.processes[node].worker_load.cpu_share = 0.8
     cluster.environment.run_until(65 * SECOND_NS)
     missing_frame_count = cluster.processes[2].get_status().missing_frame_count
     assert missing_frame_count > 300 if is_slow else missing_frame_count == 0

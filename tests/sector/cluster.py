@@ -17,10 +17,10 @@ from polefuse.config.site_builder import build_sectors, build_site
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.encoder import EncodedFrame
-from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import Instant
 from polefuse.replication.storage import Storage
 from polefuse.replication.values import Owner
+from polefuse.replication.worker_load import WorkerLoad
 from polefuse.results.packing import unpack_outcome
 from polefuse.server.sector.replica import SectorReplica
 from polefuse.server.sector.settings import build_sector_settings
@@ -69,7 +69,7 @@ class Cluster:
         self.replicas, self.agents, self.pole_skews_ns = {}, {}, {}
         self.uplink, self.downlink, self.outcomes, self.latencies_ns = [], [], {}, {}
         self.filter_uplink = self.filter_downlink = lambda transmission: RADIO_DELAY_NS
-        self.timer_lags_ns, self.copy_budgets = Counter(), defaultdict(CopyBudget)
+        self.timer_lags_ns, self.worker_loads = Counter(), defaultdict(WorkerLoad)
         self.cut_links = set()  # (sending node, receiving node)
         self._events, self._sequence = [], itertools.count(1)
         self._storages, self._timers, self._known_nodes = {}, {}, {}
@@ -108,8 +108,8 @@ class Cluster:
 
     def start_replica(self, node):
         identity = Owner(node, next(self._sequence))
-        now, budget = self.read_clocks(), self.copy_budgets[node]
-        replica = SectorReplica(identity, self.settings, self.bundle, self.keys, now, budget)
+        now, worker_load = self.read_clocks(), self.worker_loads[node]
+        replica = SectorReplica(identity, self.settings, self.bundle, self.keys, now, worker_load)
         self.replicas[node], self._storages[node] = replica, Storage(MemoryDisk())
         self._drive_replica(replica, SectorReplica.handle_timer)
 

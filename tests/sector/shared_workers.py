@@ -89,7 +89,7 @@ class Worker:
             self._busy_ns += cost_ns
         if now_ns % CPU_SAMPLE_INTERVAL_NS == 0:
             for cluster in self._clusters:
-                cluster.copy_budgets[self.node].cpu_share = self._busy_ns / CPU_SAMPLE_INTERVAL_NS
+                cluster.worker_loads[self.node].cpu_share = self._busy_ns / CPU_SAMPLE_INTERVAL_NS
             self._busy_ns = 0
 
     def _execute_next_input(self, now_ns):

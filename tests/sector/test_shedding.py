@@ -38,7 +38,7 @@ def test_busy_standby_makes_the_owner_grant_less():
     granted_bytes = []
     for cpu_share in (0.5, 0.7):
         cluster = start_cluster(bundle="dense")
-        cluster.copy_budgets[cluster.settings.members[1]].cpu_share = cpu_share
+        cluster.worker_loads[cluster.settings.members[1]].cpu_share = cpu_share
         assert not any(item.abstain_reasons.any() for item in cluster.run_frames(30))
         counters = cluster.get_status().counters
         assert (counters.economy_frame_count > 20) == (cpu_share > 0.65)

@@ -25,7 +25,7 @@ _MESSAGE_INTERVAL_NS: Final = 16 * MILLISECOND_NS
 
 
 class CopyBudget:
-    """The runtime sets cpu_share to the fraction of recent time in which the worker was busy."""
+    """A rate limit that follows the spare CPU time of the busier end of each message."""
 
     def __init__(self) -> None:
         self.cpu_share = 0.0
@@ -40,11 +40,8 @@ class CopyBudget:
             self._rate, self._adjustment_ns = _START_RATE, now_ns + _START_NS
         return min(self._rate * _MESSAGE_INTERVAL_NS // SECOND_NS, MAX_PEER_READ_BYTES)
 
-    def charge_message(
-        self, start_ns: int, now_ns: int, byte_count: int, source_cpu_share: float
-    ) -> int:
+    def charge_message(self, start_ns: int, now_ns: int, byte_count: int, cpu_share: float) -> int:
         """Account for a message that was requested at start_ns; return when the next one may be."""
-        cpu_share = max(self.cpu_share, source_cpu_share)
         self._peak_cpu_share = max(self._peak_cpu_share, cpu_share)
         if now_ns >= self._adjustment_ns:
             self._adjust_rate(_MAX_CPU_SHARE - self._peak_cpu_share)

@@ -6,7 +6,6 @@ from collections.abc import Iterable
 import msgspec
 
 from polefuse.constants import FRAME_PERIOD_NS, REPLICA_COUNT
-from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.epochs import EpochList
 from polefuse.replication.group_clock import GroupClock
 from polefuse.replication.interface import Effects, Instant, PeerMessage
@@ -25,6 +24,7 @@ from polefuse.replication.messages import (
     encode_message,
 )
 from polefuse.replication.values import NO_FRAME, Configuration, Owner
+from polefuse.replication.worker_load import WorkerLoad
 
 
 class Peer(msgspec.Struct, frozen=True, gc=False):
@@ -45,13 +45,13 @@ class Group:
         phase_ns: int,
         target: Configuration,
         now: Instant,
-        copy_budget: CopyBudget | None = None,
+        worker_load: WorkerLoad | None = None,
     ) -> None:
         self.identity = identity
         self.node = identity.node
         self.target = target
         self.now = now
-        self.copy_budget = copy_budget or CopyBudget()
+        self.worker_load = worker_load or WorkerLoad()
         self.heard_ns: dict[int, int] = {}  # when each node's latest message arrived
         self.clock = GroupClock(now)
         self.epochs = EpochList()

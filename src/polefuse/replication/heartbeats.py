@@ -79,5 +79,5 @@ class Heartbeats:
             manifest_bounds=self._learner.durable_manifest.stored_bounds,
             expiry_frame=self._learner.expiry_frame,
             health=self._ownership.build_health(group.get_current_frame(), self.is_ready),
-            cpu_share=group.copy_budget.cpu_share,
+            cpu_share=group.worker_load.cpu_share,
         )

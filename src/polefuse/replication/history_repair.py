@@ -63,7 +63,7 @@ class HistoryCopier:
         cpu_share = group.peers[node].summary.cpu_share if node != group.node else 0.0
         self._message = _Message(number, now_ns, stop, cpu_share)
         callback = functools.partial(self._receive_entries, self._message)
-        max_bytes = group.copy_budget.start_message(now_ns)
+        max_bytes = group.worker_load.copy_budget.start_message(now_ns)
         self.deadline_ns = now_ns + READ_TIMEOUT_NS
         if node == group.node:
             self._sources.recover_entries(start, stop, callback)
@@ -74,8 +74,9 @@ class HistoryCopier:
         """Charge the latest message, whose write, if it started one, is complete."""
         group, message = self._group, self._message
         self._is_writing = False
-        self.deadline_ns = group.copy_budget.charge_message(
-            message.start_ns, group.now.monotonic_ns, self._message_bytes, message.cpu_share
+        cpu_share = max(group.worker_load.cpu_share, message.cpu_share)
+        self.deadline_ns = group.worker_load.copy_budget.charge_message(
+            message.start_ns, group.now.monotonic_ns, self._message_bytes, cpu_share
         )
 
     def _list_offers(self, missing: FrameSet) -> list[tuple[int, int, int]]:

@@ -10,7 +10,6 @@ from polefuse.replication import messages
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.checkpoints import build_checkpoint, restore_records
 from polefuse.replication.commits import CommitReceiver
-from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group
 from polefuse.replication.heartbeats import Heartbeats
@@ -42,6 +41,7 @@ from polefuse.replication.storage_requests import (
 from polefuse.replication.takeover import TakeoverScheduler
 from polefuse.replication.values import Configuration, Epoch, Owner, Span, Value
 from polefuse.replication.vote_writer import VoteWriter
+from polefuse.replication.worker_load import WorkerLoad
 
 
 class Replica:
@@ -49,7 +49,7 @@ class Replica:
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
     site_first_frame, once all members run with the same foundable target and empty disks.
-    The replicas of one worker share copy_budget.
+    The replicas of one worker share worker_load.
     """
 
     def __init__(
@@ -59,10 +59,10 @@ class Replica:
         site_first_frame: int,
         target: Configuration,
         now: Instant,
-        copy_budget: CopyBudget | None = None,
+        worker_load: WorkerLoad | None = None,
     ) -> None:
         self.identity = identity
-        self._group = group = Group(identity, phase_ns, target, now, copy_budget)
+        self._group = group = Group(identity, phase_ns, target, now, worker_load)
         self._fence = fence = Fence(group)
         self._writer = VoteWriter(group)
         self._learner = learner = Learner(group, self._writer)
@@ -238,7 +238,7 @@ class Replica:
     def get_cpu_shares(self) -> tuple[float, float]:
         """Return the CPU share of this replica's worker, and the highest of its peers' workers."""
         shares = [summary.cpu_share for summary in self._group.get_current_summaries().values()]
-        return self._group.copy_budget.cpu_share, max(shares, default=0.0)
+        return self._group.worker_load.cpu_share, max(shares, default=0.0)
 
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""

@@ -11,13 +11,13 @@ from typing import Final
 from polefuse.config.access import AccessList, derive_pole_keys
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
-from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.file_system import FileSystem
 from polefuse.replication.interface import Decision, Effects, Instant, ReadAnswer, ReadStatus
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
+from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.live_feed import LiveFeed
 from polefuse.server.disk_threads import DiskThreads
 from polefuse.server.logs import abort_worker
@@ -43,7 +43,7 @@ class SectorDriver:
         context: NodeContext,
         links: PeerLinks,
         scheduler: Scheduler,
-        copy_budget: CopyBudget,
+        worker_load: WorkerLoad,
         pole_socket: PoleSocket,
         file_system: FileSystem,
         site: Site,
@@ -75,7 +75,7 @@ class SectorDriver:
         self._settings = build_sector_settings(site, sector)
         self._revision = site.revision
         self._replica = SectorReplica(
-            identity, self._settings, context.bundle, {}, self._read_clocks(), copy_budget
+            identity, self._settings, context.bundle, {}, self._read_clocks(), worker_load
         )
 
     def configure_sector(self, site: Site, sector: Sector, access: AccessList) -> None:

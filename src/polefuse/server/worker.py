@@ -12,7 +12,7 @@ from polefuse.config.configuration import derive_node_token
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import SECOND_NS
 from polefuse.errors import InputError
-from polefuse.replication.copy_budget import CopyBudget
+from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
 from polefuse.server.api.listener import serve_application
@@ -60,7 +60,7 @@ class _Worker:
         self._links = PeerLinks(Replica(context.node.id, index), context.tls, self._handle_messages)
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = 0
-        self._copy_budget, self._cpu_meter = CopyBudget(), CpuMeter()
+        self._worker_load, self._cpu_meter = WorkerLoad(), CpuMeter()
         self._reporter = StatusReporter(context.status, self._links, self._drivers)
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
         self._authorizer = Authorizer(derive_node_token(context.root_key))
@@ -136,7 +136,7 @@ class _Worker:
             context,
             self._links,
             self._scheduler,
-            self._copy_budget,
+            self._worker_load,
             pole_socket,
             file_system,
             site,
@@ -148,7 +148,7 @@ class _Worker:
         self._links.check_liveness()
         self._check_count += 1
         if self._check_count % _CHECKS_PER_CPU_SAMPLE == 0:
-            self._copy_budget.cpu_share = self._cpu_meter.measure_share()
+            self._worker_load.cpu_share = self._cpu_meter.measure_share()
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
             release_free_pages()
         self._reporter.refresh_status(self._check_count)

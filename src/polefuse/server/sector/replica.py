@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
-from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage
 from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
+from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.sector.batching import find_next_batch_ns, get_newest_batch_ns
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.downlink import Datagrams, Downlink
@@ -49,14 +49,14 @@ class SectorReplica:
         bundle: ModelBundle,
         pole_keys: Mapping[int, bytes],
         now: Instant,
-        copy_budget: CopyBudget | None = None,
+        worker_load: WorkerLoad | None = None,
     ) -> None:
         self.identity = identity
         self._bundle, self._settings = bundle, settings
         target = settings.build_configuration(bundle.hash)
         layout = settings.layout
         self._replica = Replica(
-            identity, layout.phase_ns, settings.site_first_frame, target, now, copy_budget
+            identity, layout.phase_ns, settings.site_first_frame, target, now, worker_load
         )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable(bundle)

@@ -4,7 +4,6 @@ from collections.abc import Callable
 from typing import Any, Final
 
 from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
-from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import (
     Decision,
     Instant,
@@ -16,6 +15,7 @@ from polefuse.replication.replica import Replica
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import Lane, StorageCompletion, StorageRequest
 from polefuse.replication.values import Configuration, Owner
+from polefuse.replication.worker_load import WorkerLoad
 from polefuse.simulation.schedules.environment import Environment, ObservedDisk, ProcessKilledError
 from polefuse.simulation.schedules.schedule import FaultKind, draw_duration_ns
 from polefuse.simulation.schedules.trace import FIRST_FRAME, Delivery, Reread
@@ -56,9 +56,9 @@ class NodeProcess:
         self._timer_ns: int | None = None
         self._read_callbacks: dict[int, Callable[[ReadAnswer], None] | None] = {}
         identity = Owner(node, environment.rng.getrandbits(63))
-        self.copy_budget = CopyBudget()
+        self.worker_load = WorkerLoad()
         self.replica = Replica(
-            identity, 0, FIRST_FRAME, target, self._read_clocks(), self.copy_budget
+            identity, 0, FIRST_FRAME, target, self._read_clocks(), self.worker_load
         )
         self._apply_effects()
 
