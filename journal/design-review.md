@@ -174,3 +174,22 @@ All ten are now caught. The other fault tests that changed since the `baseline` 
 line by line. The planted "history is not synced" now expects `check_convergence` instead of
 `check_agreement`; it is still found, and other planted faults hold the latter. The late-grant test
 moved with the latest close, from 140 to 120 ms, and has the same margins.
+
+## Plan modes, owner-only routing and history recovery
+
+The same reviewer read every change after commit `6c24252`, tests included, and played the cases
+that the new tests left out.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| The economy plan mode was allowed at binding budgets | Accuracy fell from 98.2 to 91.4 with `compact` at 0.7 Mbit/s, and from 98.4 to 88.4 with `dense` at 5 | Each cheaper mode requires a minimum share of tokens per pole |
+| Owner-only routing began when the owner lost one link | When it then died, three frames had no tokens and one abstained | Fixed, with a test |
+| History recovery counted the summaries of nodes that were not members | Reading | Only members count |
+| Founding relies on nobody editing `founders` by hand, which nothing enforced or stated | Reading | Listed among the [assumptions](../docs/replication.md) |
+| Regression seed 7399123 no longer reached its bug | It passed with the bug planted | A scripted test, which fails with the bug planted |
+| A route's lifetime was counted from its first failure, so a second one made every subscription request its route at once | Reading | It is counted from the end of the stream |
+| Parity packets, double repeats and spacing had lost, but were installed | | Removed from the package |
+
+`limit_budget` keeps P4. The power-loss test on real processes, rated weaker above, is again as strict
+as the virtual one, and its planted fault must fail the rereads. The earlier random schedules and the
+earlier budget of the mode-change test still pass on the new code.
