@@ -50,7 +50,7 @@ Reading it again gave three causes:
 - Once it shed, a decision after 140 ms counted as an overload, and fast recovery needed 15 punctual
   batches in a row. A busy server never left that state.
 
-Now a lagging owner first uses three and then two poles of each intersection, which costs 0.5 and 1.7
+Then a lagging owner first used three and then two poles of each intersection, which costs 0.5 and 1.7
 points with `compact`. It skips frames only near the deadline, waits four frames between cuts, and
 recovers faster the longer it has been since the last one.
 
@@ -86,10 +86,49 @@ On-time results without and with the windows, in simultaneous runs: 80% and 87% 
 renewed windows from proposals that were too late to fuse, which we dropped because it lengthened
 the onset in the scripted tests.
 
-## Limit
+## Limit of that shedder
 
 Outcomes are late at the onset of an overload and whenever recovery overshoots. Since fusion became
 cheap, committing and publishing are about two thirds of a frame's cost, so shedding has little range.
 From about 1.2 times the capacity, decisions can fall more than three frames behind. Frames then have no
 owner, the register's cost triples, and latency stays near 750 ms until the load falls. Deciding many
 abstains in one round as soon as that state begins might end it; that was not built.
+
+## Shedding early
+
+[Traces](node-return.md) showed that lag comes too late as a signal: a failover adds its load within one
+frame, and a plan takes three to eight frames to act. The CPU share of every member now selects `ECONOMY`
+beforehand. The price is 0.6 to 0.8 points on servers that might never have been late, and with `dense`
+at 15% loss 0.08% `no_evidence` abstains instead of 0.004%, about half of them in delay spikes.
+
+## One rule for skipping
+
+`tests/sector/shared_workers.py` runs six sectors of production replicas on three workers in virtual
+time, with a cost for each input, message, datagram and fusion. A cost factor of about 1.65 saturates
+three workers, and 1.35 saturates two. Abstains alone saturate three near 3.
+
+The shedder's states became one rule: a frame that is too late to fuse on a lagging worker cuts
+the granted share of frames, and punctual frames raise it. Each cell is the percentages of on-time
+results, on-time abstains and late outcomes from 2 s after the load rose. The first three rows have the
+plan modes of the sections above.
+
+| | × 1.8 | × 2.1 | × 2.4 | × 2.7 | × 1.9, one node dead |
+|---|---|---|---|---|---|
+| Old | 48 / 43 / 8 | 24 / 66 / 11 | 10 / 79 / 10 | 2 / 70 / 28 | 32 / 62 / 6 |
+| One rule | 57 / 43 / 0 | 28 / 71 / 1 | 10 / 77 / 13 | 0 / 0 / 100 | 36 / 63 / 1 |
+| And no hedged vote or extra heartbeats while congested | 67 / 31 / 2 | 42 / 58 / 0 | 27 / 72 / 1 | 11 / 77 / 12 | 40 / 59 / 1 |
+| Old, with standing grants | 42 / 52 / 6 | 19 / 73 / 9 | 8 / 82 / 10 | 2 / 58 / 41 | 23 / 69 / 8 |
+| Final | 71 / 27 / 2 | 31 / 69 / 0 | 19 / 78 / 3 | 7 / 82 / 11 | 31 / 69 / 0 |
+
+The collapse had a cause outside the shedder. Every late proposal was past the hedge time, so it asked
+all three members and cost a third fsync, and it also sent two heartbeats to offer the sector.
+
+| Also tried | Result |
+|---|---|
+| Skip from the first late frame, and fuse only until 150 ms (rows 2 and 3) | Best in a lasting overload, but a worker that cheaper plans would have relieved kept skipping. The first three late frames now only use up a reserve, and the limit is 180 ms. |
+| Cut in proportion to the lateness | No gain, and it used up the reserve too fast |
+| Abstain whenever batches are 40 ms late | Up to 4 points fewer results |
+| Keep planning grants from frames that were too late | 0 to 5 points fewer results |
+
+The reserve makes the onset worse: in the first 2 s, 39% of outcomes are late at × 1.8, against 22%
+before, and 38% against 28% with one node dead. From × 3 on, both versions are late throughout.

@@ -1,61 +1,88 @@
-# The runtime's bursts when a node fails or returns
+# Late frames when a node fails or returns
 
 ## Problem
 
-On three 2-core VMs, frames were late after a node's return, although loopback runs showed nothing.
-A trace found the returning node 96 to 100% busy for one or two seconds. This entry covers the
-runtime's share: connections, congestion control and periodic work.
+The [audit](audit.md) found late results at almost every return of a node with `dense`, and sometimes
+at a failover, on servers that were only 75% busy on average. Its guess was the history copy.
 
-Loopback nodes serve plain HTTP, which hid the largest item. These measurements used a network
-namespace with a non-loopback address, three workers with four sectors each, and no poles.
+## Method
+
+We wrapped each worker's callbacks to record wall time, CPU time and run-queue delay
+(`/proc/thread-self/schedstat`), with every peer message, proposal, decision, disk batch and garbage
+collection. The runs used three 2-core VMs, `dense`, 15% loss and herds. Faults were pauses, kills and
+restarts. These VMs were faster than those of the audit, so most comparisons use 250 intersections.
+
+## Causes
+
+1. **The returning node is saturated, and got its sectors back at that moment.** It was 96 to 100% busy
+   for one to two seconds, after a pause as well as after a restart, with page faults, history writes and
+   TLS handshakes. Its first fusions took 33 ms instead of 7, so standbys took over and fused the same
+   frames. Its new planners granted 221 kB instead of 150. The survivors, which the audit had
+   suspected, rose by only 5 to 10 points.
+2. **BBR stalled single commit links.** The one-way delay of one connection rose from 2 to 63 ms for
+   190 ms, without a retransmission, and one link did so again 10.25 s later. That matches `PROBE_RTT`,
+   which allows four packets per round trip: about 0.9 MB/s at the loaded round trip of 6 ms. A local
+   tunnel mock had shown no difference. With Reno, the next run had no such episode.
+3. **A takeover waited behind younger frames.** A worker ran one long timer per loop iteration, in the
+   order in which they had become due. On a busy worker an iteration takes 10 to 25 ms, mostly for
+   publishing, during which the tunnel preempts it at every packet. A takeover needed four iterations
+   before its fusion, which began as late as 217 ms after capture.
+4. **Shedding began after a frame was nearly late**, and its first abstains hit frames that had time.
+
+Vote writes took about 1 ms, and no garbage collection appeared among the long delays.
 
 ## Changes
 
-| Change | Before | After |
-|---|---|---|
-| Pace TLS handshakes by their CPU time | 120 reconnecting subscribers: 87 to 98% of a core for 0.4 to 0.6 s | 41 to 50% for 1.9 to 2.6 s |
-| No TLS session tickets | 3.1 to 3.5 ms per subscriber, 4.5 to 4.9 per peer | 0 to 0.6 and 0.5 to 1.5 ms less; one of six pairs showed no gain for peers |
-| The client retries a failed replica without asking for the route | With 100 subscriptions, a failure added 0.15 core to the two survivors | 0.08, measured at the same time; both include the sectors that they take over |
-| Update each sector's status in turn | 3 to 5 ms in one piece, each second | A quarter of the sectors at a time; not timed again |
-| Reno on commit links | See below | |
-
-**A handshake took 3.5 ms, where the accept loop assumed 1 ms** and waited 2 ms. The machine's OpenSSL
-configuration prefers P-384 for key exchange, for which OpenSSL 3.0 has no fast code; with X25519 the
-server needs 0.3 to 0.4 ms. Choosing the curve ourselves would be the largest gain here, but it
-overrides the operator's policy, and excludes post-quantum key exchange on newer systems. So the loop
-now waits twice the CPU time that it measured. The cost is that every new connection to a returning node
-waits behind the subscribers for up to 2.6 s. A backlog can now outlast a client's timeout, so
-connections that the client has closed are dropped without a handshake.
-
-**BBR delayed votes.** It is these machines' default. On the VMs, the two slowest frames without a fault
-(186 and 206 ms) coincided with 190 ms in which one connection's delay rose from 2 to 63 ms, with idle
-CPUs and no retransmission. It recurred after 10.25 s, which identifies BBR's RTT probe: four packets
-per round trip of 5 to 8 ms carry 0.8 MB/s, and the link was offered 1.1.
-
-I had wrongly cleared BBR, using a mock tunnel that held packets for up to 3 ms. It never showed the
-probe, probably because Linux skips it on a connection that has nothing in flight between messages.
-Delivery time of 20 messages a second, p50 and p99 in ms:
-
-| Message, loss | BBR | Reno | BBR, minimum RTO of 20 ms | Reno, the same |
-|---|---|---|---|---|
-| 12 kB, none | 1.5, 7.0 | 1.4, 6.8 | 1.5, 7.0 | 1.5, 7.4 |
-| 50 kB, none | 1.9, 7.4 | 1.8, 7.8 | 1.8, 8.9 | 4.9, 13 |
-| 12 kB, 0.5% | 1.5, 13 | 2.6, 15 | 1.5, 35 | 2.8, 14 |
-| 50 kB, 0.5% | 2.5, 17 | 8.5, 37 | 2.6, 17 | 13, 38 |
-
-So Reno is worse between servers that lose packets. The VMs retransmitted about 65 segments in 450,000
-packets, faults included. CUBIC measured like Reno, but an unprivileged process may not always select it.
-Selecting Reno before the connection opens would save another 0.3 ms, presumably BBR's leftover pacing;
-that needs our own address resolution. Bulk links and subscribers keep the system's default.
-
-## Examined and left alone
-
-| Suspect | Finding |
+| Change | Reason |
 |---|---|
-| A minimum RTO of 20 ms instead of 200 | It cut Reno's worst case at 0.5% loss from 245 to 60 ms. But slow start after idle then follows every frame, which costs 3 ms without loss |
-| Kernels or modules loaded on first use | No kernel, and only `encodings.idna` with `stringprep`, before the replicas start |
-| Garbage collection | No full collection. One of 3 to 5 ms after a start, then 2 ms at most while frames flowed |
-| Page faults in a new worker | 1,400 to 2,200 and 7 to 25 ms per replica that it constructs. No later step took over 16 ms |
-| Bulk data ahead of votes | They have separate connections |
-| uvloop deferring writes to the end of an iteration | Version 0.24 writes at once |
-| Fewer packets | On busy commit links 92 to 96% of the segments carry data. A result takes one segment and one ACK |
+| A member gets a sector back 3 to 5 s after it follows the live frames again, depending on the phase | Cause 1 |
+| `ECONOMY` plans from a CPU share of 0.65 on any member | Cause 4; see [load-shedding.md](load-shedding.md#shedding-early) |
+| Each iteration runs all short timers, and then fuses the oldest frame that is due | Cause 3 |
+| The second and third takeover from one owner do not first drain the input | Cause 3 |
+
+Runs of one group used the same VMs, seed and faults, one after the other. Each row is a single run, and
+the hosts' speed drifts, so only large differences count.
+
+| 250 intersections | Late | Abstains for overload or failover | Slowest |
+|---|--:|--:|--:|
+| Four faults in 60 s, with the history copy and TLS handshakes already paced | 211 | 900 | 337 ms |
+| With the warm-up, and 70% of the uploads from a CPU share of 0.65 | 0 | 325 | 245 ms |
+| With Reno, and no phase 1 for the frames that a returning node missed | 0 | 0 | 226 ms |
+| Nine faults in 170 s, the same code | 125 | 702 | 339 ms |
+| With standing grants in `ECONOMY`, the oldest frame first and the new shedder | 21 | 2 | 250 ms |
+| With the third and the corrected first change of the next section | 25 | 0 | 255 ms |
+
+The late frame of the last row was the third takeover from a node that paused seconds after `ECONOMY` had
+ended: the mode had removed its own trigger. It now ends only below a share of 0.53.
+
+## Frames without tokens
+
+A takeover completes the owner's proposal if it finds one, and otherwise fuses what it has. Four
+sequences published a frame without tokens although some replica had them.
+
+| Sequence | Change |
+|---|---|
+| An owner that could send but not receive proposed an empty frame at 120 ms. | With no relay and under a quarter of its own uploads, it waits until 172 ms. |
+| A primary that restarted with an empty disk within 150 ms raced the standby, without the plan. | A replica that missed the plan waits 60 ms longer. |
+| Just after the third member returned, uploads still went to the owner alone, and a standby took over from the slow owner. | Such a frame is left to a running owner until 300 ms. |
+| An owner that had lost one link took all uploads, and then died. | That routing needs the remaining peer to miss the third member too. |
+
+The audit's four isolated frames fit the first sequence: three coincided with bursts of TCP
+retransmissions, and a stalled tunnel leaves an owner without uploads and relays. They were not traced, so
+that is not proven. An owner that is the only receiver still closes at 120 ms during such a stall.
+
+## What failed
+
+- **The first test for an isolated owner counted complete poles.** A `dense` upload is split between both
+  receivers, so a dead standby made the owner wait until 172 ms, and one frame took 250. It now counts
+  the poles from which any datagram came.
+- **Reporting warm-up as a flag.** The flag is up to a heartbeat old, so a standby that had warmed up in
+  the same frame as the primary kept the sector longer. Heartbeats now carry the frame.
+- **Unpinned workers** gave a slowest frame of 220 against 244 ms in one pair of runs, but host steal was
+  also lower. Pinning stays.
+
+## Not tried
+
+The second and third frame of a dead owner could be taken over at 125 ms. Acceptors would have to promise
+earlier, and with three receivers the standbys would not have exchanged their uploads. A standby could also
+publish its copy of a result after its due fusions, since the owner has already sent one.

@@ -34,6 +34,13 @@ def test_cheaper_modes_outlast_a_high_cpu_share():
     assert modes == [normal, economy] + [minimal] * 30 + [economy] * 70 + [normal]
 
 
+def test_economy_continues_while_the_normal_mode_would_not_fit():
+    shedder = LoadShedder()
+    for cpu_share in [0.7] + [0.58] * 200:
+        run_frame(shedder, 0, 90, cpu_share)
+    assert shedder.plan_mode == PlanMode.ECONOMY
+
+
 def test_busy_standby_makes_the_owner_grant_less():
     granted_bytes = []
     for cpu_share in (0.5, 0.7):

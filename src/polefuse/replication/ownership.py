@@ -110,6 +110,11 @@ class Ownership:
         """Return whether frame was planned before this replica joined, so it has no uploads."""
         return frame - PLAN_LEAD_FRAMES < self._stream_start_frame
 
+    def has_failing_owner(self, frame: int) -> bool:
+        """Return whether the owner of frame had the frame before it taken over."""
+        owner = self._owners.get(frame)
+        return owner is not None and self._missed_frames.get(owner.node) == frame - 1
+
     def awaits_proposal(self, frame: int) -> bool:
         """Return whether this replica owns frame and has not proposed it yet."""
         return frame in self._unproposed_frames

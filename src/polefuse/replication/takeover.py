@@ -152,7 +152,8 @@ class TakeoverScheduler:
         if self._proposer.has_round(frame, frame + 1):
             return NEVER_NS
         takeover_ns = self._compute_takeover_ns(frame, epoch.configuration.members)
-        if now_ns >= takeover_ns:
+        # On a busy worker the drain takes 20 ms, and a failing owner has sent no Commit.
+        if now_ns >= takeover_ns and not self._ownership.has_failing_owner(frame):
             takeover_ns = self._drain_ends_ns.setdefault(frame, now_ns + INPUT_DRAIN_NS)
         if now_ns < takeover_ns:
             return takeover_ns

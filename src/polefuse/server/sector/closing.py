@@ -87,8 +87,8 @@ class CloseTimer:
         if not self.peers or self._count_relays(self._first_batch_ns):
             return False
         expected_count = np.count_nonzero(self.plan.byte_limits) / (len(self.peers) + 1)
-        heard_count = sum(map(bool, self.collection.received_masks))
-        return bool(heard_count < _MIN_COMPLETE_FRACTION * expected_count)
+        received_pole_count = sum(map(bool, self.collection.received_masks))
+        return bool(received_pole_count < _MIN_COMPLETE_FRACTION * expected_count)
 
     def _lacks_most_uploads(self) -> bool:
         complete_count = np.count_nonzero(self.collection.find_complete_poles(self.plan))

@@ -9,9 +9,11 @@ from polefuse.planner.modes import PlanMode
 # Queues grow from a CPU share of about 0.75, and a node's failure adds up to 0.2 to the others'.
 # Above this share on any member, plans give up a little accuracy before a frame is at risk.
 _ECONOMY_CPU_SHARE: Final = 0.65
+# This is added to the share in a cheaper mode, so that NORMAL returns only if it would fit.
+_ECONOMY_CPU_SAVING: Final = 0.12
 # This applies to the own worker only, since a returning member is saturated for 2 s.
 _MINIMAL_CPU_SHARE: Final = 0.9
-# A cheaper mode removes its own trigger, so it outlasts the trigger by this many frames.
+# A cheaper mode outlasts its trigger by this many frames.
 _ECONOMY_HOLD_FRAMES: Final = 10 * FRAMES_PER_SECOND
 _MINIMAL_HOLD_FRAMES: Final = 3 * FRAMES_PER_SECOND
 
@@ -93,7 +95,8 @@ class LoadShedder:
         """Record a decision offset_ns after capture, and the own and the highest peer CPU share."""
         self._economy_frame_count -= 1
         self._minimal_frame_count -= 1
-        if max(cpu_share, peer_cpu_share) > _ECONOMY_CPU_SHARE:
+        saving = _ECONOMY_CPU_SAVING if self._economy_frame_count > 0 else 0.0
+        if max(cpu_share, peer_cpu_share) + saving > _ECONOMY_CPU_SHARE:
             self._economy_frame_count = _ECONOMY_HOLD_FRAMES
         is_at_risk = offset_ns > FIRST_TAKEOVER_NS or self._minimal_frame_count > 0
         if cpu_share > _MINIMAL_CPU_SHARE or (self._is_lagging and is_at_risk):
