@@ -1,6 +1,8 @@
 import asyncio
 import contextlib
+import gc
 import socket
+import ssl
 
 import pytest
 import uvloop
@@ -95,6 +97,26 @@ def test_silent_connection_is_replaced(directory):
             return messages[0]
 
     assert uvloop.run(withhold_heartbeats()) == (0, 0, 7, b"again")
+
+
+def test_closed_connections_release_their_buffers_without_the_cyclic_collector(directory):
+    def count_tls_connections():
+        return sum(type(item) is ssl.SSLObject for item in gc.get_objects())
+
+    async def reconnect_repeatedly():
+        async with open_links(directory) as (client, _, _):
+            for _ in range(8):
+                await wait_until(lambda: client.is_connected(SERVER))
+                await wait_until(lambda: client.check_liveness() or not client.is_connected(SERVER))
+            return count_tls_connections()
+
+    gc.disable()
+    try:
+        initial_count = count_tls_connections()
+        # Both ends of one commit link and one bulk link.
+        assert uvloop.run(reconnect_repeatedly()) <= initial_count + 4
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize("certificate", ["other_node", "other_site"])

@@ -76,6 +76,8 @@ class _Connection(asyncio.BufferedProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._links.remove_connection(self)
         self.closed.set()
+        # uvloop keeps get_buffer, so this reference would form a cycle around 600 KiB of buffers.
+        del self.transport
 
     def pause_writing(self) -> None:
         self.is_congested = True
@@ -234,6 +236,7 @@ class PeerLinks:
     def remove_connection(self, connection: _Connection) -> None:
         """Stop tracking a closed connection."""
         self._connections.discard(connection)
+        self._unflushed.discard(connection)
         if (key := connection.key) is not None and self._connections_by_key.get(key) is connection:
             del self._connections_by_key[key]
             if not key.is_bulk:

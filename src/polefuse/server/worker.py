@@ -84,6 +84,8 @@ class _Worker:
         if self._links.local.worker == 0:
             tasks.append(synchronizer.poll_forever())
         gc.freeze()
+        # A full collection waits for a quarter as many new objects as the previous one counted.
+        gc.collect()
         await asyncio.gather(*tasks)
 
     def _apply_configuration(self, configuration: WorkerConfiguration) -> None:
