@@ -127,7 +127,9 @@ def check_final_history(history: History) -> Iterator[Violation]:
     for digest in set().union(*history.final_digests.values()):
         stored[history.parse_key(digest)].add(digest)
     expired_ns = RetentionTimeline(history).compute_upper_bound_ns(history.finished_ns)
-    streaming = {key for key, frame in history.newest_frames.items() if frame >= history.frames[-1]}
+    streaming = {
+        key for key in history.final_replicas if history.newest_frames[key] >= history.frames[-1]
+    }
     running_nodes = defaultdict(list)
     for intersection, node in history.final_digests.keys() | streaming:
         running_nodes[intersection].append(node)

@@ -69,6 +69,7 @@ class History:
         # By (intersection, node): the frames of each connection, and the final reread's digests.
         self.connections: dict[tuple[int, int], list[list[int]]] = defaultdict(list)
         self.final_digests: dict[tuple[int, int], set[str]] = defaultdict(set)
+        self.final_replicas: list[tuple[int, int]] = []
         self.newest_frames: dict[tuple[int, int], int] = defaultdict(int)
         self.sensor_messages: dict[int, list[dict]] = defaultdict(list)
         self.client_events: dict[int, list[tuple]] = defaultdict(list)
@@ -150,6 +151,8 @@ class History:
             self.rereads.append(Reread(time_ns, intersection, *fields, newest_frame))
         elif kind == "sdsm":
             self.sensor_messages[intersection].append(fields[0])
+        elif kind == "history_requested":
+            self.final_replicas.append((intersection, fields[0]))
         elif kind == "history":
             self.final_digests[intersection, fields[0]].add(fields[1])
         elif kind in ("ntcip", "mqtt"):

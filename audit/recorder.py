@@ -203,6 +203,7 @@ class Recorder:
     async def reread_history(self, intersection: int, frames: range, replica: dict) -> None:
         """Read the unexpired part of frames from replica."""
         url = f"{replica['url']}/v1/intersections/{intersection}/history"
+        self.write_event("history_requested", intersection, replica["node"])
         for _ in range(FINAL_REREAD_ATTEMPT_COUNT):
             first_frame = max(frames.start, int((self.compute_oldest_retained_s() + 1) * 10))
             query = {"first_frame": first_frame, "last_frame": frames[-1]}

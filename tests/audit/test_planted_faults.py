@@ -72,6 +72,7 @@ class Recording:
             upload = {"wire_bytes": 120, "is_hello": False, "sent_ns": capture_ns}
             self.traffic.grants[0, frame] = [row | grant, row | grant]
             self.traffic.uploads[0, frame] = [row | upload]
+        add_event("history_requested", FRAMES.stop * FRAME_NS, 0, 0)
         add_event("finished", FRAMES.stop * FRAME_NS)
 
     def find_violated_checks(self):
@@ -262,6 +263,13 @@ def test_added_intersection_may_abstain_before_its_first_frame_but_not_be_late()
     recording.history.add_event("added", 0, 0, KEY[1] + 1)
     recording.edit_outcome({"abstain_reason": "failover", "latency_ns": LATE_NS - CAPTURE_NS})
     assert recording.find_violated_checks() == {"P1 latency in sector"}
+
+
+def test_retiring_replica_streams_but_needs_no_final_reread():
+    recording = Recording()
+    recording.stream_without_final_reread()
+    recording.history.final_replicas.clear()
+    assert recording.find_violated_checks() == set()
 
 
 def test_occupied_zone_without_a_call_is_reported():
