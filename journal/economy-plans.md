@@ -62,6 +62,11 @@ Nearly all of the loss is hazard AP, since a pole does not know which objects ar
 `compact` the ranking drops a third of the remaining tokens for 0.2 points (12 seeds); one rule for both
 bundles was worth that.
 
+**Pacing.** On VMs the first version abstained 20 times as often as the greedy, half of it in delay spikes.
+The pole that sends first was the same at every intersection, so every other frame had no early upload and
+the rest had a queue of 25. Splitting them between even and odd frames cut abstains with `dense` from 0.010%
+to 0.001%, and from 0.070% to 0.019% on the `stragglers` radio (12 seeds).
+
 ## Result
 
 CPU times are from two runs each of `benchmarks/server_stages.py` on a busy host, with the mode forced.
@@ -77,7 +82,8 @@ The greedy in them still had the price per upload that is listed below.
 
 `ECONOMY` brings `dense` to the cost of `compact`. It saves 24% and 17%, against an aim of 30%: what
 remains is mostly the event loop, the register, the disk and publishing, which no plan changes. The loss
-varies by seed. In these real runs of 10 s, `compact` lost 1.9 points.
+varies by seed. In these real runs of 10 s, `compact` lost 1.9 points. In one virtual run,
+herds cost `ECONOMY` a further 1.5 points with `dense` and 0.3 with `compact`.
 
 ## Not kept
 

@@ -64,6 +64,14 @@ def test_economy_mode_keeps_choosing_tokens_if_the_budget_binds_hard():
     assert sector.plan_next_frame(5000, PlanMode.MINIMAL).is_repeatable.all()
 
 
+def test_each_frame_starts_with_uploads_of_half_the_intersections():
+    sector = StaticSector(24, "dense")
+    plan = sector.plan_next_frame(240_000, PlanMode.ECONOMY)
+    is_early = plan.send_offsets_ns < np.sort(plan.send_offsets_ns)[24]
+    assert (sector.sum_by_intersection(is_early) == 1).all()
+    assert ((tabulate_uploads(plan) & is_early).sum(axis=1) == 12).all()
+
+
 def test_scarce_probes_reach_silent_poles_in_turn():
     sector = StaticSector(25)
     for row in range(25):

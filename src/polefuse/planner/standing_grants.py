@@ -161,7 +161,8 @@ class StandingGrants:
         # A typical pole fills about half of its grant, or of its first datagram. Send times
         # ignore repeats and missing poles, so that one pole's change leaves other rows equal.
         expected_bytes = np.full(len(rows), min(byte_limit, MAX_DATAGRAM_WIRE_BYTES) // 2)
-        order = np.arange(len(rows))
+        # Half of the intersections get their early upload in even frames, and half in odd ones.
+        order = (~self._skip_masks >> rows % 2 & 1).argsort(kind="stable")
         pace_uploads(plan.send_offsets_ns, order, rows, expected_bytes, self._link_bytes, 0)
         add_repeats(plan, np.flatnonzero(self._copy_counts > 1), budget_bytes)
         return plan
