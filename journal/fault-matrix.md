@@ -105,3 +105,7 @@ instead of 0.4, which was not measured alone. The subscriber still has 1 s to ca
 
 Running world, poles and radio at 5 more niceness cut the nodes' run-queue time during the burst by about a
 fifth, but doubled that of the poles, whose lag reached 45 ms. It was not kept.
+
+A sample of 20 real cases at half size then passed except for three consecutive site changes. All
+load processes lagged throughout those runs, by 46 to 99 ms at p99, on a machine that was shared with other work.
+With a pole lag of 11 to 13 ms, the same three passed.
