@@ -36,6 +36,11 @@ The share is that of the worker's cores, because the tunnel and steal time delay
 worker's own work does. In `test_history_copy.py`, with 35 ms of CPU per MiB and reports that are 1 s old, the
 total stays under the 65% at which plans become economical. A slow link or disk uses no CPU, so a message is also charged 1.5 times its duration.
 
+On the VMs, `replace-node` then took over 38 s instead of 19. The new node was 72% busy, so the copy stayed
+at its lowest rate. The first guess was that it already owned sectors. It owned none: 35 points were steal
+time, and each worker used 21%. A higher lowest rate would also have applied to a returning primary, which
+has no margin. Instead, a worker with only standbys, for which no frame waits, may be up to 85% busy.
+
 Small messages alone would have multiplied the fsyncs, so several are written together.
 
 ## Idle servers

@@ -57,19 +57,28 @@ def test_copy_does_not_saturate_a_slow_link():
     assert rates[4:] == pytest.approx([2] * 8, rel=0.1)
 
 
-@pytest.mark.parametrize(("busy_nodes", "is_slow"), [((), False), ((0,), True), ((2,), True)])
-def test_busy_source_or_receiver_slows_a_rebuild_but_not_reads(busy_nodes, is_slow):
-    fault = build_fault(60, 1, FaultKind.CRASH, 2, disk=DiskState.EMPTY)
+@pytest.mark.parametrize(
+    ("receiver", "cpu_shares", "is_slow"),
+    [
+        (0, {}, False),
+        (0, {1: 0.6}, True),
+        (0, {0: 0.6}, True),
+        (2, {2: 0.6}, False),
+        (2, {2: 0.9}, True),
+    ],
+)
+def test_busy_source_or_receiver_slows_a_rebuild_but_not_reads(receiver, cpu_shares, is_slow):
+    fault = build_fault(60, 1, FaultKind.CRASH, receiver, disk=DiskState.EMPTY)
     cluster = Cluster(Schedule(1, (fault,), outcome_bytes=FRAME_BYTES))
     cluster.environment.run_until(61 * SECOND_NS)
-    for node in busy_nodes:
-        cluster.processes[node].worker_load.cpu_share = 0.8
+    for node, cpu_share in cpu_shares.items():
+        cluster.processes[node].worker_load.cpu_share = cpu_share
     cluster.environment.run_until(65 * SECOND_NS)
-    missing_frame_count = cluster.processes[2].get_status().missing_frame_count
+    missing_frame_count = cluster.processes[receiver].get_status().missing_frame_count
     assert missing_frame_count > 300 if is_slow else missing_frame_count == 0
     answers = []
     for frame in range(FIRST_FRAME + 20, FIRST_FRAME + 600):
-        cluster.processes[2].read_frames(frame, 1, answers.append)
+        cluster.processes[receiver].read_frames(frame, 1, answers.append)
     cluster.environment.run_until(65 * SECOND_NS + 100 * MILLISECOND_NS)
     assert [answer.status for answer in answers] == [ReadStatus.FOUND] * 580
     assert find_violations(cluster.run_schedule()) == {}

@@ -161,6 +161,8 @@ def test_stalled_move_blocks_neither_a_budget_cut_nor_replacing_the_dead_node(tm
         wait_until(
             lambda: cluster.fetch_status("n1")["sectors"][0]["state"]["budget_bytes"] == 50_000
         )
+        stalled = cluster.run_command("site", "replace-node", "n1", "n4", expected_status=1)
+        assert "node n3 is down" in stalled.stderr
         cluster.run_command("site", "replace-node", "n3", "n4", "--destroyed")
         assert (cluster.site.sectors[0].node_ids, cluster.site.sectors[0].retiring) == (
             (1, 2, 4),

@@ -74,7 +74,8 @@ class HistoryCopier:
         """Charge the latest message, whose write, if it started one, is complete."""
         group, message = self._group, self._message
         self._is_writing = False
-        cpu_share = max(group.worker_load.cpu_share, message.cpu_share)
+        receiver_share = group.worker_load.compute_receiver_share(group.now.monotonic_ns)
+        cpu_share = max(receiver_share, message.cpu_share)
         self.deadline_ns = group.worker_load.copy_budget.charge_message(
             message.start_ns, group.now.monotonic_ns, self._message_bytes, cpu_share
         )

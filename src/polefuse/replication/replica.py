@@ -286,6 +286,8 @@ class Replica:
         interval_ns = HEARTBEAT_INTERVAL_NS if has_fence else STARTUP_HEARTBEAT_INTERVAL_NS
         self._early_tick_ns = group.now.monotonic_ns + interval_ns
         self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
+        if group.node in (self.owner_node, group.target.members[0]):
+            group.worker_load.primary_ns = group.now.monotonic_ns
         learner.advance_expiry()
         learner.delete_expired_history()
         learner.flush_history(self._fence.frame)

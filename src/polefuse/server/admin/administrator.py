@@ -22,6 +22,8 @@ _MIN_MEASUREMENT_S: Final = 2.0
 _REPORT_INTERVAL_S: Final = 5.0
 # Copying history may take hours, so the timeout applies to the time without any progress.
 _STALL_TIMEOUT_S: Final = 120.0
+# Long enough for a node's restart.
+_UNREACHABLE_TIMEOUT_S: Final = 10.0
 
 
 class _ClusterView:
@@ -195,7 +197,7 @@ class Administrator:
 
     def _wait_for_sectors(self, sectors: list[Sector]) -> None:
         previous_pending: list[str] = []
-        progress_s = report_s = time.monotonic()
+        progress_s = reachable_s = report_s = time.monotonic()
         while sectors:
             view = self._fetch_view(self.site)
             pending = [
@@ -204,6 +206,14 @@ class Administrator:
             if not pending:
                 return
             now_s = time.monotonic()
+            member_ids = {node for sector in sectors for node in sector.node_ids}
+            if not (down_ids := member_ids - view.reachable_ids):
+                reachable_s = now_s
+            elif now_s - reachable_s > _UNREACHABLE_TIMEOUT_S:
+                raise ClusterError(
+                    f"node {self.site.get_node(min(down_ids)).name} is down; start it and repeat "
+                    "the command, or pass --destroyed to remove-node or replace-node"
+                )
             if pending != previous_pending:
                 previous_pending, progress_s = pending, now_s
             if now_s - progress_s > _STALL_TIMEOUT_S:
