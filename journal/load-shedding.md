@@ -118,14 +118,14 @@ plan modes of the sections above.
 | One rule | 57 / 43 / 0 | 28 / 71 / 1 | 10 / 77 / 13 | 0 / 0 / 100 | 36 / 63 / 1 |
 | And no hedged vote or extra heartbeats while congested | 67 / 31 / 2 | 42 / 58 / 0 | 27 / 72 / 1 | 11 / 77 / 12 | 40 / 59 / 1 |
 | Old, with standing grants | 42 / 52 / 6 | 19 / 73 / 9 | 8 / 82 / 10 | 2 / 58 / 41 | 23 / 69 / 8 |
-| Final | 71 / 27 / 2 | 31 / 69 / 0 | 19 / 78 / 3 | 7 / 82 / 11 | 31 / 69 / 0 |
+| With the reserve below, and a limit of 180 ms | 71 / 27 / 2 | 31 / 69 / 0 | 19 / 78 / 3 | 7 / 82 / 11 | 31 / 69 / 0 |
 
 The collapse had a cause outside the shedder. Every late proposal was past the hedge time, so it asked
 all three members and cost a third fsync, and it also sent two heartbeats to offer the sector.
 
 | Also tried | Result |
 |---|---|
-| Skip from the first late frame, and fuse only until 150 ms (rows 2 and 3) | Best in a lasting overload, but a worker that cheaper plans would have relieved kept skipping. The first three late frames now only use up a reserve, and the limit is 180 ms. |
+| Skip from the first late frame, and fuse only until 150 ms (rows 2 and 3) | Best in a lasting overload, but a worker that cheaper plans would have relieved kept skipping. The first three late frames now only use up a reserve, and the limit is 170 ms. |
 | Cut in proportion to the lateness | No gain, and it used up the reserve too fast |
 | Abstain whenever batches are 40 ms late | Up to 4 points fewer results |
 | Keep planning grants from frames that were too late | 0 to 5 points fewer results |

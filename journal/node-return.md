@@ -37,7 +37,6 @@ Vote writes took about 1 ms, and no garbage collection appeared among the long d
 |---|---|
 | A member gets a sector back 3 to 5 s after it follows the live frames again, depending on the phase | Cause 1 |
 | `ECONOMY` plans from a CPU share of 0.65 on any member | Cause 4; see [load-shedding.md](load-shedding.md#shedding-early) |
-| Each iteration runs all short timers, and then fuses the oldest frame that is due | Cause 3 |
 | The second and third takeover from one owner do not first drain the input | Cause 3 |
 
 Runs of one group used the same VMs, seed and faults, one after the other. Each row is a single run, and
@@ -62,7 +61,7 @@ sequences published a frame without tokens although some replica had them.
 
 | Sequence | Change |
 |---|---|
-| An owner that could send but not receive proposed an empty frame at 120 ms. | With no relay and under a quarter of its own uploads, it waits until 172 ms. |
+| An owner that could send but not receive proposed an empty frame at 120 ms. | With no relay and under a quarter of its own uploads, it waits until 212 ms. A slow standby can miss the first limit, 172 ms. |
 | A primary that restarted with an empty disk within 150 ms raced the standby, without the plan. | A replica that missed the plan waits 60 ms longer. |
 | Just after the third member returned, uploads still went to the owner alone, and a standby took over from the slow owner. | Such a frame is left to a running owner until 300 ms. |
 | An owner that had lost one link took all uploads, and then died. | That routing needs the remaining peer to miss the third member too. |
@@ -73,6 +72,16 @@ that is not proven. An owner that is the only receiver still closes at 120 ms du
 
 ## What failed
 
+- **Fusing the oldest frame first.** Each loop iteration ran all short timers, and then the due fusion with the
+  earliest capture. It was in use for the last two rows above, but never compared alone on the VMs. In the
+  [queueing model](load-shedding.md#one-rule-for-skipping), the slowest frame of six kills was 194 to 230 ms
+  against 207 to 244, and near saturation 260 to 364 against 239 to 353. In an overload, 9 to 29% of
+  outcomes were late instead of 1 to 13%, and over 40% until we saw that batches, which now overtook the
+  fusions, no longer showed the backlog to the shedder. It was removed. Giving standbys' timers a head
+  start of 30 instead of 5 ms gained nothing either.
+- **Holding `ECONOMY` for 10 s after any sample above the limit.** On 8-core servers that were half busy it
+  appeared never to end, which cost 0.85 points. The share is now averaged over 2 s, and counts the event
+  loop's thread instead of the whole process.
 - **The first test for an isolated owner counted complete poles.** A `dense` upload is split between both
   receivers, so a dead standby made the owner wait until 172 ms, and one frame took 250. It now counts
   the poles from which any datagram came.
@@ -82,6 +91,10 @@ that is not proven. An owner that is the only receiver still closes at 120 ms du
   also lower. Pinning stays.
 
 ## Not tried
+
+At 250 intersections, a second node paused 3.5 s after the first had rejoined, and 125 results were late.
+The first was still over 80% busy, and had just got two sectors back. A warm-up that lasts until the CPU share
+falls might help, but it could also keep the sectors away from a primary that is merely the slowest node.
 
 The second and third frame of a dead owner could be taken over at 125 ms. Acceptors would have to promise
 earlier, and with three receivers the standbys would not have exchanged their uploads. A standby could also

@@ -25,28 +25,31 @@ def test_pause_sheds_nothing():
         assert shedder.plan_mode == PlanMode.NORMAL
 
 
-def test_cheaper_modes_outlast_a_high_cpu_share():
-    shedder, modes = LoadShedder(), []
-    for cpu_share in [0.6, 0.7, 0.95] + [0.5] * 100:
-        assert run_frame(shedder, 0, 90, cpu_share) == (True, True)
-        modes.append(shedder.plan_mode)
-    normal, economy, minimal = PlanMode
-    assert modes == [normal, economy] + [minimal] * 30 + [economy] * 70 + [normal]
-
-
-def test_economy_continues_while_the_normal_mode_would_not_fit():
+@pytest.mark.parametrize(
+    ("cpu_shares", "expected_mode"),
+    [
+        ([0.62] * 200, PlanMode.NORMAL),
+        ([0.5] * 100 + [0.85] * 5, PlanMode.NORMAL),
+        ([0.55] * 100 + [0.8] * 12, PlanMode.ECONOMY),
+        ([0.7] * 100 + [0.58] * 200, PlanMode.ECONOMY),
+        ([0.7] * 100 + ([0.45] * 15 + [0.6] * 5) * 3, PlanMode.NORMAL),
+        ([0.95] + [0.5] * 29, PlanMode.MINIMAL),
+        ([0.95] + [0.5] * 30, PlanMode.NORMAL),
+    ],
+)
+def test_plan_mode_follows_the_cpu_share(cpu_shares, expected_mode):
     shedder = LoadShedder()
-    for cpu_share in [0.7] + [0.58] * 200:
-        run_frame(shedder, 0, 90, cpu_share)
-    assert shedder.plan_mode == PlanMode.ECONOMY
+    for cpu_share in cpu_shares:
+        assert run_frame(shedder, 0, 90, cpu_share) == (True, True)
+    assert shedder.plan_mode == expected_mode
 
 
 def test_busy_standby_makes_the_owner_grant_less():
     granted_bytes = []
-    for cpu_share in (0.5, 0.7):
+    for cpu_share in (0.5, 0.85):
         cluster = start_cluster(bundle="dense")
         cluster.worker_loads[cluster.settings.members[1]].cpu_share = cpu_share
-        assert not any(item.abstain_reasons.any() for item in cluster.run_frames(30))
+        assert not any(item.abstain_reasons.any() for item in cluster.run_frames(60))
         counters = cluster.get_status().counters
         assert (counters.economy_frame_count > 20) == (cpu_share > 0.65)
         granted_bytes.append(counters.granted_bytes)

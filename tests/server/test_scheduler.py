@@ -10,22 +10,14 @@ from polefuse.server.scheduler import Scheduler
 
 
 class RecordingReplica:
-    def __init__(self, worker, name):
-        self.worker, self.name = worker, name
-        self.deadline_ns = self.capture_ns = NEVER_NS
+    def __init__(self, worker, name, is_owner):
+        self.worker, self.name, self.is_owner = worker, name, is_owner
+        self.deadline_ns = NEVER_NS
 
     def handle_timer(self):
         self.worker.events.append(self.name if time.monotonic_ns() >= self.deadline_ns else "early")
         self.worker.scheduler.unapplied[self] = None
-        if self.capture_ns == NEVER_NS:
-            self.deadline_ns = NEVER_NS
-
-    def get_due_capture_ns(self, _now_ns):
-        return self.capture_ns
-
-    def close_frame(self):
-        self.worker.events.append(f"{self.name} fusion")
-        self.deadline_ns = self.capture_ns = NEVER_NS
+        self.deadline_ns = NEVER_NS
 
     def apply_effects(self):
         self.worker.events.append(f"{self.name} effects")
@@ -34,8 +26,8 @@ class RecordingReplica:
 class RecordingWorker:
     def __init__(self):
         self.events, self.check_count = [], 0
-        self.owner = RecordingReplica(self, "owner")
-        self.standby = RecordingReplica(self, "standby")
+        self.owner = RecordingReplica(self, "owner", is_owner=True)
+        self.standby = RecordingReplica(self, "standby", is_owner=False)
         self.scheduler = Scheduler({0: self.owner, 1: self.standby}, lambda: None, self.count_check)
 
     def count_check(self):
@@ -56,21 +48,19 @@ def record_events(prepare_inputs, is_finished):
     return uvloop.run(run_worker())
 
 
-def test_relay_leaves_before_a_fusion_with_an_earlier_deadline():
+def test_standby_finishes_before_an_owner_with_an_earlier_deadline():
     def set_deadlines(worker):
-        worker.owner.deadline_ns, worker.owner.capture_ns, worker.standby.deadline_ns = 1, 0, 2
+        worker.owner.deadline_ns, worker.standby.deadline_ns = 1, 2
 
-    events = record_events(set_deadlines, lambda worker: len(worker.events) >= 5)
-    assert events[-2:] == ["standby effects", "owner fusion"]
+    events = record_events(set_deadlines, lambda worker: len(worker.events) >= 4)
+    assert events == ["standby", "standby effects", "owner", "owner effects"]
 
 
-def test_takeover_of_an_older_frame_precedes_an_overdue_owner():
+def test_long_overdue_owner_precedes_a_standby():
     def set_deadlines(worker):
         worker.owner.deadline_ns, worker.standby.deadline_ns = 1, 20 * MILLISECOND_NS
-        worker.owner.capture_ns, worker.standby.capture_ns = 1, 0
 
-    events = record_events(set_deadlines, lambda worker: "owner fusion" in worker.events)
-    assert [event for event in events if "fusion" in event] == ["standby fusion", "owner fusion"]
+    assert record_events(set_deadlines, lambda worker: worker.events)[0] == "owner"
 
 
 def test_timer_follows_a_deadline_that_moves_later():

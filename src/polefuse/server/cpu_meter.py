@@ -14,19 +14,19 @@ class CpuMeter:
         self._times_s = _read_times_s()
 
     def measure_share(self) -> float:
-        """Return the process's or, if higher, its cores' busy share since the previous call."""
+        """Return the thread's or, if higher, its cores' busy share since the previous call."""
         previous, self._times_s = self._times_s, _read_times_s()
-        process_s, wall_s, busy_s, total_s = (
+        thread_s, wall_s, busy_s, total_s = (
             new - old for new, old in zip(self._times_s, previous, strict=True)
         )
-        return max(process_s / wall_s, busy_s / total_s if total_s > 0 else 0.0)
+        return max(thread_s / wall_s, busy_s / total_s if total_s > 0 else 0.0)
 
 
 def _read_times_s() -> tuple[float, float, float, float]:
-    """Return the process's CPU time, the monotonic time, and its cores' busy and total times."""
+    """Return the thread's CPU time, the monotonic time, and its cores' busy and total times."""
     cores = psutil.cpu_times(percpu=True)
     if sys.platform == "linux":
         cores = [cores[index] for index in os.sched_getaffinity(0) if index < len(cores)]
     total_s = sum(map(sum, cores))
     spare_s = sum(core.idle + core.nice + getattr(core, "iowait", 0.0) for core in cores)
-    return time.process_time(), time.monotonic(), total_s - spare_s, total_s
+    return time.thread_time(), time.monotonic(), total_s - spare_s, total_s

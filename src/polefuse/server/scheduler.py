@@ -6,12 +6,15 @@ from collections.abc import Callable, Mapping
 from typing import Final, Protocol
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
-from polefuse.replication.limits import NEVER_NS
 from polefuse.server.logs import abort_worker
 
 CHECK_INTERVAL_NS: Final = 250 * MILLISECOND_NS
 # Periodic checks wait this long for a replica's timer, whose wake-up they then share.
 _CHECK_SLACK_NS: Final = FRAME_PERIOD_NS
+# Once timers have run this long, their messages are sent and the sockets are read.
+_MAX_TIMER_RUN_NS: Final = 3 * MILLISECOND_NS // 2
+# A standby's timer precedes an owner's that is up to this much older. More could starve owners.
+_STANDBY_PRIORITY_NS: Final = 5 * MILLISECOND_NS
 
 
 class ScheduledReplica(Protocol):
@@ -19,17 +22,19 @@ class ScheduledReplica(Protocol):
 
     deadline_ns: int  # monotonic
 
+    @property
+    def is_owner(self) -> bool:
+        """Whether handle_timer is likely to fuse a frame."""
+
     def handle_timer(self) -> None:
-        """Do the short work that is due, and queue the resulting peer messages."""
-
-    def get_due_capture_ns(self, now_ns: int) -> int:
-        """Return the capture time of the frame that is due to close at now_ns, or NEVER_NS."""
-
-    def close_frame(self) -> None:
-        """Fuse that frame, which takes milliseconds."""
+        """Do the work that is due, and queue the resulting peer messages."""
 
     def apply_effects(self) -> None:
         """Carry out the other effects of the inputs since the previous call."""
+
+
+def _compute_timer_order(replica: ScheduledReplica) -> int:
+    return replica.deadline_ns + replica.is_owner * _STANDBY_PRIORITY_NS
 
 
 class Scheduler:
@@ -91,18 +96,18 @@ class Scheduler:
             self._run_timers()
 
     def _run_timers(self) -> None:
-        """Do all short work, which peers wait for, and then close the oldest frame that is due."""
+        """Run due timers for _MAX_TIMER_RUN_NS; standbys first, as owners await their relays."""
         self._is_run_queued = False
         now_ns = time.monotonic_ns()
         due = [replica for replica in self._replicas if replica.deadline_ns <= now_ns]
-        oldest, oldest_capture_ns = None, NEVER_NS
+        if len(due) > 1:
+            due.sort(key=_compute_timer_order)
         for replica in due:
+            if self.unapplied and replica.is_owner:
+                self._apply_effects()
             replica.handle_timer()
-            if (capture_ns := replica.get_due_capture_ns(time.monotonic_ns())) < oldest_capture_ns:
-                oldest, oldest_capture_ns = replica, capture_ns
-        if oldest is not None:
-            self._apply_effects()
-            oldest.close_frame()
+            if time.monotonic_ns() - now_ns > _MAX_TIMER_RUN_NS:
+                break
         is_check_due = now_ns >= self._check_ns
         if is_check_due:
             # A pause of this process counts as one interval.

@@ -97,18 +97,14 @@ class SectorDriver:
         self._run_step(self._replica.handle_timer)
         self._scheduler.finish_inputs()
 
+    @property
+    def is_owner(self) -> bool:
+        return self._replica.owner_node == self._links.local.node
+
     def handle_timer(self) -> None:
-        """Read the poles' datagrams, and do the work that is due except close_frame."""
+        """Read the poles' datagrams, and do the work that is due."""
         self._disk.deliver_completions()
         self._run_step(self._poll_inputs)
-
-    def get_due_capture_ns(self, now_ns: int) -> int:
-        """Return the capture time of the frame that is due to close at now_ns, or NEVER_NS."""
-        return self._replica.get_due_capture_ns(now_ns)
-
-    def close_frame(self) -> None:
-        """Fuse and propose the frame that is due, or keep it open. Call it after handle_timer."""
-        self._run_step(self._replica.handle_timer)
 
     def receive_message(self, node: int, worker: int, payload: bytes) -> None:
         """Process a message from the replica on node. Scheduler.finish_inputs must follow."""
@@ -164,7 +160,7 @@ class SectorDriver:
         self._poll_ns = now.monotonic_ns + self._poll_interval_ns
         self._replica.receive_datagrams(self._pole_socket.receive_datagrams())
         if self._replica.get_deadline_ns() <= now.monotonic_ns:
-            self._replica.handle_timer(now, can_close=False)
+            self._replica.handle_timer(now)
 
     def _run_step(self, handle_input: Callable[..., None], *arguments: object) -> None:
         """Call handle_input(now, *arguments), queue its messages and keep its other effects."""

@@ -22,9 +22,11 @@ _RELAY_TIMEOUT_NS: Final = 15 * MILLISECOND_NS
 # its slots and evidence ages continue. Results are streamed in order, so waiting costs little.
 _PREDECESSOR_TIMEOUT_NS: Final = 120 * MILLISECOND_NS
 _LATEST_OFFSET_NS: Final = get_newest_batch_ns(LATEST_CLOSE_NS - RELAY_DELAY_NS, phase_ns=0)
-# An owner that gets neither uploads nor relays may be unable to receive. It waits until the first
-# standby has started its takeover, which would otherwise complete a proposal without tokens.
-_LATEST_ISOLATED_OFFSET_NS: Final = get_newest_batch_ns(SECOND_TAKEOVER_NS, phase_ns=0)
+# An owner that gets neither uploads nor relays may be unable to receive. It waits until even a
+# slow standby has taken over, which would otherwise complete a proposal without tokens.
+_LATEST_ISOLATED_OFFSET_NS: Final = (
+    get_newest_batch_ns(SECOND_TAKEOVER_NS, phase_ns=0) + 2 * BATCH_INTERVAL_NS
+)
 _MIN_COMPLETE_FRACTION: Final = 0.25
 assert _RELAY_TIMEOUT_NS < BATCH_INTERVAL_NS
 assert _PREDECESSOR_TIMEOUT_NS <= LATEST_CLOSE_NS

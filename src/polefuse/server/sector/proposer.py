@@ -54,11 +54,6 @@ class FrameProposer:
             self._settings.clear()
         self._target = settings
 
-    @property
-    def oldest_requested_frame(self) -> int:
-        """The frame that closes at deadline_ns, unless that is NEVER_NS."""
-        return min(self._is_takeover)
-
     def get_settings(self, frame: int) -> SectorSettings:
         """Return the settings of the epoch of frame, or the newest used if it is unknown."""
         epoch = self._replica.get_epoch(frame)
@@ -110,7 +105,7 @@ class FrameProposer:
         return requests
 
     def _get_close_timer(self) -> CloseTimer:
-        frame = self.oldest_requested_frame
+        frame = min(self._is_takeover)
         if self._close_timer is None or self._close_timer.collection.frame != frame:
             collection = self._prepare_frame(frame)
             plan = self._plans.restore_plan(collection, self.pipeline.layout.pole_count)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage
-from polefuse.replication.limits import MAX_FRAME, NEVER_NS
+from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
@@ -90,10 +90,10 @@ class SectorReplica:
         self._replica.complete_storage(now, completion)
         self._collect_effects(now)
 
-    def handle_timer(self, now: Instant, can_close: bool = True) -> None:
+    def handle_timer(self, now: Instant) -> None:
         """Do the work that is due. Pass in the datagrams that have arrived first.
 
-        With can_close, it fuses at most one frame, so that no commit or result waits for more.
+        Frames are fused only here, one per call, so that no commit or result waits for fusion.
         """
         time_ns = now.monotonic_ns + self.clock_offset_ns
         if now.monotonic_ns >= self._batch_deadline_ns:
@@ -109,7 +109,7 @@ class SectorReplica:
         if now.monotonic_ns >= self._replica.get_deadline_ns():
             self._replica.handle_timer(now)
             self._collect_effects(now)
-        elif can_close and time_ns >= self._proposer.deadline_ns:
+        elif time_ns >= self._proposer.deadline_ns:
             self._send_relays(self._proposer.handle_deadline(now, time_ns))
             self._schedule_batch(time_ns)
             self._collect_effects(now)
@@ -150,12 +150,6 @@ class SectorReplica:
             self._batch_deadline_ns,
             group_deadline_ns - self.clock_offset_ns,
         )
-
-    def get_due_capture_ns(self, monotonic_ns: int) -> int:
-        """Return the capture time of the frame that is due to close by then, or NEVER_NS."""
-        if monotonic_ns + self.clock_offset_ns < self._proposer.deadline_ns:
-            return NEVER_NS
-        return self._settings.layout.get_capture_ns(self._proposer.oldest_requested_frame)
 
     @property
     def clock_offset_ns(self) -> int:

@@ -9,12 +9,13 @@ from polefuse.planner.modes import PlanMode
 # Queues grow from a CPU share of about 0.75, and a node's failure adds up to 0.2 to the others'.
 # Above this share on any member, plans give up a little accuracy before a frame is at risk.
 _ECONOMY_CPU_SHARE: Final = 0.65
+# The weight of each frame in the moving average of that share, which therefore spans 2 s.
+_CPU_SMOOTHING: Final = 0.05
 # This is added to the share in a cheaper mode, so that NORMAL returns only if it would fit.
 _ECONOMY_CPU_SAVING: Final = 0.12
 # This applies to the own worker only, since a returning member is saturated for 2 s.
 _MINIMAL_CPU_SHARE: Final = 0.9
-# A cheaper mode outlasts its trigger by this many frames.
-_ECONOMY_HOLD_FRAMES: Final = 10 * FRAMES_PER_SECOND
+# MINIMAL outlasts its trigger by this many frames.
 _MINIMAL_HOLD_FRAMES: Final = 3 * FRAMES_PER_SECOND
 
 # A worker lags while _LAGGING_BATCH_COUNT of its newest _BATCH_WINDOW batches started _LAG_NS late.
@@ -28,7 +29,7 @@ _MAX_BACKLOG_NS: Final = 30 * MILLISECOND_NS
 # A frame whose fusion would start after this offset from capture is an abstain.
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 # The same on a lagging worker once a frame was too late, since the commit queues too.
-_LATEST_OVERLOADED_FUSION_NS: Final = 180 * MILLISECOND_NS
+_LATEST_OVERLOADED_FUSION_NS: Final = 170 * MILLISECOND_NS
 
 # Each late frame multiplies the capacity by this. The part above 1 is a reserve, which
 # lets the cheapest plans take effect before frames are skipped.
@@ -49,7 +50,8 @@ class LoadShedder:
         self._increase = 0.0
         self._lags_ns = deque([0] * _BATCH_WINDOW, _BATCH_WINDOW)
         self._is_lagging = self._has_backlog = False
-        self._economy_frame_count = self._minimal_frame_count = 0
+        self._is_economy, self._mean_cpu_share = False, 0.0
+        self._minimal_frame_count = 0
         self._frame_credit = 0.0
 
     @property
@@ -57,7 +59,7 @@ class LoadShedder:
         """The mode in which an admitted frame is planned."""
         if self.is_skipping or self._minimal_frame_count > 0:
             return PlanMode.MINIMAL
-        return PlanMode.ECONOMY if self._economy_frame_count > 0 else PlanMode.NORMAL
+        return PlanMode.ECONOMY if self._is_economy else PlanMode.NORMAL
 
     @property
     def is_shedding(self) -> bool:
@@ -93,11 +95,12 @@ class LoadShedder:
 
     def observe_decision(self, offset_ns: int, cpu_share: float, peer_cpu_share: float) -> None:
         """Record a decision offset_ns after capture, and the own and the highest peer CPU share."""
-        self._economy_frame_count -= 1
         self._minimal_frame_count -= 1
-        saving = _ECONOMY_CPU_SAVING if self._economy_frame_count > 0 else 0.0
-        if max(cpu_share, peer_cpu_share) + saving > _ECONOMY_CPU_SHARE:
-            self._economy_frame_count = _ECONOMY_HOLD_FRAMES
+        self._mean_cpu_share += _CPU_SMOOTHING * (
+            max(cpu_share, peer_cpu_share) - self._mean_cpu_share
+        )
+        saving = _ECONOMY_CPU_SAVING if self._is_economy else 0.0
+        self._is_economy = self._mean_cpu_share + saving > _ECONOMY_CPU_SHARE
         is_at_risk = offset_ns > FIRST_TAKEOVER_NS or self._minimal_frame_count > 0
         if cpu_share > _MINIMAL_CPU_SHARE or (self._is_lagging and is_at_risk):
             self._minimal_frame_count = _MINIMAL_HOLD_FRAMES
