@@ -93,6 +93,16 @@ cache. The effect on latency could not be separated from the host's. A probe of 
 | Scanned | 4.4% | 9.9, 78.7 ms | 56.5 ms | 25 |
 | Scanned, two earlier runs | Not recorded | 4.0, 21.0 and 6.9, 46.4 ms | | 0 |
 
+A later trace divided a reread's time inside the server, in a run with a client-side p99 of 10.7 ms:
+
+| ms | Receipt to handler | To the read thread | Disk | Back to the handler | Rendering |
+|---|---|---|---|---|---|
+| Median | 0.41 | 0.24 | 0.41 | 0.22 | 0.27 |
+| Mean of the slowest 2% | 2.4 | 0.9 | 2.0 | 3.2 | 0.7 |
+
+No stage dominates. The tail is the wait for frame work at each pass through the event loop, which is the
+intended priority. One redundant pass through the throttle was removed; its gain was not measured alone.
+
 ## Memory
 
 Resident memory had risen in steps during overloads, so the soak now pauses one or two nodes every
@@ -105,8 +115,7 @@ which keeps room for two. The steps are high-water marks, so nothing was changed
 Concluding that memory was flat was wrong: that soak had one sector. With four replicas per worker,
 resident memory still rose by 0.2 MiB a minute at the end of an hour. Over 15 minutes of an
 instrumented run it rose by 5.6 MiB, the heap by 4.7 and allocated bytes by 1.1; Python's block count
-stopped rising after five minutes. So most of it is fragmentation, and a small leak is not excluded.
-A periodic `malloc_trim` and fewer arenas for the 20 threads are untried.
+stopped rising after five minutes. [A later entry](worker-memory.md) has the causes.
 
 ## Overload
 

@@ -1,0 +1,71 @@
+# A worker's resident memory
+
+## Problem
+
+In `benchmarks/soak.py`, a worker with four replicas grew from 200 to 219 MiB in an hour, and still by
+0.2 MiB a minute at the end. Four fifths of that was free space in the heap.
+
+## Method
+
+Each of the three nodes of one soak (100 intersections, one worker per node) ran a different variant.
+Every minute a thread logged `mallinfo2` and each arena's size, and every three minutes the bytes
+reachable from each attribute of the replicas. A script walked the heap's chunks through
+`/proc/PID/mem`, and attributed the small ones to NumPy's cache or malloc's thread caches. The walk
+found in seconds what the curves needed half an hour to show.
+
+## Causes
+
+1. **Every TLS read allocated 256 KiB**, in uvloop, and shrank it to the bytes received. Any small
+   block that was then placed in the remainder, and stayed, made it too small for the next read. The heap
+   had six or seven holes of 254 or 255 KiB. With one arena it grew by 0.35 MiB a minute for 48 minutes.
+2. **Caches pin small blocks.** NumPy keeps seven freed blocks of every size below 1,024 bytes, and
+   malloc seven of 64 sizes per thread. They reached 1.1 and 1.2 MiB in 48 minutes, which was the
+   suspected small leak. Their limits are 3.5 MiB, and 0.23 MiB per thread.
+3. **Each of 20 threads had an arena** that kept its own high-water mark: 8.2 to 10.5 MiB in total.
+4. **pathlib interns every file name**, and each history flush interned and freed some. That
+   eventually rebuilds the 3.7 MB table of interned strings, which matches the largest step in the earlier soaks.
+
+No container leaked: the replicas' reachable data stayed between 25.4 and 26.4 MiB for 48 minutes.
+
+## Options
+
+Resident MiB, one worker each. All but the first row avoid the interning.
+
+| Variant | Minute 5 | 15 | 30 | Page faults per second |
+|---|---|---|---|---|
+| Before | 207.6 | 211.0 | | 5 |
+| One arena | 199.5 | 203.4 | | 5 |
+| `malloc_trim` every 10 s | 203.7 | 204.9 | 205.4 | 80 |
+| A fixed mmap threshold of 128 KiB | 197.4 | 199.2 | | 1,200 |
+| One arena and that threshold | 195.4 | 196.8 | 197.2 | 850 |
+| One arena and `malloc_trim` | 194.4 | 196.6 | 197.4 | 80 |
+
+The last row looks flat, but it hid cause 1: the heap kept growing, and a trim went from 1.5 to 4 ms.
+Peer links therefore also read into one reused buffer. With that, the heap's free space stays at 4 to
+6 MiB. Trimming remains because HTTPS requests still allocate those 256 KiB, inside aiohttp's protocol,
+and because it returns memory after a burst.
+
+## A leak that the fix introduced
+
+With the reused buffer, live memory began to rise by 0.45 MiB a minute. The walk showed 12 to 15
+TLS buffers for four connections. uvloop keeps a buffered protocol's bound methods after the
+connection closes, so each closed link was a reference cycle with 600 KiB.
+
+The collector never freed them. CPython runs a full collection only when the promoted objects number a
+quarter of those that the previous one counted, and that count was taken before `gc.freeze`. A closed
+connection now drops its transport, a test checks that without the collector, and one collection after
+the freeze resets the count.
+
+## What can grow
+
+A reading of every container in the server, replication and planner packages found these. The others
+are keyed by node, pole or intersection, or hold only live frames.
+
+| Structure | Bound |
+|---|---|
+| Decided frames in memory | 32 per replica, or 512 while the disk stalls |
+| Stored frames | Two integers per contiguous range; no index is cached |
+| Epochs | One small entry per configuration change of the sector, never removed |
+| Names of segments whose write failed | One per 4,096 frames of a failing disk |
+| Pole addresses | 16,384 per worker |
+| TLS buffers | About 600 KiB per connection, resident only as far as they have been touched |
