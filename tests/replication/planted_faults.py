@@ -24,6 +24,7 @@ from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate
 from tests.replication.scripted_schedules import (
     FAST_CLOCK,
     LOSSY_NETWORK,
+    OUTAGE_OF_FORMER_MEMBERS,
     POWER_FAILURE_AFTER_CHECKPOINT,
     QUORUM_WITH_LOST_DISK,
     build_bulk_replacement,
@@ -119,7 +120,7 @@ PLANTED_FAULTS = {
         "self.node not in members",
         "False",
         "check_convergence",
-        generate_schedule(9138829),
+        OUTAGE_OF_FORMER_MEMBERS,
     ),
     "founding by later members": PlantedFault(
         Reconfigurer.found_sector,

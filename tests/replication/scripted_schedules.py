@@ -68,6 +68,13 @@ POWER_FAILURE_AFTER_CHECKPOINT = Schedule(
     ),
     is_single_fault=False,
 )
+# The former members stop between the decision and the start of the epoch that replaces them all.
+OUTAGE_OF_FORMER_MEMBERS = Schedule(
+    0,
+    tuple(build_fault(4, 3, FaultKind.CRASH, node) for node in range(3)),
+    (build_change(2, (3, 4, 5)),),
+    is_single_fault=False,
+)
 FAST_CLOCK = Schedule(
     0, (build_fault(5, 5, FaultKind.SKEW_CLOCK, 0, 3 * SECOND_NS),), retention_frames=40
 )

@@ -28,7 +28,6 @@ class CopyBudget:
     """A rate limit that follows the spare CPU time of the busier end of each message."""
 
     def __init__(self) -> None:
-        self.cpu_share = 0.0
         self._rate = _START_RATE
         self._available_ns = -NEVER_NS
         self._adjustment_ns = NEVER_NS

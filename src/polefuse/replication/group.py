@@ -52,7 +52,7 @@ class Group:
         self.target = target
         self.now = now
         self.worker_load = worker_load or WorkerLoad()
-        self.heard_ns: dict[int, int] = {}  # when each node's latest message arrived
+        self.last_message_ns: dict[int, int] = {}  # by node
         self.clock = GroupClock(now)
         self.epochs = EpochList()
         self.peers: dict[int, Peer] = {}

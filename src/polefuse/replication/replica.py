@@ -107,7 +107,7 @@ class Replica:
         except (msgspec.DecodeError, UnicodeDecodeError):
             return
         if self._is_loaded:
-            self._group.heard_ns[node] = now.monotonic_ns
+            self._group.last_message_ns[node] = now.monotonic_ns
             self._handlers[type(message)](node, message)
             self._finish_input()
 

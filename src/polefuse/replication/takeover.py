@@ -227,8 +227,9 @@ class TakeoverScheduler:
                 is_missed = is_streamed and not self._ownership.awaits_proposal(frame)
                 return 0 if is_missed and pending_frame == frame else NEVER_NS
             if owner is not None:
-                is_running = self._is_running(owner)
-                return group.heard_ns[owner.node] + OWNER_SILENCE_NS if is_running else 0
+                if not self._is_running(owner):
+                    return 0
+                return group.last_message_ns[owner.node] + OWNER_SILENCE_NS
         # Older frames are left to one range round, so that the group catches up.
         return 0 if group.get_age_ns(frame) < LATEST_PROPOSAL_NS else NEVER_NS
 
