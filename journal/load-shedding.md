@@ -119,6 +119,10 @@ plan modes of the sections above.
 | And no hedged vote or extra heartbeats while congested | 67 / 31 / 2 | 42 / 58 / 0 | 27 / 72 / 1 | 11 / 77 / 12 | 40 / 59 / 1 |
 | Old, with standing grants | 42 / 52 / 6 | 19 / 73 / 9 | 8 / 82 / 10 | 2 / 58 / 41 | 23 / 69 / 8 |
 | With the reserve below, and a limit of 180 ms | 71 / 27 / 2 | 31 / 69 / 0 | 19 / 78 / 3 | 7 / 82 / 11 | 31 / 69 / 0 |
+| With 170 ms and the averaged CPU share (chosen) | 65 / 31 / 3 | 32 / 67 / 1 | 20 / 77 / 3 | 8 / 81 / 11 | 33 / 67 / 0 |
+
+The late share moves by several points between neighbouring factors, so the last two rows do not differ
+reliably. We chose 170 ms when the test at × 2.6 exceeded its 5% with 180.
 
 The collapse had a cause outside the shedder. Every late proposal was past the hedge time, so it asked
 all three members and cost a third fsync, and it also sent two heartbeats to offer the sector.
@@ -130,5 +134,15 @@ all three members and cost a third fsync, and it also sent two heartbeats to off
 | Abstain whenever batches are 40 ms late | Up to 4 points fewer results |
 | Keep planning grants from frames that were too late | 0 to 5 points fewer results |
 
-The reserve makes the onset worse: in the first 2 s, 39% of outcomes are late at × 1.8, against 22%
-before, and 38% against 28% with one node dead. From × 3 on, both versions are late throughout.
+The reserve makes the onset worse: in the first 2 s, 32% of outcomes are late at × 1.8, against 22%
+before. A step from × 1 to × 1.5 made none late before, and now 12%, probably because the averaged share
+reaches `ECONOMY` later. From × 3 on, both versions are late throughout.
+
+On real processes, `benchmarks/overload.py --competitors 1 --set site.intersections=150` ran on a busy host.
+The last two pairs were simultaneous. With three competitors, both versions were late throughout.
+
+| Old | New |
+|---|---|
+| 84 / 11 / 5 | 45 / 51 / 4 |
+| 33 / 58 / 9 | 63 / 36 / 1 |
+| 38 / 56 / 6 | 90 / 5 / 6 |

@@ -54,6 +54,21 @@ the hosts' speed drifts, so only large differences count.
 The late frame of the last row was the third takeover from a node that paused seconds after `ECONOMY` had
 ended: the mode had removed its own trigger. It now ends only below a share of 0.53.
 
+Nine-fault runs with new seeds followed. Scripts on the servers injected the faults, so pauses and restarts
+replaced the audit's partitions and slow disk. All runs were traced.
+
+| Commit | Site | Late | Abstains for overload or failover | Slowest |
+|---|---|--:|--:|--:|
+| `82332c3` | `dense`, 200 | 0 | 0 | 204 ms |
+| `12657bb` | `dense`, 250 | 125 | 0 | 303 ms |
+| Just before `9169283` | The same seed | 0 | 0 | 208 ms |
+| `9169283` | `compact`, 250 | 0 | 0 | 217 ms |
+| `9169283` | `dense`, 225 | 100 | 25 | 287 ms |
+
+The last failure is not fixed. Nine sectors put six replicas on one worker of the slowest VM, and three on
+its other worker. That worker started takeovers up to 60 ms late, at three faults. Placement counts a standby
+as 0.3 of a primary, but every replica publishes, and that took as long as an `ECONOMY` fusion.
+
 ## Frames without tokens
 
 A takeover completes the owner's proposal if it finds one, and otherwise fuses what it has. Four
@@ -66,9 +81,11 @@ sequences published a frame without tokens although some replica had them.
 | Just after the third member returned, uploads still went to the owner alone, and a standby took over from the slow owner. | Such a frame is left to a running owner until 300 ms. |
 | An owner that had lost one link took all uploads, and then died. | That routing needs the remaining peer to miss the third member too. |
 
-The audit's four isolated frames fit the first sequence: three coincided with bursts of TCP
-retransmissions, and a stalled tunnel leaves an owner without uploads and relays. They were not traced, so
-that is not proven. An owner that is the only receiver still closes at 120 ms during such a stall.
+The audit's four isolated frames were not traced, but the run at 225 intersections had three like them. In the
+two that we examined, the owner closed on time and had received no upload at all. Other sectors of that
+load machine lost tokens at the same instant, and both servers retransmitted about 57 TCP segments in that second.
+So the network between the simulated radio and the servers had stalled. With two receivers, the first change
+above now waits for such uploads. An owner that is the only receiver, as these were, still closes by 120 ms.
 
 ## What failed
 
