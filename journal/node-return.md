@@ -68,6 +68,7 @@ replaced the audit's partitions and slow disk. All runs were traced.
 The last failure is not fixed. Nine sectors put six replicas on one worker of the slowest VM, and three on
 its other worker. That worker started takeovers up to 60 ms late, at three faults. Placement counts a standby
 as 0.3 of a primary, but every replica publishes, and that took as long as an `ECONOMY` fusion.
+A weight of 0.5 gives at most five replicas a worker for this site; it was not run.
 
 ## Frames without tokens
 
