@@ -40,6 +40,8 @@ On the VMs, `replace-node` then took over 38 s instead of 19. The new node was 7
 at its lowest rate. The first guess was that it already owned sectors. It owned none: 35 points were steal
 time, and each worker used 21%. A higher lowest rate would also have applied to a returning primary, which
 has no margin. Instead, a worker with only standbys, for which no frame waits, may be up to 85% busy.
+That gained nothing in the next run, which took about 39 s: the sources were 47 to 59% busy, and now held
+the rate down. On 2-core servers at 200 intersections, a move thus takes twice as long as before.
 
 Small messages alone would have multiplied the fsyncs, so several are written together.
 
