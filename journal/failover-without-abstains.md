@@ -30,7 +30,9 @@ The CPU figures are single pairs of real runs on a shared host. Another plain ru
 partner was invalid; both `dense` runs missed deadlines. So we put the cost between 1 and 8%.
 
 Spread and relay became the default. It also needs no handover when a primary loses only its poles.
-The default later [dropped to two receivers](link-roofline.md#two-receivers).
+The default later [dropped to two receivers](link-roofline.md#two-receivers). In three alternating
+runs on a busy host, `pair`, `spread` and `owner` then took a median of 0.53, 0.59 and 0.48 ms per result
+with `compact`, and 0.72, 0.72 and 0.70 with `dense`.
 
 ## What went wrong on the way
 
