@@ -193,3 +193,6 @@ that the new tests left out.
 `limit_budget` keeps P4. The power-loss test on real processes, rated weaker above, is again as strict
 as the virtual one, and its planted fault must fail the rereads. The earlier random schedules and the
 earlier budget of the mode-change test still pass on the new code.
+
+One check became narrower on purpose: the audit expects a final reread only from the replicas that the
+route lists, since a retiring one still streams. Its planted fault is still caught.
