@@ -101,7 +101,13 @@ A later trace divided a reread's time inside the server, in a run with a client-
 | Mean of the slowest 2% | 2.4 | 0.9 | 2.0 | 3.2 | 0.7 |
 
 No stage dominates. The tail is the wait for frame work at each pass through the event loop, which is the
-intended priority. One redundant pass through the throttle was removed; its gain was not measured alone.
+intended priority. One redundant pass through the throttle was removed; it gained nothing measurable.
+Alternating runs gave a p99 of 19.0 and 20.0 ms before that round of changes, and 18.5 and 21.4 after.
+Steal time does not explain everything: three runs at 0.2% gave 18.6 to 24.5 ms, with the VM's other
+cores busy and a third more CPU time per result than in the traced run.
+
+Heavy reads now cost a point of accuracy, 97.5 against 98.5: the throttle allows 75% of a core, and economy
+plans start at 65%. A lower limit was not tried, since workers on 2-core servers are near it without readers.
 
 ## Memory
 
