@@ -5,7 +5,13 @@ from dataclasses import replace
 
 import pytest
 
-from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
+from polefuse.constants import (
+    DEADLINE_NS,
+    FRAME_PERIOD_NS,
+    MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
+    SECOND_NS,
+)
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
@@ -120,3 +126,11 @@ def test_pole_outage_rarely_moves_the_sector_and_the_primary_returns_after_it():
     assert set(turns) == {0, 1, 2}
     assert len(turns) <= 20
     assert set(list_authors(trace, 144, 149)) == {0}
+
+
+def test_deferring_a_takeover_does_not_defer_those_of_earlier_frames():
+    cluster = Cluster(Schedule(1, (build_fault(3, 2, FaultKind.ISOLATE, 0),)))
+    cluster.environment.run_until(3 * SECOND_NS)
+    for process in cluster.processes.values():
+        process.replica.defer_takeover(get_frame(3 * SECOND_NS) + PLAN_LEAD_FRAMES)
+    assert count_late_frames(cluster.run_schedule(), 2, 5) == 0

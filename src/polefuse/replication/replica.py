@@ -164,8 +164,8 @@ class Replica:
         self._ownership.observe_lag(lag_ns)
 
     def defer_takeover(self, frame: int) -> None:
-        """Leave frames up to frame to their owner while it runs, as no standby has uploads."""
-        self._takeovers.deferred_frame = frame
+        """Leave frame to its owner while that runs, as no standby has its uploads."""
+        self._takeovers.deferred_frames.add(frame)
 
     def report_congestion(self, now: Instant) -> None:
         """Record that this worker is overloaded, so that it takes over only abandoned frames."""

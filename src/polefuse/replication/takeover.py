@@ -29,7 +29,7 @@ from polefuse.replication.limits import (
 from polefuse.replication.messages import QUORUM_WEIGHT
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
-from polefuse.replication.values import NO_BALLOT, NO_FRAME, OWNER_BALLOT_NUMBER, Ballot, Owner
+from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner
 
 
 class _Contention(msgspec.Struct, gc=False):
@@ -58,7 +58,7 @@ class TakeoverScheduler:
         self, group: Group, fence: Fence, learner: Learner, proposer: Proposer, ownership: Ownership
     ) -> None:
         self.first_due_ns = 0  # No takeover is due earlier, unless a clock or a disk changes.
-        self.deferred_frame = NO_FRAME
+        self.deferred_frames: set[int] = set()
         self._group = group
         self._fence = fence
         self._learner = learner
@@ -134,6 +134,7 @@ class TakeoverScheduler:
         for table in (self._contentions, self._drain_ends_ns, self._proposer.proposals):
             for frame in [frame for frame in table if frame < first_live_frame]:
                 del table[frame]
+        self.deferred_frames = {item for item in self.deferred_frames if item >= first_live_frame}
 
     def _take_over_frame(self, frame: int) -> int:
         """Start a round for the late frame, or return the time at which to start it."""
@@ -187,7 +188,7 @@ class TakeoverScheduler:
             return max(due_ns, self._compute_abandonment_ns(frame)) + stagger_ns
         offset_ns, timeout_ns = TAKEOVER_OFFSETS_NS[order.index(group.node)], PROGRESS_TIMEOUT_NS
         # With the third member down, a takeover needs the late owner's vote and saves no time.
-        is_deferred = frame <= self.deferred_frame or not all(map(group.is_reachable, members))
+        is_deferred = frame in self.deferred_frames or not all(map(group.is_reachable, members))
         if owner == group.identity:
             offset_ns = TAKEOVER_OFFSETS_NS[-1]
         elif owner and self._is_running(owner) and is_deferred:
