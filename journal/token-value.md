@@ -113,7 +113,8 @@ On 12 tuning seeds unless stated.
 
 **No bitmap for `marginal`.** The ablation had shown a small gain at each of three budgets, which we had
 dismissed as noise. It repeated at five more sites, always through hazard AP. The baselines do not gain,
-so they keep the bitmap.
+so they keep the bitmap. On the report seeds the gain did not show: the ratio went from 1.89 to 1.90 with
+`compact`, and from 2.65 to 2.57 with `dense`.
 
 | Policy | Site | With | Without |
 |---|---|---|---|
@@ -130,3 +131,4 @@ budgets: 35.1 to 37.3 on six seeds, where `rotating` has 36.2. At 0.5 Mbit/s it 
 **Returning poles** took up to 3.5 s at 1 Mbit/s. We had blamed the scarcity of probes, but their order
 advanced by one pole a frame, so the same few poles got them for seconds. With probes in turn, and up to 3%
 of the budget instead of 1.2%, the slowest of 200 took 1.4 s. The two changes were not measured apart.
+We overlooked the cost until the full sweep: silent poles then keep 11.6% of their share instead of 3.0%.
