@@ -132,3 +132,6 @@ budgets: 35.1 to 37.3 on six seeds, where `rotating` has 36.2. At 0.5 Mbit/s it 
 advanced by one pole a frame, so the same few poles got them for seconds. With probes in turn, and up to 3%
 of the budget instead of 1.2%, the slowest of 200 took 1.4 s. The two changes were not measured apart.
 We overlooked the cost until the full sweep: silent poles then keep 11.6% of their share instead of 3.0%.
+That misses the target of reallocating 90%. With `MAX_PERIODIC_PROBE_BUDGET_FRACTION = 0.02`, the five report
+seeds met both targets: 7.8% kept, reallocated after 0.8 s, and the slowest return in 1.8 s. That value is not
+shipped, because there was no time to repeat the sweep with it.
