@@ -109,3 +109,25 @@ fifth, but doubled that of the poles, whose lag reached 45 ms. It was not kept.
 A sample of 20 real cases at half size then passed except for three consecutive site changes. All
 load processes lagged throughout those runs, by 46 to 99 ms at p99, on a machine that was shared with other work.
 With a pole lag of 11 to 13 ms, the same three passed.
+
+## One deferred takeover delayed the earlier ones (2 cases)
+
+Two samples of all 130 virtual cases, with one sector and three instants, passed. The full pass did not:
+an isolated primary made one or three frames late, by up to 239 ms.
+
+We guessed that the isolated node reported congestion to its peers. A trace showed that both standbys had
+scheduled their takeover for 300 ms instead. After taking over a frame, a standby may plan the next one
+with the new owner as its only receiver. Such a frame is left to its owner, but the rule was stored as
+"all frames up to this one". It therefore covered the failed owner's remaining frames too. It is now
+a set of frames, and the replays' worst latencies fell from 325 and 489 ms to 167 and 177 ms.
+
+## Restarts on shared cores are still late
+
+The full real pass, while 70 VMs ran at once, failed 10 of 130 cases, against 6 of 124 before. Nine were on two of the
+five VMs. `/proc/stat` showed 4 to 19% idle time at the late frames, against 33 to 47% over
+the whole pass, and 17 to 21% steal in one case. Stalled subscribers and the 5 s pause passed.
+
+After the fix above, 52 cases ran again, including those ten. Six restarts failed, four of them for the
+second time. We did not repeat them with the nodes on cores of their own, so the shared cores are the likely
+cause and not a proven one. A restart after 50 ms is also faster than a real one, since the replacement
+process has already loaded its kernels: its start coincides with the takeovers.
