@@ -25,7 +25,11 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Failover without abstains](failover-without-abstains.md)
 - [Changing members while earlier frames may be undecided](epochs.md)
 - [Append-only segments instead of LMDB](storage.md)
+- [Who may start a sector's history](founding.md)
+- [Late frames when a node fails or returns](node-return.md)
+- [Pacing the history copy](history-copy.md)
 - [Load shedding](load-shedding.md)
+- [Cheaper plans for a busy server](economy-plans.md)
 - [Placement, and changing a running site](site-changes.md)
 
 ## Performance
@@ -37,6 +41,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [The planner's CPU and plan size](planner-cpu.md)
 - [CPU time of the register and its disk](register-cpu.md)
 - [The worker's event loop and its streams](worker-runtime.md)
+- [Connections and periodic work when a node fails or returns](connections.md)
+- [A worker's resident memory](worker-memory.md)
 - [Sector phases and placement](phases.md)
 - [The processes of a node, and keeping readers out of the way](node-processes.md)
 - [The stored result](result-format.md)

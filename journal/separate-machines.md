@@ -48,3 +48,20 @@ busy survivor's grants showed no gain, so neither was kept.
 
 The small servers shared a network with the 5,000-intersection runs, so they got their MTU of 1,500 from
 their routes rather than from the device. 5,000 intersections were not tried at that MTU.
+
+## What economy plans cost on large servers
+
+[Economy plans](economy-plans.md) were made for the small servers, so we checked them on large ones first
+at 1,000 intersections. On `a6e5a4b`, one half-second sample above a share of 0.53 on any member kept them
+on, and `dense` scored 97.3 on servers that were 42 to 52% busy. They now follow an average, and the share
+leaves out the disk threads. Some of the cost remains:
+
+| 5,000 intersections, other seeds and VMs | Before economy plans | `2c64a57` |
+|---|---|---|
+| `compact`: accuracy, abstains, slowest | 98.4, 10, 210 ms | 98.2, 105, 204 ms |
+| `dense`: accuracy, abstains, slowest | 98.1, 683, 234 ms | 97.6, 846, 223 ms |
+| `dense`: false alarms per intersection-hour | 28 | 37 |
+
+Neither version was late, so here the half point buys only margin. The runs did not record how many
+frames used economy plans. The threshold assumes that a failure adds 0.2 to a worker's share, which is
+too much for twelve servers. A threshold that depends on the placement was not tried.
