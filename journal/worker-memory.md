@@ -69,3 +69,21 @@ are keyed by node, pole or intersection, or hold only live frames.
 | Names of segments whose write failed | One per 4,096 frames of a failing disk |
 | Pole addresses | 16,384 per worker |
 | TLS buffers | About 600 KiB per connection, resident only as far as they have been touched |
+
+## Result
+
+In the hour's soak at 200 intersections, the six workers' ten-minute means were 198.1, 199.9, 200.6,
+200.9, 201.1 and 201.1 MiB. The second half hour's slope fell from 0.2 to 0.013 MiB a minute.
+
+That soak serves plain HTTP. A 55-minute one with about 160 HTTPS connections per worker, in a network
+namespace, is less clear. It had one worker per variant:
+
+| Variant | Minute 10 | 30 | 55 | MiB a minute from minute 30 |
+|---|---|---|---|---|
+| As shipped | 217.2 | 216.7 | 218.6 | 0.15, between 214 and 221 |
+| Without `malloc_trim` | 219.9 | 224.3 | 227.6 | 0.07 |
+| With a fixed mmap threshold too | 202.1 | 205.9 | 206.8 | 0.00 |
+
+uvloop gives each connection a 256 KiB buffer. In the heap it may lie on pages that are already resident,
+which no trim can release. The fixed threshold avoids that, but costs about 1,000 page faults a second
+with JSON subscribers. Its effect on deadlines was not measured, so it was not adopted.
