@@ -67,7 +67,7 @@ on two intersections per sector, with a new seed, after the takeover and corrupt
 were unavailable while the survivors were overloaded. Every final reread was identical. Membership
 changes, retention and the adapters were left for the next audit.
 
-## Final audit on separate machines
+## Complete audit on separate machines
 
 The earlier audits left four things unchecked under real load: site changes, failover without abstains,
 expiry, and what the adapters' messages contain. They also checked deadlines on 8% of the intersections
@@ -76,7 +76,7 @@ abstaining; the audit therefore rejects every abstain except `no_evidence`, and 
 without tokens although the radio delivered 20 uploads within 100 ms.
 
 The audit ran while the server's CPU time was being reduced, so most findings were fixed between rows.
-[Guarantees](../docs/guarantees.md#results) describes the runs and has those of `dc978ae`. Every row has
+[Guarantees](../docs/guarantees.md#results) describes the runs. Every row has
 its own seed, and none was repeated. The recorder adds 16% to the subscriber streams, plus rereads.
 
 | Commit | Run | Intersections | Late | Abstains by the service | Slowest |
@@ -95,13 +95,19 @@ its own seed, and none was repeated. The recorder adds 16% to the subscriber str
 | `f98008d` | Faults, `dense` | 200 | 655 | 2,819 | 446 ms |
 | `f98008d` | Site changes | 200 | 0 | 0 | 226 ms |
 | `f98008d` | Retention | 200 | 0 | 0 | 192 ms |
+| `dc978ae` | Faults | 200 | 75 | 150 | 301 ms |
+| `dc978ae` | Faults, `dense` | 200 | 1,495 | 3,202 | 459 ms |
+| `dc978ae` | Faults, `dense` | 150 | 124 | 200 | 303 ms |
+| `dc978ae` | Site changes | 200 | 0 | 0 | 203 ms |
+| `dc978ae` | Retention | 200 | 0 | 0 | 233 ms |
 
 No run had differing or lost results, an overrun, a late token in a result, hidden blindness, a
 readable expired frame or a wrong adapter message. The `dense` rows get worse, but so did the shared
 hosts: no two commits were compared on the same machines at the same time, so a regression is not excluded.
 
 These shorter runs, in which one server loses power and stays down for 30 s, guided the optimization.
-[Performance](../docs/performance.md#three-2-core-servers) has the 25 later ones.
+Of 25 later ones, all 14 with `compact` at 200 and 225 were on time; 2 of 5 with `dense`, 2 of 4 at 250
+and both at 300 were not.
 
 | Commit | 200 intersections unless stated | Late | Abstains by the service | Survivors' CPU |
 |---|---|--:|--:|--:|
@@ -136,7 +142,7 @@ schedules in virtual time on `60b76da`, checked by `polefuse run` alone.
 7. **Two small ones.** `site apply` returned before a new retention period was in effect, and a sector
    without poles changed its primary every second.
 
-### Not fixed
+### Not fixed at that time
 
 1. **P1 needs the two good clocks within about 20 ms, not 1 s.** Without NTP they had drifted 74 ms apart.
    Correcting the third moved the median by that much, and one frame took 271 ms. No median is right
@@ -163,3 +169,77 @@ schedules in virtual time on `60b76da`, checked by `polefuse run` alone.
   events and a budget from before an intersection was added.
 - It compared only the object IDs of the client's results. The client parses the binary stream with its own
   code, so it now compares every field with the JSON.
+
+## Repeat after the work on node returns
+
+The last audit had failed P1, so it was repeated while [that was fixed](node-return.md), and again afterwards.
+The scripts that inject the faults had been lost. They were rebuilt from the old runs' logs, with the same
+nine kinds, about 14 s apart and 2 to 8 s long, and clock steps of 0.12 to 2 s. The old disk limit was not in
+the logs; it is now 20 operations a second. Every run has 200 intersections and its own seed.
+
+| Commit | Run | Late | Abstains for failover or overload | Frames without tokens | Slowest |
+|---|---|--:|--:|--:|--:|
+| `6c24252`, before any fix | Faults | 0 | 0 | 4 | 211 ms |
+| `6c24252` | Faults, `dense` | 50 | 200 | 6 | 265 ms |
+| `c7028e8` | Retention | 0 | 0 | 0 | 172 ms |
+| `e823687` | Faults | 0 | 0 | 4 | 199 ms |
+| `e823687` | Faults, `dense` | 0 | 0 | 3 | 208 ms |
+| `f47ec8f` | Faults, `dense` | 0 | 0 | 5 | 202 ms |
+| `f47ec8f` | Site changes; three commands unfinished | 0 | 72 | 0 | 193 ms |
+| `f00217f` | Faults | 0 | 0 | 0 | 175 ms |
+| `f00217f` | Faults, `dense` | 50 | 50 | 2 | 330 ms |
+| `f6337bd` | Site changes; one command failed | 0 | 75 | 0 | 198 ms |
+| `2c64a57` | Faults, two runs | 0 | 0 | 0 | 190, 188 ms |
+| `2c64a57` | Faults, `dense`, three runs | 0 | 0 | 0 | 193, 218, 195 ms |
+| `2c64a57` | Site changes | 0 | 75 | 0 | 191 ms |
+| `2c64a57` | Retention | 0 | 0 | 0 | 173 ms |
+
+The abstains during site changes are the added sector's first frames. A sixth fault run on `2c64a57` was
+cancelled before its start, because the source changed once more. [Guarantees](../docs/guarantees.md#results)
+has the runs on that last commit, `3f465f5`.
+
+**These VMs were faster than the last audit's.** The unfixed code kept the survivors about 60% busy, against
+79 to 93% in the worst old run, and had 50 late results instead of 1,495. So the passing runs overstate the
+gain. Only the rows above compare the code on the same machines, and their steal time varied too.
+
+Eight single-machine scenarios, two of them random, passed on `efe60ec` and `07ffc26`, with four cores each.
+`membership` had 135 late results on a host with a load average of 40, where the simulator itself lagged by
+up to 109 ms. For P6, cutting a quarter of 800 poles cost 0.6 to 1.0 points with either bundle and either
+pattern (`2c64a57`, virtual time, 20 s, 15% loss).
+
+### Findings
+
+1. **A deaf owner published empty frames. Fixed.** A node that could send but not receive beat the takeover
+   with a proposal without tokens, in all five runs before the fix. Twice it blanked a sector as
+   `no_evidence`. The simulator's one-way partition had only the other direction, and now has both.
+2. **Every `dense` incident of the first run was at a node's return. Fixed.** One was the end of a partition,
+   without a restart. None recurred once a returning primary had to wait 3 to 5 s for its sectors.
+3. **A site command waited for a node that had died. Fixed:** it fails after 10 s. The run met this because
+   the paced [history copy](history-copy.md) takes 35 to 39 s for a replacement instead of 19, and the
+   schedule destroys the new node after about 38. The schedule was kept, so the last two runs passed by
+   seconds. The copy is still that slow.
+4. **Steal time still breaks P1. Not fixed.** In the `dense` run on `f00217f`, a survivor lost 25 to 35% of its
+   CPU time while it took over two sectors. Its own work was 52%. No later fault run met that much steal.
+   A 45 s run at 250 intersections did, 45%, and had 3,671 late results. My first report blamed the latest
+   commit; I had not yet read the CPU counters.
+5. **Economy plans abstain more.** With half of the poles uploading, a `dense` run had 175 and 213
+   `no_evidence` abstains instead of 4 and 14. On `2c64a57` it was 44 to 61 of 340,000.
+6. **The audit missed a bug that the fault matrix found.** On `2c64a57`, one deferred takeover also deferred
+   those of earlier frames until 300 ms. The 45 faults of five runs never met it. A few long runs do not
+   replace a sweep over the instant of a fault.
+7. **A `dense` failover at 200 intersections still has no margin. Not fixed.** In the last run on `3f465f5`,
+   the third takeover of one sector took 268 ms. Half a second later, a frame of the same survivor's own
+   sector took 258, and it handed both sectors over. It was the slowest VM, 67 and 78% busy in those seconds,
+   with at most 5% steal. The packet counts show that economy plans had ended about a second before the
+   power loss, so the takeovers met the full load. The frames were not traced. Starting economy plans with
+   the first takeover, instead of from the 2 s average, was not tried.
+
+### Mistakes in the audit itself
+
+- It accepted every `no_evidence` abstain. One is now a violation if the radio delivered uploads of all four
+  poles in time. That check then caught the blanked sectors of finding 1.
+- It ignored a replica whose whole final reread failed. Every listed replica that still streams must now
+  answer. The first version also demanded that of a retiring replica, which the recorder never asks.
+- It exempted an added intersection's first 5 s from the deadline. Every delivered frame now counts.
+- One run with site changes was void, because its prepared site file lacked `founders` and the added nodes
+  refused to start. One 45 s run with SSE was ended before its verdict.
