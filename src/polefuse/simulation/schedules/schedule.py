@@ -131,14 +131,7 @@ def _generate_interrupted_change(rng: Random, seed: int) -> Schedule:
     faults += build_partition(split_ns, split_duration_ns, (unaware_node, crashing_node))
     if rng.random() < 0.3:
         changes.append(_draw_change(rng, crash_ns, changes[0].members, ()))
-    return Schedule(
-        seed,
-        tuple(faults),
-        tuple(changes),
-        is_single_fault=False,
-        loss_probability=rng.choice((0.0, 0.2)),
-        delay_probability=rng.choice((0.0, 0.3)),
-    )
+    return _draw_lossy_schedule(rng, seed, faults, changes)
 
 
 def _generate_bulk_replacement(rng: Random, seed: int) -> Schedule:
@@ -157,6 +150,13 @@ def _generate_bulk_replacement(rng: Random, seed: int) -> Schedule:
         duration_ns, disk = draw_duration_ns(rng, 1, 300), rng.choice(list(DiskState))
         faults.append(Fault(crash_ns, duration_ns, FaultKind.CRASH, members[0], disk=disk))
         at_ns += rng.choice((draw_duration_ns(rng, 50, 6000), 14 * SECOND_NS))
+    return _draw_lossy_schedule(rng, seed, faults, changes)
+
+
+def _draw_lossy_schedule(
+    rng: Random, seed: int, faults: list[Fault], changes: list[Change]
+) -> Schedule:
+    """Return faults and changes with randomly drawn message loss and delay."""
     return Schedule(
         seed,
         tuple(faults),
