@@ -1,6 +1,6 @@
 """The pole agent and the encoder protocol."""
 
-from polefuse.pole.encoder import EncodedFrame, Encoder
+from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView
 from polefuse.pole.runner import run_pole
 
-__all__ = ["EncodedFrame", "Encoder", "run_pole"]
+__all__ = ["EncodedFrame", "Encoder", "EncoderOutput", "NoView", "run_pole"]

@@ -17,7 +17,7 @@ from polefuse.constants import (
 )
 from polefuse.errors import InputError
 from polefuse.pole.clock import ClockReading, PoleClock
-from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
 from polefuse.pole.hello_schedule import HelloSchedule
 from polefuse.pole.upload_builder import UploadBuilder
 from polefuse.wire.crypto import PoleKey
@@ -102,8 +102,10 @@ class PoleAgent:
             return self._hello_deadline_ns
         return min(self._hello_deadline_ns, self._queue[0][0] - self.clock.offset_ns)
 
-    def submit_frame(self, now: ClockReading, frame: int, encoded: EncodedFrame) -> None:
+    def submit_frame(self, now: ClockReading, frame: int, encoded: EncoderOutput) -> None:
         """Offer the view of frame. The agent reads its arrays until the frame closes."""
+        if isinstance(encoded, NoView):
+            return
         self._validate_view(encoded)
         if not self.clock.is_verified:
             return  # the view could belong to another frame

@@ -19,7 +19,7 @@ from polefuse.constants import FRAME_PERIOD_NS, FRAME_PERIOD_S, MILLISECOND_NS, 
 from polefuse.errors import InputError
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.clock import ClockReading
-from polefuse.pole.encoder import EncodedFrame, Encoder
+from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView
 from polefuse.pole.replica_directory import ReplicaDirectory
 from polefuse.pole.upload_builder import compile_pole_kernels
 
@@ -67,8 +67,10 @@ def _read_clocks() -> ClockReading:
     return time.monotonic_ns(), time.time_ns()
 
 
-def _copy_view(encoded: EncodedFrame) -> EncodedFrame:
+def _copy_view(encoded: EncoderOutput) -> EncoderOutput:
     """Return a copy with the agent's dtypes, so that the encoder may reuse its arrays."""
+    if isinstance(encoded, NoView):
+        return encoded
     if not isinstance(encoded, EncodedFrame):
         raise InputError(f"encode_frame returned {type(encoded).__name__}, expected EncodedFrame")
     with np.errstate(over="ignore"):

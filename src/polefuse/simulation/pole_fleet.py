@@ -1,6 +1,6 @@
 """The production pole agents of one sector, with their clocks and reboots. It performs no I/O."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from random import Random
 
 import numpy as np
@@ -9,7 +9,7 @@ from polefuse.config.pole_file import build_pole_file
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, TOKENS_PER_POLE
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.clock import ClockReading
-from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.encoder import EncodedFrame, EncoderOutput
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import RebootPoles, SkewClock
 from polefuse.simulation.scheduler import NEVER_NS, Scheduler
@@ -29,7 +29,7 @@ class PoleFleet:
         self,
         context: SectorContext,
         scheduler: Scheduler,
-        read_views: Callable[[], list[EncodedFrame]],
+        read_views: Callable[[], Sequence[EncoderOutput]],
         send_datagram: Callable[[int, int, bytes], None],
     ) -> None:
         self._context = context
@@ -111,7 +111,7 @@ class PoleFleet:
             self._scheduler.call_at(submit_ns, self._submit_view, row, capture_ns, view)
         self._schedule_frame(capture_ns + FRAME_PERIOD_NS)
 
-    def _list_views(self, capture_ns: int) -> list[EncodedFrame]:
+    def _list_views(self, capture_ns: int) -> Sequence[EncoderOutput]:
         if capture_ns >= self._context.start_ns:
             return self._read_views()
         # Before the warm-up the roads are empty. Unanswered grants would look like a failed link.
@@ -122,7 +122,7 @@ class PoleFleet:
         )
         return [empty_view] * len(self._agents)
 
-    def _submit_view(self, row: int, capture_ns: int, view: EncodedFrame) -> None:
+    def _submit_view(self, row: int, capture_ns: int, view: EncoderOutput) -> None:
         if agent := self._agents[row]:
             # A pole numbers its view by its own clock, right or wrong.
             frame = agent.get_nearest_frame((capture_ns, capture_ns + self._clock_offsets_ns[row]))
