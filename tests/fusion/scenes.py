@@ -65,6 +65,9 @@ class Scene:
             bearing_rad=np.zeros(count),
             bearing_variance_rad2=np.full(count, np.inf),
             quantization_variances=np.zeros((count, 3)),
+            size_m=np.ones((count, 2)),
+            size_variance_m2=np.full((count, 2), np.inf),
+            objectness_evidence=np.full(count, 5.0),
         )
         arrays = (
             np.array(field, "?" if field.dtype == bool else "f", order="C") for field in fields

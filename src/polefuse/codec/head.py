@@ -186,7 +186,15 @@ def allocate_measurements(token_count: int) -> Measurements:
         np.empty(token_count, np.float32),
         np.empty(token_count, np.float32),
         np.empty((token_count, 3), np.float32),
+        np.ones((token_count, 2), np.float32),
+        np.full((token_count, 2), np.inf, np.float32),
+        np.empty(token_count, np.float32),
     )
+
+
+@internal_kernel
+def _clip_objectness(log_ratios: Vector) -> Vector:
+    return min(max(log_ratios, -MAX_OBJECTNESS_LOG_RATIO), MAX_OBJECTNESS_LOG_RATIO)
 
 
 @internal_kernel
@@ -196,8 +204,8 @@ def _compute_objectness(table: NDArray[np.float32], groups: Vector, values: Bloc
     knot = min(convert_to_int32(coordinate), RANGE_KNOT_COUNT - 2)
     lower = gather_vector(table, groups * RANGE_KNOT_COUNT + knot)
     upper = gather_vector(table, groups * RANGE_KNOT_COUNT + knot + 1)
-    objectness = values[OBJECTNESS_FIELD] + lower + (coordinate - knot) * (upper - lower)
-    return min(max(objectness, -MAX_OBJECTNESS_LOG_RATIO), MAX_OBJECTNESS_LOG_RATIO)
+    range_term = lower + (coordinate - knot) * (upper - lower)
+    return _clip_objectness(values[OBJECTNESS_FIELD] + range_term)
 
 
 @internal_kernel
@@ -298,6 +306,7 @@ def fill_measurements(
         _store_values(out, rows, groups, values)
         objectness = _compute_objectness(head.objectness_by_range, groups, values)
         scatter_vector(out.objectness_log_ratio, rows, objectness)
+        scatter_vector(out.objectness_evidence, rows, _clip_objectness(values[OBJECTNESS_FIELD]))
 
         noise = allocate_rows(CLASS_NOISE_COUNT)
         prior = load_rows(head.class_prior, groups, CLASS_COUNT)

@@ -31,3 +31,8 @@ class Measurements(NamedTuple):
     # [token, 3]: the part of the variances that is quantization noise, 0 for float16. Position
     # (m2 per axis, the mean of radial and tangential), heading (rad2), radial speed (m2/s2).
     quantization_variances: NDArray[np.float32]
+    size_m: NDArray[np.float32]  # [token, 2]: length, width; always finite and positive
+    size_variance_m2: NDArray[np.float32]  # [token, 2]
+    # [token]: objectness_log_ratio without the term for the token's modalities and range, which
+    # repeats in every frame.
+    objectness_evidence: NDArray[np.float32]

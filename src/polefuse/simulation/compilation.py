@@ -29,6 +29,8 @@ _MEASUREMENT_WIDTHS = {
     "position_xy_m": 2,
     "position_covariance_m2": 3,
     "quantization_variances": 3,
+    "size_m": 2,
+    "size_variance_m2": 2,
 }
 
 
