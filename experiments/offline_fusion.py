@@ -15,6 +15,7 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
+from polefuse.simulation.world.sensors.model import SensorModel
 
 Columns = dict[str, np.ndarray]
 Transcoder = Callable[[np.ndarray], Measurements]
@@ -34,9 +35,9 @@ class Upload(NamedTuple):
     truth_hazards: Columns
 
 
-def create_world(seed: int) -> SectorWorld:
+def create_world(seed: int, sensor_model: SensorModel | None = None) -> SectorWorld:
     scenario = parse_scenario({"seed": seed, "site": {"intersections": INTERSECTION_COUNT}})
-    return SectorWorld(scenario, 0)
+    return SectorWorld(scenario, 0, sensor_model=sensor_model)
 
 
 def generate_uploads(world: SectorWorld, upload_period: int = 1) -> Iterator[Upload]:

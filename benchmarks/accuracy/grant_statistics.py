@@ -11,7 +11,7 @@ from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
 from polefuse.simulation.world.labelled_tokens import get_token_object_ids, label_frame
 from polefuse.simulation.world.sector_world import SectorWorld
-from polefuse.simulation.world.sensors.sources import NO_OBJECT
+from polefuse.simulation.world.sensors.state import NO_OBJECT
 
 
 def _read_pole_table(simulation: SectorSimulation, name: str):

@@ -12,6 +12,7 @@ WARM_UP_FRAMES = 30
 WARM_UP_NS = WARM_UP_FRAMES * FRAME_PERIOD_NS
 MAX_DURATION_S = 86_400
 MAX_NODE_COUNT = 256
+MAX_EXTRA_FALSE_CANDIDATES = 100
 
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Index = Annotated[int, Meta(ge=0)]
@@ -19,6 +20,7 @@ DelayMilliseconds = Annotated[float, Meta(ge=0, le=10_000)]
 BitRate = Annotated[float, Meta(ge=0.01, le=1_000)]
 BurstLength = Annotated[float, Meta(ge=1, le=1_000)]
 DiskState = Literal["intact", "power_loss", "stale", "empty", "corrupted"]
+TokenOrder = Literal["stable", "sorted", "shuffled"]
 # A node index, "primary:SECTOR" or "standby:SECTOR".
 NodeReference = Index | Annotated[str, Meta(pattern=r"^(primary|standby):[0-9]{1,5}$")]
 
@@ -56,6 +58,19 @@ class TrafficSettings(_Table, frozen=True):
     hazards_per_minute: Annotated[float, Meta(ge=0, le=60)] = 2
     condition: Literal["clear", "night", "rain"] = "clear"
     trajectories: str | None = None  # an absolute path after loading
+
+
+class SensorSettings(_Table, frozen=True):
+    """A field that is None takes the profile's value."""
+
+    profile: Literal["standard", "field"] = "standard"
+    token_order: TokenOrder | None = None
+    noise_scale: Annotated[float, Meta(ge=0, le=20)] | None = None
+    extra_false_candidates: Annotated[int, Meta(ge=0, le=MAX_EXTRA_FALSE_CANDIDATES)] | None = None
+    latency_ms: tuple[DelayMilliseconds, DelayMilliseconds] | None = None
+    frame_rate_hz: Annotated[float, Meta(ge=0.1, le=1_000)] | None = None
+    camera_field_deg: Annotated[float, Meta(gt=0, le=360)] | None = None
+    merge_modalities: bool | None = None
 
 
 class RadioSettings(_Table, frozen=True):
@@ -119,7 +134,10 @@ class RebootPoles(BaseEvent, frozen=True, tag="reboot_poles"):
 
 class DegradePoles(BaseEvent, frozen=True, tag="degrade_poles"):
     fraction: Fraction = 0.25
-    mode: Literal["frozen", "misaligned"] = "frozen"
+    mode: Literal["frozen", "misaligned", "stale", "blind", "noise"] = "frozen"
+    angle_deg: Annotated[float, Meta(ge=-360, le=360)] = 5  # misaligned
+    offset_m: Annotated[float, Meta(ge=0, le=100)] = 0  # misaligned
+    delay_ms: DelayMilliseconds = 300  # stale
 
 
 class SetRadio(BaseEvent, frozen=True, tag="set_radio"):
@@ -237,6 +255,7 @@ class Scenario(_Table, frozen=True):
     model: ModelSettings = ModelSettings()
     planner: PlannerSettings = PlannerSettings()
     traffic: TrafficSettings = TrafficSettings()
+    sensors: SensorSettings = SensorSettings()
     radio: RadioSettings = RadioSettings()
     subscribers: SubscriberSettings = SubscriberSettings()
     events: Annotated[tuple[Event, ...], Meta(max_length=10_000)] = ()

@@ -10,7 +10,7 @@ from typing import Any, get_args
 import msgspec
 
 from polefuse.errors import InputError
-from polefuse.simulation.scenario import Event, Scenario, SiteEvent, SkewClock
+from polefuse.simulation.scenario import DegradePoles, Event, Scenario, SiteEvent, SkewClock
 
 BUILT_IN_DIRECTORY = Path(__file__).parent / "scenarios"
 DEFAULT_SCENARIO_NAME = "quickstart"
@@ -18,6 +18,7 @@ MAX_SCENARIO_FILE_BYTES = 1 << 20
 
 _BUILT_IN_BUNDLES = ("compact", "dense")
 _EVENT_TYPES = {str(kind.__struct_config__.tag): kind for kind in get_args(Event)}
+_DEGRADATION_KEY_MODES = {"angle_deg": "misaligned", "offset_m": "misaligned", "delay_ms": "stale"}
 _VALIDATION_MESSAGE = re.compile(r"(?P<problem>.*?)(?: - at `\$\.?(?P<key>.*)`)?", re.DOTALL)
 _FIELD_PROBLEM = re.compile(r"Object (contains unknown|missing required) field `(.*)`", re.DOTALL)
 
@@ -49,6 +50,8 @@ def parse_scenario(document: Document) -> Scenario:
         scenario = msgspec.convert(document, Scenario)
     except msgspec.ValidationError as error:
         raise InputError(_describe_validation_error(document, str(error))) from None
+    if (latency_ms := scenario.sensors.latency_ms) and latency_ms[0] > latency_ms[1]:
+        raise InputError(f"sensors.latency_ms = {list(latency_ms)}: expected [minimum, maximum]")
     for index, event in enumerate(scenario.events):
         _validate_event(scenario, event, f"events[{index}]")
     return scenario
@@ -134,7 +137,10 @@ def _describe_validation_error(document: Document, message: str) -> str:
     elif key.endswith(".node"):
         problem = 'expected a node index, "primary:SECTOR" or "standby:SECTOR"'
     elif problem.startswith("Invalid enum"):
-        problem = f"expected one of {', '.join(get_args(schema))}"
+        choices = get_args(schema)
+        if type(None) in choices:
+            choices = get_args(choices[0])
+        problem = f"expected one of {', '.join(choices)}"
     return f"{key} = {value!r:.60}: {problem[0].lower()}{problem[1:]}"
 
 
@@ -170,5 +176,9 @@ def _validate_event(scenario: Scenario, event: Event, key: str) -> None:
             raise InputError(f"{key}.{name} = {node!r}: expected a sector from 0 to {last_sector}")
     if isinstance(event, SiteEvent) and event.duration_s is not None:
         raise InputError(f"{key}.duration_s: {event.kind} is permanent and takes no duration")
+    if isinstance(event, DegradePoles):
+        for name, mode in _DEGRADATION_KEY_MODES.items():
+            if event.mode != mode and getattr(event, name) != getattr(DegradePoles(), name):
+                raise InputError(f"{key}.{name}: requires mode = {mode!r}, not {event.mode!r}")
     if isinstance(event, SkewClock) and (event.node is None) == (event.pole_fraction is None):
         raise InputError(f"{key}: skew_clock requires exactly one of node and pole_fraction")

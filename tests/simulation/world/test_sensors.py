@@ -6,33 +6,17 @@ import numpy as np
 import pytest
 from scipy.stats import multivariate_normal, norm
 
-from polefuse.config.layout import SectorLayout
 from polefuse.constants import BUS, CAR, PEDESTRIAN, TRUCK
-from polefuse.simulation.world.sensors.sector_sensors import SectorSensors
-from polefuse.simulation.world.sensors.sources import NO_OBJECT
-from tests.simulation.world.scenes import build_objects
+from polefuse.simulation.world.sensors.state import NO_OBJECT
+from tests.simulation.world.scenes import (
+    POLE_COUNT,
+    build_objects,
+    observe_scene,
+    select_candidates,
+    tabulate_by_pole,
+)
 
-POLE_COUNT = 20_000
 OUTLIER_VARIANCE_FACTOR = 0.95 + 0.05 * 3**2
-
-
-def observe_scene(objects, condition="clear", frame_count=1, pole_count=POLE_COUNT):
-    """Return the SensorFrames of independent poles that all stand at the origin, facing east."""
-    zeros, origin = np.zeros(pole_count, np.int64), np.zeros((pole_count, 2))
-    layout = SectorLayout(0, 0, zeros[:1], origin[:1], np.arange(pole_count), zeros, origin, zeros)
-    sensors = SectorSensors(layout, condition, np.random.default_rng(3))
-    return [sensors.observe_objects(objects, zeros > 0, step) for step in range(frame_count)]
-
-
-def select_candidates(frame, object_id=0):
-    sources = frame.sources[frame.candidates["source_index"]]
-    return frame.candidates[sources["object_id"] == object_id]
-
-
-def tabulate_by_pole(candidates, field):
-    values = np.full(POLE_COUNT, np.nan)
-    values[candidates["pole_row"]] = candidates[field]
-    return np.ma.masked_invalid(values)
 
 
 @pytest.mark.parametrize(

@@ -7,11 +7,11 @@ import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, TOKENS_PER_POLE
 from polefuse.evaluation.records import RecordBuffer
-from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.encoder import EncodedFrame, EncoderOutput
 from polefuse.simulation.recording.expectations import advance_recorded_world
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.world.objects import RecordArray
-from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame
+from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame, mark_blind_views
 
 _SLOT_COUNT = 24
 # The poles take a view before its capture, and read it until its frame closes.
@@ -29,7 +29,9 @@ class ViewRing:
                 ("tokens", np.float16, (pole_count, TOKENS_PER_POLE, token_width)),
                 ("salience", np.float32, (pole_count, TOKENS_PER_POLE)),
                 ("location_xy_m", np.float32, (pole_count, TOKENS_PER_POLE, 2)),
-            ]
+                ("is_blind", np.bool_, (pole_count,)),
+            ],
+            align=True,
         )
         self._slots: RecordArray = np.frombuffer(mmap.mmap(-1, _SLOT_COUNT * dtype.itemsize), dtype)
         self._views = [
@@ -45,13 +47,15 @@ class ViewRing:
     def write_frame(self, frame: WorldFrame) -> None:
         """Copy frame into the ring, waiting for a free slot."""
         self._free_slots.acquire()
-        self._slots[frame.step % _SLOT_COUNT] = frame.tokens, frame.salience, frame.location_xy_m
+        arrays = frame.tokens, frame.salience, frame.location_xy_m, frame.is_blind
+        self._slots[frame.step % _SLOT_COUNT] = arrays
         self._filled_slots.release()
 
-    def read_views(self) -> list[EncodedFrame]:
+    def read_views(self) -> list[EncoderOutput]:
         """Return each pole's view of the next frame, waiting until it has been written."""
         self._filled_slots.acquire()
-        views = self._views[self._read_count % _SLOT_COUNT]
+        slot = self._read_count % _SLOT_COUNT
+        views = mark_blind_views(self._views[slot], self._slots["is_blind"][slot])
         self._read_count += 1
         # Sectors take turns, since their worlds would otherwise occupy every core at once.
         if (self._read_count + self._sector) % _BATCH_SLOT_COUNT == 0:

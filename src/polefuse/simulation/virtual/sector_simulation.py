@@ -5,7 +5,7 @@ from random import Random
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
-from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.encoder import EncoderOutput
 from polefuse.replication.interface import Effects, PeerMessage
 from polefuse.server.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
@@ -123,9 +123,8 @@ class SectorSimulation:
             self._send_output,
         )
 
-    def _read_views(self) -> list[EncodedFrame]:
-        frame = advance_recorded_world(self._world, self.context, self.records)
-        return list(map(EncodedFrame, frame.tokens, frame.salience, frame.location_xy_m))
+    def _read_views(self) -> list[EncoderOutput]:
+        return advance_recorded_world(self._world, self.context, self.records).list_views()
 
     def _record_datagrams(self) -> None:
         self._datagram_recorder.record_log(self._datagram_log)

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from polefuse.constants import MODALITY_NAMES
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.world.sector_world import SectorWorld, TokenEncoder, WorldFrame
-from polefuse.simulation.world.sensors.sources import NO_OBJECT
+from polefuse.simulation.world.sensors.state import NO_OBJECT
 from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
 from polefuse.training.labels import UNLABELLED, LabelledTokens, concatenate_labelled_tokens
 
@@ -20,6 +20,15 @@ def get_token_object_ids(frame: WorldFrame) -> NDArray[np.int64]:
     sources, candidates, candidate_indices = frame.sensors
     object_ids = sources["object_id"][candidates["source_index"][candidate_indices]]
     return np.where(candidate_indices == NO_CANDIDATE, NO_OBJECT, object_ids)
+
+
+def get_token_sizes(frame: WorldFrame) -> NDArray[np.float32]:
+    """Return the true [pole * token, 2] length and width; NaN if the token measures no size."""
+    sources, candidates, candidate_indices = frame.sensors
+    sizes_m = np.column_stack((sources["length_m"], sources["width_m"]))[candidates["source_index"]]
+    indices = candidate_indices.ravel()
+    has_size = candidates["has_size"][indices] & (indices != NO_CANDIDATE)
+    return _mask_values(sizes_m[indices], has_size[:, None])
 
 
 def label_frame(frame: WorldFrame) -> LabelledTokens:

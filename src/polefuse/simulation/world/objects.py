@@ -1,7 +1,8 @@
 """The true state of a road user, and the geometry of its box."""
 
 import math
-from typing import Any, Protocol, TypeAlias
+from collections.abc import Sequence
+from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,6 +12,7 @@ from polefuse.jit import internal_kernel
 # One element of a structured array. Kernels access its fields as attributes.
 Record: TypeAlias = Any
 RecordArray: TypeAlias = NDArray[Any]
+Parameters = TypeVar("Parameters", bound=NamedTuple)
 
 OBJECT_DTYPE = np.dtype(
     [
@@ -45,6 +47,18 @@ class TrafficSource(Protocol):
     def advance_step(self) -> RecordArray:
         """Return the next frame's OBJECT_DTYPE rows in sector coordinates, sorted by id."""
         ...
+
+
+def concatenate_records(arrays: Sequence[RecordArray]) -> RecordArray:
+    """Concatenate arrays as raw bytes. NumPy would copy them field by field, which is slower."""
+    dtype = arrays[0].dtype
+    return np.concatenate([array.view(f"V{dtype.itemsize}") for array in arrays]).view(dtype)
+
+
+def convert_field_types(parameters: Parameters) -> Parameters:
+    """Give each field its default's type. An int in a float field would recompile the kernels."""
+    types = map(type, parameters._field_defaults.values())
+    return parameters._make(kind(value) for kind, value in zip(types, parameters, strict=True))
 
 
 @internal_kernel

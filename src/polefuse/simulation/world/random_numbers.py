@@ -45,6 +45,13 @@ def draw_between(key: int, index: int, bounds: tuple[float, float]) -> float:
     return bounds[0] + (bounds[1] - bounds[0]) * draw_uniform(key, index)
 
 
+@internal_kernel
+def derive_period_key(key: int, step: int, period_steps: int) -> int:
+    """Return a key that changes every period_steps, at a phase that depends on key."""
+    phase_steps = int(period_steps * draw_uniform(key, -2))
+    return derive_key(key, (step + phase_steps) // period_steps)
+
+
 @kernel
 def fill_normal(key: int, values: NDArray[np.float32]) -> None:
     """Fill values, whose length is a multiple of NORMALS_PER_KEY, with standard normal values."""

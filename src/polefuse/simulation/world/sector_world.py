@@ -1,18 +1,24 @@
 """One sector's traffic, as its poles encode it and as it really is."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import FRAME_PERIOD_NS
-from polefuse.simulation.event_targets import select_poles
-from polefuse.simulation.scenario import DegradePoles, Scenario
+from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
+from polefuse.simulation.scenario import Scenario
+from polefuse.simulation.world.degradations import DegradationSchedule
 from polefuse.simulation.world.grid import build_sector_layout
-from polefuse.simulation.world.objects import TrafficSource
+from polefuse.simulation.world.objects import RecordArray, TrafficSource
 from polefuse.simulation.world.sensors.encoder import StandInEncoder, standardize_fields
-from polefuse.simulation.world.sensors.sector_sensors import SectorSensors, SensorFrame
+from polefuse.simulation.world.sensors.model import SensorModel, build_sensor_model
+from polefuse.simulation.world.sensors.sector_sensors import (
+    SectorSensors,
+    SensorFrame,
+    repeat_views,
+)
+from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
 from polefuse.simulation.world.trajectories import RecordedTraffic
 from polefuse.simulation.world.truth import Columns, build_truth
@@ -25,6 +31,14 @@ _RANDOM_STREAM = 0x3071
 _LOCATION_RESOLUTION_M = np.float32(2)
 
 
+def mark_blind_views(
+    views: Iterable[EncodedFrame], is_blind: NDArray[np.bool_]
+) -> list[EncoderOutput]:
+    """Return views with NoView.BLIND for the poles in the mask is_blind."""
+    pairs = zip(views, is_blind.tolist(), strict=True)
+    return [NoView.BLIND if is_pole_blind else view for view, is_pole_blind in pairs]
+
+
 class WorldFrame(NamedTuple):
     """One frame of a sector. Its arrays are never modified or reused afterwards."""
 
@@ -34,7 +48,13 @@ class WorldFrame(NamedTuple):
     location_xy_m: NDArray[np.float32]  # [pole, TOKENS_PER_POLE, 2], coarse, pole-local
     truth_objects: Columns
     truth_hazards: Columns
-    sensors: SensorFrame  # for labels and diagnostics; it does not reflect frozen poles
+    sensors: SensorFrame  # for labels and diagnostics; true values are as old as the pole's view
+    is_blind: NDArray[np.bool_]  # [pole]; all tokens of a blind pole are unused
+
+    def list_views(self) -> list[EncoderOutput]:
+        """Return what each pole's encoder hands to its agent."""
+        views = map(EncodedFrame, self.tokens, self.salience, self.location_xy_m)
+        return mark_blind_views(views, self.is_blind)
 
 
 def _gather_by_token(sensors: SensorFrame, field: str) -> NDArray[np.float32]:
@@ -43,12 +63,23 @@ def _gather_by_token(sensors: SensorFrame, field: str) -> NDArray[np.float32]:
     return values[sensors.candidate_indices]
 
 
+def _clear_tokens(sensors: SensorFrame, is_cleared: NDArray[np.bool_]) -> SensorFrame:
+    """Return sensors with every token of the poles in the mask is_cleared unused."""
+    indices = np.where(is_cleared[:, None], NO_CANDIDATE, sensors.candidate_indices)
+    return sensors._replace(candidate_indices=indices)
+
+
 class SectorWorld:
     """Produces a sector's frames in order. They depend only on the scenario and the step."""
 
     def __init__(
-        self, scenario: Scenario, sector: int, encode_tokens: TokenEncoder | None = None
+        self,
+        scenario: Scenario,
+        sector: int,
+        encode_tokens: TokenEncoder | None = None,
+        sensor_model: SensorModel | None = None,
     ) -> None:
+        """sensor_model replaces what the scenario says about sensors and their condition."""
         self.layout = build_sector_layout(scenario, sector)
         root = np.random.default_rng([_RANDOM_STREAM, sector, scenario.seed])
         traffic_generator, sensor_generator, self._appearance_generator = root.spawn(3)
@@ -57,43 +88,48 @@ class SectorWorld:
             self._traffic = GeneratedTraffic(scenario, self.layout, traffic_generator)
         else:
             self._traffic = RecordedTraffic(scenario, self.layout)
-        self._sensors = SectorSensors(self.layout, scenario.traffic.condition, sensor_generator)
+        self._degradations = DegradationSchedule(scenario, self.layout)
+        self._sensors = SectorSensors(
+            self.layout,
+            sensor_model or build_sensor_model(scenario),
+            sensor_generator,
+            self._degradations.max_delay_s,
+        )
         self._encode_tokens = encode_tokens or StandInEncoder()
-        self._degradations = [
-            (event, select_poles(scenario, event)[self.layout.pole_ids])
-            for event in scenario.events
-            if isinstance(event, DegradePoles)
-        ]
-        self._previous_frame: WorldFrame | None = None
+        self._previous_views: tuple[SensorFrame, NDArray[np.float16]] | None = None
+        self._next_step = 0
 
     def advance_frame(self) -> WorldFrame:
         """Return the next frame, beginning with step 0."""
-        previous = self._previous_frame
-        step = 0 if previous is None else previous.step + 1
+        step = self._next_step
+        self._next_step += 1
         objects = self._traffic.advance_step()
-        is_misaligned = self._find_degraded_poles("misaligned", step)
-        sensors = self._sensors.observe_objects(objects, is_misaligned, step)
-        tokens = self._encode_tokens(
-            standardize_fields(sensors.candidates),
-            sensors.candidate_indices.ravel(),
-            int(self._appearance_generator.integers(2**63)),
-        ).reshape(*sensors.candidate_indices.shape, -1)
+        degradations = self._degradations.compute_degradations(step)
+        sensors, tokens = self._capture_views(objects, degradations, step)
+        is_blind = degradations["is_blind"]
+        if is_blind.any():
+            sensors = _clear_tokens(sensors, is_blind)
+            tokens = np.where(is_blind[:, None, None], np.float16(0), tokens)
         salience = _gather_by_token(sensors, "salience")
         position_xy_m = np.stack([_gather_by_token(sensors, name) for name in ("x_m", "y_m")], -1)
         location_xy_m = np.round(position_xy_m / _LOCATION_RESOLUTION_M) * _LOCATION_RESOLUTION_M
-        if previous is not None:
-            is_frozen = self._find_degraded_poles("frozen", step)
-            tokens[is_frozen] = previous.tokens[is_frozen]
-            salience[is_frozen] = previous.salience[is_frozen]
-            location_xy_m[is_frozen] = previous.location_xy_m[is_frozen]
-        self._previous_frame = WorldFrame(
-            step, tokens, salience, location_xy_m, *build_truth(self.layout, objects), sensors
-        )
-        return self._previous_frame
+        truth = build_truth(self.layout, objects)
+        return WorldFrame(step, tokens, salience, location_xy_m, *truth, sensors, is_blind)
 
-    def _find_degraded_poles(self, mode: str, step: int) -> NDArray[np.bool_]:
-        is_degraded = np.zeros(self.layout.pole_count, np.bool_)
-        for event, is_selected in self._degradations:
-            if event.mode == mode and event.is_active(step * FRAME_PERIOD_NS):
-                is_degraded |= is_selected
-        return is_degraded
+    def _capture_views(
+        self, objects: RecordArray, degradations: RecordArray, step: int
+    ) -> tuple[SensorFrame, NDArray[np.float16]]:
+        """Return each pole's latest view and its tokens."""
+        sensors = self._sensors.observe_objects(objects, degradations, step)
+        tokens = self._encode_tokens(
+            standardize_fields(sensors.candidates),
+            _clear_tokens(sensors, degradations["is_noise"]).candidate_indices.ravel(),
+            int(self._appearance_generator.integers(2**63)),
+        ).reshape(*sensors.candidate_indices.shape, -1)
+        is_repeated = degradations["is_frozen"] | ~self._sensors.find_capturing_poles(step)
+        if self._previous_views is not None and is_repeated.any():
+            previous_sensors, previous_tokens = self._previous_views
+            sensors = repeat_views(sensors, previous_sensors, is_repeated)
+            tokens[is_repeated] = previous_tokens[is_repeated]
+        self._previous_views = sensors, tokens
+        return self._previous_views

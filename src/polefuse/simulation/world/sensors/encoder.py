@@ -24,7 +24,9 @@ _TILE_SUM_COUNT = _TILE_TOKEN_COUNT * _TILE_VECTOR_COUNT
 
 _X, _Y, _HEADING_SINE, _HEADING_COSINE, _RADIAL_SPEED, _BEARING_SINE, _BEARING_COSINE = range(7)
 _OBJECTNESS, _HAS_CAMERA, _HAS_RADAR, _HAS_MICROPHONE, _FIRST_CLASS = range(7, 12)
-FIELD_COUNT = _FIRST_CLASS + CLASS_COUNT
+FIRST_SIZE_FIELD = _FIRST_CLASS + CLASS_COUNT
+FIELD_COUNT = FIRST_SIZE_FIELD + 3
+_LOG_LENGTH, _LOG_WIDTH, _HAS_SIZE = range(FIRST_SIZE_FIELD, FIELD_COUNT)
 
 # Measured on the default scenario with seed 1,000,000: the mean of each field where it is present,
 # and the standard deviation over all used tokens after centring, with zeros where it is absent.
@@ -45,15 +47,19 @@ _FIELD_STATISTICS = (
     (0.27, 1.15),  # bus
     (0.09, 1.08),  # cyclist
     (0.38, 1.31),  # pedestrian
+    # The same with sensors.profile = "field". The flag is not centred, so that it is 0 if absent.
+    (0.73, 0.75),  # logarithm of length
+    (0.12, 0.43),  # logarithm of width
+    (0.0, 0.5),  # size flag
 )
 _FIELD_MEANS, _FIELD_SIGMAS = np.array(_FIELD_STATISTICS, np.float32).T.copy()
 
 # The weights belong to the encoder, so no scenario seed changes them.
 _WEIGHT_KEY = 20_260_128
-# Appearance holds as much variance as the fields, which have unit variance each.
-_APPEARANCE_SIGMA = np.float32(math.sqrt(FIELD_COUNT / (TOKEN_WIDTH - FIELD_COUNT)))
+# Appearance holds as much variance as the fields of the standard sensors, which have 1 each.
+_APPEARANCE_SIGMA = np.float32(math.sqrt(FIRST_SIZE_FIELD / (TOKEN_WIDTH - FIELD_COUNT)))
 # An unused token is isotropic noise with the total variance of a used one.
-_UNUSED_SIGMA = np.float32(math.sqrt(2 * FIELD_COUNT / TOKEN_WIDTH))
+_UNUSED_SIGMA = np.float32(math.sqrt(2 * FIRST_SIZE_FIELD / TOKEN_WIDTH))
 
 
 @kernel
@@ -69,6 +75,10 @@ def _write_fields(candidates: RecordArray, fields: NDArray[np.float32]) -> None:
         if candidate.has_camera:
             fields[row, _HEADING_SINE] = math.sin(candidate.heading_rad)
             fields[row, _HEADING_COSINE] = math.cos(candidate.heading_rad)
+        if candidate.has_size:
+            fields[row, _LOG_LENGTH] = math.log(candidate.length_m)
+            fields[row, _LOG_WIDTH] = math.log(candidate.width_m)
+            fields[row, _HAS_SIZE] = 1
         if candidate.has_radar:
             fields[row, _RADIAL_SPEED] = candidate.radial_speed_m_s
         fields[row, _HAS_CAMERA] = candidate.has_camera

@@ -25,9 +25,11 @@ NOISE_DTYPE = np.dtype(
         ("heading", np.float32),
         ("radial_speed", np.float32),
         ("salience", np.float32),
-        ("padding", np.float32),
+        ("length", np.float32),
         ("centre_along", np.float32),
         ("centre_across", np.float32),
+        ("width", np.float32),
+        ("padding", np.float32, 3),
     ]
 )
 CHANNEL_COUNT = NOISE_DTYPE.itemsize // np.dtype(np.float32).itemsize
@@ -37,6 +39,9 @@ _CORRELATION_TIME_S = 0.5
 _CENTRE_CORRELATION_TIME_S = 5.0
 # The candidates of one source share this much of their variance, and all of the centre error.
 _SHARED_VARIANCE = 0.75
+# The index, within a frame key, of the first candidate's own noise. The shared noise lies below.
+_FIRST_PART_INDEX = 24
+assert CHANNEL_COUNT // NORMALS_PER_KEY <= _FIRST_PART_INDEX
 
 
 def _tabulate_channels(value: float, centre_value: float) -> NDArray[np.float32]:
@@ -86,7 +91,7 @@ def advance_noise(
         fill_normal(key, shared)
         for part in range(source.candidate_count):
             if source.candidate_count > 1:
-                fill_normal(derive_key(key, CHANNEL_COUNT + part), own)
+                fill_normal(derive_key(key, _FIRST_PART_INDEX + part), own)
             for channel in range(CHANNEL_COUNT):
                 value = shared[channel]
                 if source.candidate_count > 1:

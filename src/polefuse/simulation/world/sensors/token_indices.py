@@ -7,6 +7,7 @@ from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.random_numbers import derive_key, draw_uniform
+from polefuse.simulation.world.sensors.model import SHUFFLED_ORDER, STABLE_ORDER
 
 NO_CANDIDATE = -1
 # A pole keeps following a missed candidate for this many frames, unless it needs the index.
@@ -101,8 +102,37 @@ def _swap_tracks(tracks: RecordArray, first_candidate: int, second_candidate: in
 
 
 @kernel
+def _sort_tracks(tracks: RecordArray, candidates: RecordArray) -> None:
+    """Order the candidates by descending confidence, and equal ones, the sounds, by salience."""
+    count = len(candidates)
+    confidences, saliences = np.empty(count, np.float32), np.empty(count, np.float32)
+    for index in range(count):
+        candidate = candidates[index]
+        confidences[index], saliences[index] = candidate.confidence, candidate.salience
+    for track in tracks:
+        track.candidate_index = NO_CANDIDATE
+    # Counting ranks vectorizes, which a comparison sort does not.
+    for index in range(count):
+        confidence, salience, rank = confidences[index], saliences[index], 0
+        for other in range(count):
+            wins_tie = (saliences[other] == salience) & (other < index)
+            wins_tie |= saliences[other] > salience
+            is_tie = confidences[other] == confidence
+            rank += (confidences[other] > confidence) | (is_tie & wins_tie)
+        if rank < TOKENS_PER_POLE:
+            tracks[rank].candidate_index = index
+
+
+@internal_kernel
+def _shuffle_tracks(tracks: RecordArray, key: int) -> None:
+    for index in range(1, TOKENS_PER_POLE):
+        track, other = tracks[index], tracks[int((index + 1) * draw_uniform(key, index))]
+        track.candidate_index, other.candidate_index = other.candidate_index, track.candidate_index
+
+
+@kernel
 def assign_token_indices(
-    tracks: RecordArray, candidates: RecordArray, poles: RecordArray, step: int
+    tracks: RecordArray, candidates: RecordArray, poles: RecordArray, token_order: int, step: int
 ) -> None:
     """Set tracks[pole, token].candidate_index to an index into candidates, or NO_CANDIDATE."""
     end = 0
@@ -111,8 +141,14 @@ def assign_token_indices(
         while end < len(candidates) and candidates[end].pole_row == pole_row:
             end += 1
         pole_tracks, pole_candidates = tracks[pole_row], candidates[start:end]
-        _update_tracks(pole_tracks, pole_candidates, step)
-        _swap_close_tracks(pole_tracks, pole_candidates, derive_key(~poles[pole_row].key, step))
+        key = derive_key(~poles[pole_row].key, step)
+        if token_order == STABLE_ORDER:
+            _update_tracks(pole_tracks, pole_candidates, step)
+            _swap_close_tracks(pole_tracks, pole_candidates, key)
+        else:
+            _sort_tracks(pole_tracks, pole_candidates)
+        if token_order == SHUFFLED_ORDER:
+            _shuffle_tracks(pole_tracks, key)
         for track in pole_tracks:
             if track.candidate_index != NO_CANDIDATE:
                 track.candidate_index += start
