@@ -12,7 +12,7 @@ import sys
 import time
 
 from polefuse.config.site import Node
-from polefuse.config.site_directory import write_site_directory
+from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from polefuse.errors import InputError
 from polefuse.server.sockets import bind_socket
 from tests.config.sites import build_test_site
@@ -58,13 +58,19 @@ def read_events(response):
 class Cluster:
     """A site in path/site, whose nodes run as `polefuse serve`."""
 
+    node_command = (sys.executable, "-m", "polefuse", "serve")
+
     def __init__(self, path, sector_count, workers, **settings):
         nodes = [
             Node(index, f"n{index}", "127.0.0.1", find_free_port(), workers) for index in range(3)
         ]
+        write_site_directory(path / "site", build_test_site(sector_count, 2, nodes, **settings))
+        self.open_site(path)
+
+    def open_site(self, path):
         self.path = path
-        self.site = build_test_site(sector_count, 2, nodes, **settings)
-        self.directory = write_site_directory(path / "site", self.site)
+        self.directory = SiteDirectory(path / "site")
+        self.site = self.directory.load_site()
         self.token = self.directory.load_token("subscriber")
         self.processes = {}
 
@@ -72,10 +78,10 @@ class Cluster:
         with contextlib.ExitStack() as stack:
             stack.push(self)
             # With an empty kernel cache, only the first node compiles.
-            self.start_node("n0")
+            self.start_node(self.site.nodes[0].name)
             self.wait_until_ready("/healthz")
-            self.start_node("n1")
-            self.start_node("n2")
+            for node in self.site.nodes[1:]:
+                self.start_node(node.name)
             self.wait_until_ready()
             stack.pop_all()
         return self
@@ -89,7 +95,7 @@ class Cluster:
         options += extra_options
         with (self.path / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(
-                [sys.executable, "-m", "polefuse", "serve", "--node", name, *options], stderr=log
+                [*self.node_command, "--node", name, *options], stderr=log
             )
 
     def kill_node(self, name):
