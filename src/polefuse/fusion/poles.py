@@ -13,6 +13,7 @@ from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel
 from polefuse.simd.vectors import LANE_COUNT
 
+BEARING_BIN_COUNT: Final = 32
 ROTATION_BIN_COUNT: Final = 25
 
 # The votes are padded to whole vectors with bins that stay 0.
@@ -25,6 +26,13 @@ POLE_DTYPE: Final = np.dtype(
         ("weight", np.float32),
         # The estimated pose.
         *((name, np.float32) for name in ("x_m", "y_m", "heading_rad", "cosine", "sine")),
+        # The true range is the measured range times range_scale, plus range_offset_m.
+        *((name, np.float32) for name in ("range_scale", "range_offset_m")),
+        ("variance_scale", np.float32),  # of the sensor's part of the position covariance
+        # Tokens lie this fraction of the way from an object's centre to its nearest surface.
+        ("surface_share", np.float32),
+        ("view_age_s", np.float32),  # the reported age of this frame's view, plus latency_s
+        ("latency_s", np.float32),  # that the pole does not report
         *((f"configured_{name}", np.float32) for name in ("x_m", "y_m", "heading_rad")),
         # Estimated minus configured pose.
         *((name, np.float32) for name in ("offset_x_m", "offset_y_m", "heading_error_rad")),
@@ -36,6 +44,7 @@ POLE_DTYPE: Final = np.dtype(
         ("is_frozen", np.bool_),
         ("has_dense_codes", np.bool_),
         ("rotation_votes", np.float32, PADDED_BIN_COUNT),
+        ("visibilities", np.float32, BEARING_BIN_COUNT),  # see get_visibility
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.
         ("slot_indices", np.int32, TOKENS_PER_POLE),
@@ -51,7 +60,22 @@ def create_poles(layout: SectorLayout, origin_xy_m: NDArray[np.float64]) -> Reco
     poles["configured_x_m"], poles["configured_y_m"] = (layout.pole_xy_m - origin_xy_m).T
     poles["configured_heading_rad"] = layout.pole_heading_rad
     poles["weight"], poles["slot_indices"] = 1, NO_SLOT
+    poles["range_scale"] = poles["variance_scale"] = poles["visibilities"] = 1
     return poles
+
+
+@internal_kernel
+def find_bearing_bin(offset_x_m: float, offset_y_m: float) -> int:
+    """Return the bin of a direction in sector axes. Bins are 8 to 14 degrees wide."""
+    ratio = offset_x_m / (abs(offset_x_m) + abs(offset_y_m) + 1e-6)
+    turns = (1 - ratio) / 4 if offset_y_m >= 0 else (3 + ratio) / 4
+    return int(turns * BEARING_BIN_COUNT) & BEARING_BIN_COUNT - 1
+
+
+@internal_kernel
+def get_visibility(pole: Record, offset_x_m: float, offset_y_m: float) -> float:
+    """Return the probability that the point at this offset from pole is in its camera's field."""
+    return float(pole.visibilities[find_bearing_bin(offset_x_m, offset_y_m)])
 
 
 @internal_kernel
