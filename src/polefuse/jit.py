@@ -10,6 +10,8 @@ from typing import Any, TypeVar, cast
 import numba
 import platformdirs
 
+from polefuse.kernel_cache import KernelCache
+
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 _PACKAGE_DIRECTORY = Path(__file__).parent
@@ -42,17 +44,11 @@ def _hash_sources(source_path: Path) -> str:
 
 
 def _compile_function(function: Function, inline: str) -> Function:
-    # Numba validates a cache entry against the defining file only, although the machine code
-    # contains callees and constants from other files. The directory name covers those files.
+    # The machine code contains callees and constants from other files, which the hash covers.
     source_hash = _hash_sources(Path(function.__code__.co_filename))
-    previous_directory = _NUMBA_CONFIG.CACHE_DIR
-    _NUMBA_CONFIG.CACHE_DIR = str(_CACHE_DIRECTORY / source_hash)
-    try:
-        return cast(
-            Function, numba.njit(cache=True, nogil=True, inline=inline, **_OPTIONS)(function)
-        )
-    finally:
-        _NUMBA_CONFIG.CACHE_DIR = previous_directory
+    dispatcher = numba.njit(nogil=True, inline=inline, **_OPTIONS)(function)
+    dispatcher._cache = KernelCache(function, _CACHE_DIRECTORY / source_hash)
+    return cast(Function, dispatcher)
 
 
 def kernel(function: Function) -> Function:

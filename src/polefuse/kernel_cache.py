@@ -1,0 +1,81 @@
+"""A disk cache of compiled kernels whose failures cost only compilation time.
+
+Numba's own cache raises if a file is truncated or cannot be written, and concurrent processes can
+overwrite each other's index. Here each entry is one checksummed file, named by what it depends on.
+"""
+
+import contextlib
+import hashlib
+import os
+import pickle
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Final
+
+import llvmlite
+import numba
+import numpy as np
+from numba.core.caching import NullCache
+from numba.core.compiler import CompileResult
+from numba.core.serialize import dumps
+
+_CHECKSUM_BYTES: Final = hashlib.sha256().digest_size
+_TOOLCHAIN: Final = (
+    sys.implementation.cache_tag,
+    numba.__version__,
+    llvmlite.__version__,
+    np.__version__,
+    bool(numba.config.BOUNDSCHECK),
+)
+
+
+class KernelCache(NullCache):  # type: ignore[misc]
+    """The compiled forms of function. directory must be specific to the source that it uses."""
+
+    def __init__(self, function: Callable[..., Any], directory: Path) -> None:
+        self._function, self._directory = function, directory
+
+    def load_overload(self, signature: Any, target_context: Any) -> Any:
+        """Return the CompileResult for signature, or None if it is absent or damaged."""
+        target_context.refresh()
+        try:
+            content = self._get_path(signature, target_context.codegen()).read_bytes()
+        except OSError:
+            return None
+        checksum, payload = content[:_CHECKSUM_BYTES], content[_CHECKSUM_BYTES:]
+        if hashlib.sha256(payload).digest() != checksum:
+            return None
+        stored_signature, state = pickle.loads(payload)
+        if stored_signature != signature:  # types of equal names
+            return None
+        return CompileResult._rebuild(target_context, *state)
+
+    def save_overload(self, signature: Any, result: Any) -> None:
+        """Store result, unless it holds addresses of this process or cannot be written."""
+        if result.library.has_dynamic_globals:
+            return
+        path, payload = (
+            self._get_path(signature, result.codegen),
+            dumps((signature, result._reduce())),
+        )
+        temporary_path = path.with_suffix(f".{os.getpid()}")
+        with contextlib.suppress(OSError):
+            try:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                temporary_path.write_bytes(hashlib.sha256(payload).digest() + payload)
+                temporary_path.replace(path)
+            finally:
+                temporary_path.unlink(missing_ok=True)
+
+    def _get_path(self, signature: Any, code_generator: Any) -> Path:
+        function = self._function
+        key = (
+            _TOOLCHAIN,
+            code_generator.magic_tuple(),  # the processor and its features
+            (function.__module__, function.__code__.co_firstlineno),
+            dumps([cell.cell_contents for cell in function.__closure__ or ()]),
+            signature,
+        )
+        digest = hashlib.sha256(repr(key).encode()).hexdigest()[:32]
+        return self._directory / f"{function.__name__}-{digest}.kernel"
