@@ -41,7 +41,7 @@ class MyEncoder:
             salience=np.zeros(TOKENS_PER_POLE, np.float32),  # 0 marks an unused token
             location_xy_m=np.zeros((TOKENS_PER_POLE, 2), np.float32),
         )
-        # An object must keep its token index from frame to frame.
+        # The rows may be in any order.
         encoded.tokens[:2] = run_network(positions_xy_m, classes, seed=frame)
         encoded.salience[:2] = 0.8, 0.4
         encoded.location_xy_m[:2] = positions_xy_m.round()

@@ -31,6 +31,7 @@ from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import Selection, TokenSelector
+from polefuse.pole.views import ViewMonitor, take_view
 from polefuse.results.tables import HazardTable, ObjectTable
 from polefuse.simulation.radio.channel import DOWNLINK, ChannelState
 from polefuse.simulation.radio.link import SectorRadio
@@ -140,6 +141,8 @@ class Replay:
         policy = create_policy(scenario.planner.policy, self.layout, bundle, self.fusion.slot_count)
         self.planner = SectorPlanner(self.layout, bundle, policy, self.fusion)
         self.selectors = [TokenSelector(bundle) for _ in self.layout.pole_ids]
+        self.monitors = [ViewMonitor(bundle) for _ in self.layout.pole_ids]
+        self._sent_tokens = np.zeros(recording.tokens.shape[1:], np.float16)  # by token index
         self.radio = SectorRadio(scenario, self.layout, 0)
         self.downlink = ChannelState(scenario, self.layout.sector, self.layout.pole_ids)
         self.budget_bytes = compute_budget_bytes(scenario.site.budget_mbit_s)
@@ -185,9 +188,17 @@ class Replay:
         return int(np.clip(HELLO_BUDGET_FRACTION * self.budget_bytes, *limits))
 
     def select_tokens(self, frame: int, pole: int, grant: Grant) -> Selection:
+        _, view = take_view(self.monitors[pole].newest, frame * FRAME_PERIOD_NS)
+        if view is None:
+            return Selection(np.zeros(0, np.int64), np.zeros(0, np.int64), b"")
+        self._sent_tokens[pole] = view.encoded.tokens
+        return self.selectors[pole].select_tokens(frame, view, grant)
+
+    def capture_views(self, frame: int) -> None:
         arrays = self.recording.tokens, self.recording.salience, self.recording.location_xy_m
-        encoded = EncodedFrame(*(array[frame, pole] for array in arrays))
-        return self.selectors[pole].select_tokens(frame, encoded, grant)
+        for pole, monitor in enumerate(self.monitors):
+            encoded = EncodedFrame(*(array[frame, pole] for array in arrays))
+            monitor.add_output(encoded, frame * FRAME_PERIOD_NS)
 
     def transmit_uploads(self, frame: int, plan: Plan) -> tuple[dict[int, Upload], list[Datagram]]:
         """Return the uploads by pole, and their delivered datagrams in order of arrival."""
@@ -232,10 +243,11 @@ class Replay:
         return count, readable, is_complete
 
     def run_frame(self, frame: int, plan: Plan) -> None:
+        self.capture_views(frame)
         uploads, delivered = self.transmit_uploads(frame, plan)
         on_time_count, readable, is_complete = self.collect_until_close(plan, uploads, delivered)
         poles, indices, rates = collect_tokens(uploads, readable)
-        payload = encode_tokens(self.bundle, self.recording.tokens[frame, poles, indices], rates)
+        payload = encode_tokens(self.bundle, self._sent_tokens[poles, indices], rates)
         measurements = decode_measurements(self.bundle, payload, rates.cumsum() - rates, rates)
         summaries = tabulate_summaries(
             {pole: uploads[pole].selection.summary for pole in readable}, len(is_complete)

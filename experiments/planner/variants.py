@@ -105,7 +105,9 @@ class FreeSameFrameRound(Replay):
         """Nothing is granted before capture."""
 
     def get_plan(self, frame):
-        policy, is_live = self.planner._policy, self.recording.salience[frame] > 0
+        self.capture_views(frame)
+        is_live = np.array([monitor.newest.view.encoded.salience > 0 for monitor in self.monitors])
+        policy = self.planner._policy
         for is_detected in (False, True):
             arguments = self.planner._tracked_tokens, is_live == is_detected, is_detected
             policy._record_tokens(frame, *arguments, self.fusion.slots)

@@ -60,11 +60,12 @@ class ObservedReplay(Replay):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.history = []
+        self.history, self.saliences = [], []  # the latter by frame, pole and token index
 
     def transmit_uploads(self, frame, plan):
         uploads, delivered = super().transmit_uploads(frame, plan)
         self.history.append((plan, uploads))
+        self.saliences.append([item.newest.view.encoded.salience for item in self.monitors])
         return uploads, delivered
 
     def get_byte_limits(self):

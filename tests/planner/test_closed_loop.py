@@ -31,7 +31,7 @@ def test_selections_stay_within_grants(policy, bundle, budget_mbit_s):
             assert (rates == np.where(named_rates, named_rates, plan.wildcard_rates[pole])).all()
             assert (named_rates == 0).sum() <= plan.wildcard_counts[pole]
             assert len(set(indices)) == len(indices)
-            assert replay.recording.salience[frame, pole, indices].all()
+            assert replay.saliences[frame][pole][indices].all()
 
 
 @pytest.mark.parametrize(("bundle", "budget_mbit_s"), [("dense", 7), ("compact", 0.7)])

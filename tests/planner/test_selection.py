@@ -18,6 +18,7 @@ from polefuse.planner.predictions import (
 from polefuse.planner.token_history import decode_summaries
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
+from polefuse.pole.tracker import TrackedView
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import compute_upload_wire_bytes
 from tests.planner.sectors import load_cached_bundle, record_shared_sector
@@ -56,8 +57,14 @@ def encode_predictions(rows):
     return b"".join(code.to_bytes(PREDICTION_BYTES, "little") for code in codes)
 
 
+def build_view(encoded):
+    return TrackedView(encoded, np.ones(64, np.int64), np.arange(64))
+
+
 def select_once(encoded, grant):
-    return TokenSelector(load_cached_bundle("compact")).select_tokens(100, encoded, grant)
+    return TokenSelector(load_cached_bundle("compact")).select_tokens(
+        100, build_view(encoded), grant
+    )
 
 
 def decode_coverage(grant, summary):
@@ -108,11 +115,12 @@ def test_prediction_is_decoded_within_its_precision(
 
 def test_summary_reports_ended_and_replaced_candidates():
     encoded, selector = get_busiest_view(), TokenSelector(load_cached_bundle("compact"))
-    sent = selector.select_tokens(100, encoded, build_grant(10)).indices
+    view = build_view(encoded)
+    sent = selector.select_tokens(100, view, build_grant(10)).indices
     encoded.salience[sent[0]] = 0
-    encoded.location_xy_m[sent[1]] += 30
+    view.track_ids[sent[1]] += 1
     grant = build_grant(0, query_mask=np.bitwise_or.reduce(1 << sent))
-    summary = selector.select_tokens(101, encoded, grant).summary
+    summary = selector.select_tokens(101, view, grant).summary
     coverage = decode_coverage(grant, summary)
     assert len(summary) == 3
     assert set(np.flatnonzero(coverage.absent_tokens)) == set(sent[:2])

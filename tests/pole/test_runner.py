@@ -12,7 +12,8 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.config.pole_file import PoleFile, ReplicaAddress, format_pole_file, load_pole_file
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
-from polefuse.pole import EncodedFrame, run_pole
+from polefuse.pole import EncodedFrame, NoView, run_pole
+from polefuse.pole.replica_directory import NodeRoute
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
@@ -26,24 +27,39 @@ from polefuse.wire.grant import pack_grants
 from polefuse.wire.hello import parse_hello, verify_hello
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.upload import (
+    UPLOAD_HEADER,
     encode_destination,
     encode_nonce_prefix,
     get_frame_residue,
     open_upload,
     resolve_frame,
 )
+from polefuse.wire.view_code import ViewState
 
-KEY, POLE, TOKEN_INDEX = PoleKey(bytes(range(16))), 7, 9
+KEY, POLE = PoleKey(bytes(range(16))), 7
 TIMEOUT_S = 600  # includes compiling the kernels
 
 
-class ConstantEncoder:
+class OneTokenEncoder:
     def __init__(self, token_width=128):
-        salience = np.arange(64) == TOKEN_INDEX
-        self.encoded = EncodedFrame(np.full((64, token_width), 0.5), salience, np.ones((64, 2)))
+        self.token_width = token_width
 
     def encode_frame(self, frame):
-        return self.encoded
+        tokens = np.full((64, self.token_width), 0.5)
+        tokens[:, -1] = frame % 100
+        return EncodedFrame(tokens, np.arange(64) == 9, np.ones((64, 2)))
+
+
+class FailingEncoder(OneTokenEncoder):
+    """Returns one view, and then the result of fail()."""
+
+    def __init__(self, fail):
+        super().__init__()
+        self._fail, self._call_count = fail, 0
+
+    def encode_frame(self, frame):
+        self._call_count += 1
+        return self._fail() if self._call_count > 1 else super().encode_frame(frame)
 
 
 class MockReplica:
@@ -63,7 +79,7 @@ class MockReplica:
             datagram, address = self.socket.recvfrom(2048)
             hello = parse_hello(datagram)
         plan, now_ns = allocate_plan(1), time.time_ns()
-        plan.byte_limits[0], plan.token_rates[0, TOKEN_INDEX] = 400, 256
+        plan.byte_limits[0], plan.wildcard_counts[0], plan.wildcard_rates[0] = 400, 1, 256
         grant = GrantRecord(hello.frame + 1, 15, 0, (receiver.node,), pack_grants(plan, [0])[0])
         reply = HelloReply(hello.frame, now_ns, now_ns, bundle_hash, 2, (receiver,))
         for datagram_type, content in [(HELLO_REPLY_TYPE, reply), (GRANT_TYPE, [grant])]:
@@ -71,6 +87,12 @@ class MockReplica:
             sealed = self._sealer.seal_datagram(KEY, datagram_type, hello.boot_id, POLE, 0, body)
             self.socket.sendto(sealed, address)
         return hello.boot_id
+
+    def receive_view_code(self):
+        """Grant the pole, and return the view code of its next upload."""
+        while parse_hello(self.socket.recv(2048, socket.MSG_PEEK)):
+            self.answer_hello(load_bundle("compact").hash, self.address)
+        return UPLOAD_HEADER.unpack_from(self.socket.recv(2048))[-1]
 
 
 @pytest.fixture
@@ -100,14 +122,15 @@ def start_pole(tmp_path, replicas):
 
 
 def test_pole_uploads_to_announced_replica_and_saves_its_address(tmp_path, replicas, start_pole):
-    start_pole(ConstantEncoder())
+    start_pole(OneTokenEncoder())
     boot_id = replicas[0].answer_hello(load_bundle("compact").hash, replicas[1].address)
     while parse_hello(datagram := replicas[1].socket.recv(2048, socket.MSG_PEEK)):
         replicas[1].answer_hello(load_bundle("compact").hash, replicas[1].address)
     frame = resolve_frame(get_frame_residue(datagram), time.time_ns() // FRAME_PERIOD_NS)
     cipher = KEY.derive_upload_cipher(boot_id)
     body = open_upload(cipher, datagram, encode_nonce_prefix(frame), encode_destination(1))
-    assert body.startswith(bytes([1, TOKEN_INDEX]) + np.full(128, 0.5, np.float16).tobytes())
+    assert body[0] == 1
+    assert body[2:].startswith(np.full(127, 0.5, np.float16).tobytes())
     deadline_s = time.monotonic() + 30
     while load_pole_file(tmp_path / "pole.toml").replicas != (replicas[1].address,):
         assert time.monotonic() < deadline_s
@@ -116,15 +139,49 @@ def test_pole_uploads_to_announced_replica_and_saves_its_address(tmp_path, repli
 
 
 def test_pole_with_wrong_bundle_stops_and_names_both_hashes(replicas, start_pole):
-    future = start_pole(ConstantEncoder())
+    future = start_pole(OneTokenEncoder())
     replicas[0].answer_hello("ab" * 16, replicas[0].address)
     with pytest.raises(InputError, match=f"wrong bundle.*{load_bundle('compact').hash}.*abababab"):
         future.result(TIMEOUT_S)
 
 
+def test_pole_outlives_a_node_with_another_bundle(replicas, start_pole):
+    future = start_pole(OneTokenEncoder())
+    replicas[0].receive_view_code()
+    replicas[0].socket.settimeout(30)
+    for bundle_hash in ("ab" * 16, load_bundle("compact").hash):
+        replicas[0].answer_hello(bundle_hash, replicas[0].address)
+    assert not future.done()
+
+
+@pytest.mark.parametrize("fail", [lambda: 1 / 0, lambda: None], ids=["exception", "wrong type"])
+def test_failing_encoder_makes_the_pole_blind_and_the_agent_continues(replicas, start_pole, fail):
+    future = start_pole(FailingEncoder(fail))
+    replicas[0].receive_view_code()
+    assert [replicas[0].receive_view_code() for _ in range(3)] == [ViewState.ENCODER_ERROR] * 3
+    assert not future.done()
+
+
+def test_pole_finds_the_address_of_a_name_that_answers(replicas, start_pole, monkeypatch):
+    # The second mock replica stands for an address that does not answer.
+    results = [(socket.AF_INET, 0, 0, "", item.socket.getsockname()) for item in replicas[::-1]]
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: results)
+    start_pole(FailingEncoder(lambda: NoView.BLIND))
+    replicas[0].receive_view_code()
+    assert replicas[0].receive_view_code() == ViewState.BLIND
+
+
+def test_lost_hello_does_not_move_uploads_to_another_address():
+    route = NodeRoute(["unreachable", "reachable"])
+    assert [route.select_hello_endpoint() for _ in range(2)] == ["unreachable", "reachable"]
+    route.confirm_endpoint()
+    assert [route.select_hello_endpoint() for _ in range(2)] == ["reachable", "unreachable"]
+    assert route.upload_endpoint == "reachable"
+
+
 def test_encoder_with_wrong_token_width_is_reported(start_pole):
     with pytest.raises(InputError, match=r"\(64, 96\).*bundle compact needs \(\(64, 128\)"):
-        start_pole(ConstantEncoder(token_width=96)).result(TIMEOUT_S)
+        start_pole(OneTokenEncoder(token_width=96)).result(TIMEOUT_S)
 
 
 @pytest.fixture

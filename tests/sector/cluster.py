@@ -69,6 +69,8 @@ class Cluster:
         self.replicas, self.agents, self.pole_skews_ns = {}, {}, {}
         self.uplink, self.downlink, self.outcomes, self.latencies_ns = [], [], {}, {}
         self.filter_uplink = self.filter_downlink = lambda transmission: RADIO_DELAY_NS
+        self.filter_view = lambda pole, encoded: encoded  # returns what the encoder outputs
+        self.encoder_delay_ns = 0
         self.timer_lags_ns, self.worker_loads = Counter(), defaultdict(WorkerLoad)
         self.cut_links = set()  # (sending node, receiving node)
         self._events, self._sequence = [], itertools.count(1)
@@ -106,10 +108,12 @@ class Cluster:
             function(*arguments)
         self.now_ns = end_ns
 
-    def start_replica(self, node):
+    def start_replica(self, node, bundle=None):
         identity = Owner(node, next(self._sequence))
         now, worker_load = self.read_clocks(), self.worker_loads[node]
-        replica = SectorReplica(identity, self.settings, self.bundle, self.keys, now, worker_load)
+        replica = SectorReplica(
+            identity, self.settings, bundle or self.bundle, self.keys, now, worker_load
+        )
         self.replicas[node], self._storages[node] = replica, Storage(MemoryDisk())
         self._drive_replica(replica, SectorReplica.handle_timer)
 
@@ -167,9 +171,14 @@ class Cluster:
                 EncodedFrame(*(item[pole].copy() for item in arrays)),
                 self.read_clocks(pole),
             )
-            agent.submit_frame(now, agent.get_nearest_frame(now), encoded)
-            self._drive_agent(pole)
+            if (output := self.filter_view(pole, encoded)) is not None:
+                frame = agent.get_nearest_frame(now)
+                self.call_later(self.encoder_delay_ns, self._submit_frame, pole, frame, output)
         self.call_later(FRAME_PERIOD_NS, self._capture_frame)
+
+    def _submit_frame(self, pole, frame, output):
+        self.agents[pole].submit_frame(self.read_clocks(pole), frame, output)
+        self._drive_agent(pole)
 
     def _set_timer(self, machine, lag_ns, function, *arguments):
         def fire_timer():

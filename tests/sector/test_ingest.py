@@ -133,7 +133,7 @@ def test_pole_with_another_bundle_is_refused_and_both_sides_say_so(caplog):
     assert list_fused_poles(cluster.run_frames(30)[2:]) == ALL_POLES - {2}
     assert cluster.get_status().wrong_bundle_poles == (2,)
     assert cluster.count_drops(DropReason.WRONG_BUNDLE) > 0
-    assert cluster.agents[2].service_bundle_hash == cluster.bundle.hash
+    assert set(cluster.agents[2].bundle_hashes.values()) == {cluster.bundle.hash}
     assert cluster.agents[2].newest_granted_frame == 0
     assert caplog.records[0].fields["pole_bundle_hash_prefix"] == "abababab"
 

@@ -14,7 +14,9 @@ HEALTH_REQUEST = b"GET /healthz HTTP/1.0\r\n\r\n"
 
 def test_plain_http_is_never_exposed_beyond_loopback():
     assert get_listen_host(Node(0, "a", "127.0.0.1"), None) == "127.0.0.1"
-    assert get_listen_host(Node(0, "a", "server.test"), None) == "0.0.0.0"
+    assert get_listen_host(Node(0, "a", "192.0.2.1"), None) == "0.0.0.0"
+    expected = "::" if socket.has_dualstack_ipv6() else "0.0.0.0"
+    assert get_listen_host(Node(0, "a", "server.test"), None) == expected
     with pytest.raises(InputError, match="without TLS"):
         get_listen_host(Node(0, "a", "localhost"), "0.0.0.0")
 

@@ -107,7 +107,7 @@ def test_keystreams_differ_across_boots_incarnations_frames_and_datagrams():
     zeros = bytes(16)
     sealers = [DownlinkSealer(incarnation) for incarnation in (1, 2)]
     keystreams = [seal_grant(sealer, zeros)[-32:-16] for sealer in sealers * 2] + [
-        seal_upload(cipher, frame, (0, ordinal, False, zeros), NODE, False)[3:19]
+        seal_upload(cipher, frame, (0, ordinal, False, zeros), NODE, False)[4:20]
         for cipher in map(KEY.derive_upload_cipher, (BOOT_ID, BOOT_ID + 1))
         for frame in (0, 1, FRAME_WINDOW, 4096)
         for ordinal in (0, 1, 2)

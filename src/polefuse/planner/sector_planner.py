@@ -80,11 +80,17 @@ def create_policy(name: str, layout: SectorLayout, bundle: ModelBundle, slot_cou
 
 
 class SectorPlanner:
-    """Per frame: compute_close_offset_ns, compute_coverage, observe_frame, then plan_frame."""
+    """Per frame: compute_close_offset_ns, compute_coverage, observe_frame, then plan_frame.
+
+    Attributes:
+        is_seeing: [pole], set by the caller. A pole that cannot see is planned like one that
+            fusion excludes: its few grants show when it has recovered.
+    """
 
     def __init__(
         self, layout: SectorLayout, bundle: ModelBundle, policy: Policy, fusion: FusionState
     ) -> None:
+        self.is_seeing = np.ones(layout.pole_count, np.bool_)
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
         self._probe_rate = int(bundle.rates[0])
@@ -112,7 +118,7 @@ class SectorPlanner:
         budget_bytes = int(ON_TIME_LINK_FRACTION * link_bytes)
         if self._standing_grants and (
             plan := self._standing_grants.update_plan(
-                frame, budget_bytes, link_bytes, is_reachable, self._fusion.pole_weights, mode
+                frame, budget_bytes, link_bytes, is_reachable, self._get_pole_weights(), mode
             )
         ):
             self._is_choosing = False
@@ -181,6 +187,9 @@ class SectorPlanner:
         """Record that the poles of pole_rows have sent a hello."""
         record_hellos(self.radio.links, pole_rows)
 
+    def _get_pole_weights(self) -> NDArray[np.float32]:
+        return self._fusion.pole_weights * self.is_seeing
+
     def _choose_tokens(
         self, frame: int, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
     ) -> Plan:
@@ -190,7 +199,7 @@ class SectorPlanner:
             min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
             budget_bytes,
             compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable),
-            self._fusion.pole_weights,
+            self._get_pole_weights(),
             slots,
             tracked_tokens,
         )

@@ -13,13 +13,13 @@ from polefuse.constants import (
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
     PLAN_LEAD_FRAMES,
-    TOKENS_PER_POLE,
 )
-from polefuse.errors import InputError
+from polefuse.planner.hints import skips_frame
 from polefuse.pole.clock import ClockReading, PoleClock
-from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
-from polefuse.pole.hello_schedule import HelloSchedule
+from polefuse.pole.encoder import EncoderOutput
+from polefuse.pole.hello_schedule import HelloSchedule, SentHello
 from polefuse.pole.upload_builder import UploadBuilder
+from polefuse.pole.views import EncoderFailure, Image, ViewMonitor, take_view
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
@@ -35,12 +35,16 @@ from polefuse.wire.grant import Grant, parse_grant
 from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello, seal_hello
 from polefuse.wire.sizes import REPEAT_DELAY_NS
 from polefuse.wire.upload import REPEAT_ORDINAL, list_uploads, seal_upload, select_receiver
+from polefuse.wire.view_code import ViewState
 
 # A grant is accepted only if it is within this many frames of the newest accepted grant.
 _REPLAY_WINDOW_FRAMES: Final = 16
 # The next window grant normally arrives before this many of a window's frames remain.
 _WINDOW_REQUEST_FRAMES: Final = 2
 _RETAINED_VIEW_COUNT: Final = LATEST_CLOSE_NS // FRAME_PERIOD_NS + 1
+# A grant waits this long after its frame's capture time for the encoder. A later view would often
+# miss the frame's close, so it is sent with a later frame.
+ENCODER_TIMEOUT_NS: Final = 50 * MILLISECOND_NS
 
 
 class _UnspentGrant(NamedTuple):
@@ -50,14 +54,14 @@ class _UnspentGrant(NamedTuple):
 
 
 class PoleAgent:
-    """Sends hellos, and spends each grant once on the view of its frame.
+    """Sends hellos, and spends each grant once on the view that is newest for its frame.
 
     boot_id must be a new, random, positive 63-bit number on every start. After each input, the
     caller calls poll_datagrams once the monotonic clock reaches get_deadline_ns().
 
     Attributes:
         replicas: The sector's replicas: those of the pole file until the service names others.
-        service_bundle_hash: The hash of the service's bundle; None before its first reply.
+        bundle_hashes: By node, the hash of the bundle that its newest hello reply named.
         reply_monotonic_ns: When the newest hello reply arrived, or else when the agent started.
         newest_granted_frame: 0 before the first grant.
     """
@@ -69,7 +73,8 @@ class PoleAgent:
             raise ValueError(f"boot_id must be a positive 63-bit number, got {boot_id}")
         self.clock = PoleClock(now)
         self.replicas = pole_file.replicas
-        self.service_bundle_hash: str | None = None
+        self.views = ViewMonitor(bundle)
+        self.bundle_hashes: dict[int, str] = {}
         self.reply_monotonic_ns = now[0]
         self.newest_granted_frame = 0
         self.drop_counts: Counter[DropReason] = Counter()
@@ -81,7 +86,7 @@ class PoleAgent:
         self._site_revision = 0
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
         self._unspent_grants: dict[int, _UnspentGrant] = {}
-        self._views: dict[int, EncodedFrame] = {}
+        self._ungranted_views: dict[int, Image | ViewState] = {}  # by frame
         self._queue: list[tuple[int, int, int, bytes]] = []  # send time, expiry, node, datagram
         boot_frame = self._get_frame(self.clock.read_time_ns(now))
         self._hellos = HelloSchedule(self._pole, pole_file.hello_period, boot_frame)
@@ -98,27 +103,34 @@ class PoleAgent:
 
     def get_deadline_ns(self) -> int:
         """Return the monotonic time at which poll_datagrams is due."""
-        if not self._queue:
-            return self._hello_deadline_ns
-        return min(self._hello_deadline_ns, self._queue[0][0] - self.clock.offset_ns)
+        deadline_ns, offset_ns = self._hello_deadline_ns, self.clock.offset_ns
+        if self._queue:
+            deadline_ns = min(deadline_ns, self._queue[0][0] - offset_ns)
+        if self._unspent_grants:
+            deadline_ns = min(deadline_ns, self._get_encoder_timeout_ns() - offset_ns)
+        return deadline_ns
 
-    def submit_frame(self, now: ClockReading, frame: int, encoded: EncoderOutput) -> None:
-        """Offer the view of frame. The agent reads its arrays until the frame closes."""
-        if isinstance(encoded, NoView):
-            return
-        self._validate_view(encoded)
+    def submit_frame(
+        self, now: ClockReading, frame: int, output: EncoderOutput | EncoderFailure
+    ) -> None:
+        """Offer the encoder's output for frame. Its arrays have the shapes of the bundle."""
+        time_ns = self.clock.read_time_ns(now)
+        self.views.add_output(output, self.get_capture_ns(frame), self.clock.wall_error_ns)
         if not self.clock.is_verified:
             return  # the view could belong to another frame
-        if frame in self._unspent_grants:
-            unspent = self._unspent_grants.pop(frame)
-            self._queue_upload(self.clock.read_time_ns(now), frame, encoded, unspent)
+        frame = max(frame, self._get_frame(time_ns - ENCODER_TIMEOUT_NS) + 1)
+        if unspent := self._unspent_grants.pop(frame, None):
+            self._queue_upload(time_ns, frame, self.views.newest, unspent)
             return
-        self._views[frame] = encoded
-        if len(self._views) > _RETAINED_VIEW_COUNT:
-            del self._views[next(iter(self._views))]
+        self._ungranted_views[frame] = self.views.newest
+        if len(self._ungranted_views) > _RETAINED_VIEW_COUNT:
+            del self._ungranted_views[next(iter(self._ungranted_views))]
 
-    def receive_datagram(self, now: ClockReading, datagram: bytes) -> None:
-        """Handle a downlink datagram. An invalid one is dropped and counted."""
+    def receive_datagram(self, now: ClockReading, datagram: bytes) -> int | None:
+        """Handle a downlink datagram. An invalid one is dropped and counted.
+
+        Return the ID of the answering node if datagram is the first reply to a hello.
+        """
         if (header := parse_downlink_header(datagram)) is None:
             self.drop_counts[DropReason.MALFORMED] += 1
         elif header.boot_id != self._boot_id:
@@ -129,11 +141,16 @@ class PoleAgent:
             for record in decode_grant_records(body):
                 self._accept_record(now, header.pole_row, record)
         else:
-            self._accept_hello_reply(now, decode_hello_reply(body))
+            return self._accept_hello_reply(now, decode_hello_reply(body))
+        return None
 
     def poll_datagrams(self, now: ClockReading) -> list[tuple[int, bytes]]:
         """Return the datagrams that are due, each after the ID of its destination node."""
         time_ns = self.clock.read_time_ns(now)
+        while self._unspent_grants and self._get_encoder_timeout_ns() <= time_ns:
+            unspent = self._unspent_grants.pop(frame := min(self._unspent_grants))
+            if self.clock.is_verified:
+                self._queue_upload(time_ns, frame, self.views.newest, unspent)
         datagrams = []
         while self._queue and self._queue[0][0] <= time_ns:
             _, expiry_ns, node, datagram = heapq.heappop(self._queue)
@@ -146,15 +163,9 @@ class PoleAgent:
     def _get_frame(self, time_ns: int) -> int:
         return (time_ns - self._phase_ns) // FRAME_PERIOD_NS
 
-    def _validate_view(self, encoded: EncodedFrame) -> None:
-        shapes = (encoded.tokens.shape, encoded.salience.shape, encoded.location_xy_m.shape)
-        count = TOKENS_PER_POLE
-        expected = ((count, self._bundle.token_width), (count,), (count, 2))
-        if shapes != expected:
-            raise InputError(
-                f"the encoder's tokens, salience and location_xy_m have shapes {shapes}, "
-                f"but bundle {self._bundle.name} needs {expected}"
-            )
+    def _get_encoder_timeout_ns(self) -> int:
+        """Return the group time at which the oldest unspent grant stops waiting for a view."""
+        return self.get_capture_ns(min(self._unspent_grants)) + ENCODER_TIMEOUT_NS
 
     def _claim_frame(self, frame: int) -> bool:
         """Return whether frame is granted for the first time, and record it as granted.
@@ -181,25 +192,27 @@ class PoleAgent:
                 self._is_acknowledged = False
             elif frame in grants and record.receivers_frame > grants[frame].record.receivers_frame:
                 grants[frame] = grants[frame]._replace(record=record)
-        for frame in [frame for frame in self._views if frame in grants]:
-            view, unspent = self._views.pop(frame), grants.pop(frame)
+        for frame in [frame for frame in self._ungranted_views if frame in grants]:
+            view, unspent = self._ungranted_views.pop(frame), grants.pop(frame)
             self._queue_upload(time_ns, frame, view, unspent)
         while len(grants) > _REPLAY_WINDOW_FRAMES:
             del grants[min(grants)]
 
-    def _accept_hello_reply(self, now: ClockReading, reply: HelloReply) -> None:
+    def _accept_hello_reply(self, now: ClockReading, reply: HelloReply) -> int | None:
         if reply.revision > self._site_revision:
             self._site_revision, self.replicas = reply.revision, reply.replicas
         frame = reply.hello_frame
-        if frame is None or (sent_ns := self._hellos.take_sent_ns(frame)) is None:
-            return  # a copy or an announcement, whose time may be of any age
+        if frame is None or (sent := self._hellos.take_hello(frame)) is None:
+            return None  # a copy or an announcement, whose time may be of any age
         self._is_acknowledged = self.clock.is_verified
         previous_time_ns = self.clock.read_time_ns(now)
-        self.clock.add_round_trip(sent_ns, reply.arrival_ns, reply.departure_ns, now[0])
+        self.clock.add_round_trip(sent.monotonic_ns, reply.arrival_ns, reply.departure_ns, now[0])
         if abs(self.clock.read_time_ns(now) - previous_time_ns) > FRAME_PERIOD_NS // 4:
-            self._views.clear()
+            self._ungranted_views.clear()
+            self.views.discard_image()
             self._hello_deadline_ns, self._is_acknowledged = now[0], False
-        self.service_bundle_hash, self.reply_monotonic_ns = reply.bundle_hash, now[0]
+        self.bundle_hashes[sent.node], self.reply_monotonic_ns = reply.bundle_hash, now[0]
+        return sent.node
 
     def _poll_hello(self, time_ns: int) -> list[tuple[int, bytes]]:
         """Send the hello in the middle of its frame, where a clock error is least harmful."""
@@ -210,15 +223,12 @@ class PoleAgent:
         self._hello_deadline_ns = next_time_ns - self.clock.offset_ns
         is_verified = self.clock.is_verified
         is_attached = self._is_acknowledged or self.newest_granted_frame >= frame
-        monotonic_ns = time_ns - self.clock.offset_ns
-        if not (
-            is_past_middle
-            and self._hellos.claim_slot(frame, monotonic_ns, is_verified, is_attached)
-        ):
+        if not (is_past_middle and self._hellos.claim_slot(frame, is_verified, is_attached)):
             return []
         node = self._hellos.select_node(frame, self.replicas)
         if node is None:
             return []
+        self._hellos.record_hello(frame, SentHello(node, time_ns - self.clock.offset_ns))
         self._is_acknowledged = False
         fingerprint = self._bundle.hash_bytes[:BUNDLE_FINGERPRINT_BYTES]
         hello = Hello(
@@ -232,13 +242,14 @@ class PoleAgent:
         return [(node, seal_hello(self._key, hello, node))]
 
     def _queue_upload(
-        self, time_ns: int, frame: int, encoded: EncodedFrame, unspent: _UnspentGrant
+        self, time_ns: int, frame: int, source: Image | ViewState, unspent: _UnspentGrant
     ) -> None:
         pole_row, grant, record = unspent
         capture_ns = self.get_capture_ns(frame)
-        if time_ns >= capture_ns + LATEST_CLOSE_NS:
+        if time_ns >= capture_ns + LATEST_CLOSE_NS or skips_frame(grant.hint, frame):
             return
-        bodies = self._builder.build_bodies(frame, encoded, grant)
+        view_code, view = take_view(source, capture_ns)
+        bodies = self._builder.build_bodies(frame, view, grant)
         if not bodies:
             return
         lead_frames = min(record.frame_count, _WINDOW_REQUEST_FRAMES)
@@ -248,6 +259,6 @@ class PoleAgent:
             _, ordinal, _, _ = upload
             node = select_receiver(record.receivers, frame, pole_row, ordinal)
             self._hellos.upload_frames[node] = frame
-            datagram = seal_upload(self._upload_cipher, frame, upload, node, needs_grant)
+            datagram = seal_upload(self._upload_cipher, frame, upload, node, needs_grant, view_code)
             due_ns = send_ns + (REPEAT_DELAY_NS if ordinal == REPEAT_ORDINAL else 0)
             heapq.heappush(self._queue, (due_ns, capture_ns + DEADLINE_NS, node, datagram))

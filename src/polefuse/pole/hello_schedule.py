@@ -1,6 +1,6 @@
 """The frames in which a pole uses its standing grant."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 from polefuse.config.pole_file import ReplicaAddress
 from polefuse.constants import FRAMES_PER_SECOND
@@ -19,6 +19,13 @@ _RECENT_UPLOAD_FRAMES: Final = 5
 _CLOCK_SAMPLE_FRAMES: Final = 6 * FRAMES_PER_SECOND
 
 
+class SentHello(NamedTuple):
+    """Where and when a hello was sent."""
+
+    node: int
+    monotonic_ns: int
+
+
 class HelloSchedule:
     """A slot is a frame with (frame + pole) % period == 0. Each is used at most once.
 
@@ -33,20 +40,18 @@ class HelloSchedule:
         self._has_spare_slots = period == _SHORTEST_PERIOD
         quiet_frame_count = 1 if self._has_spare_slots else _BOOT_QUIET_FRAMES
         self._quiet_frames = range(boot_frame, boot_frame + quiet_frame_count)
-        # Monotonic send time by frame; None once the reply has arrived.
-        self._sent_ns: dict[int, int | None] = {}
+        # By the frame of each used slot; None without a hello, or once its reply has arrived.
+        self._hellos: dict[int, SentHello | None] = {}
 
     def find_next_slot(self, first_frame: int) -> int:
         """Return the first slot at or after first_frame."""
         return first_frame + -(first_frame + self._pole) % self._period
 
-    def claim_slot(
-        self, frame: int, monotonic_ns: int, is_clock_verified: bool, is_attached: bool
-    ) -> bool:
-        """Return whether to send a hello in frame, and if so record it as sent at monotonic_ns."""
+    def claim_slot(self, frame: int, is_clock_verified: bool, is_attached: bool) -> bool:
+        """Return whether a hello may be sent in frame, and if so record the slot as used."""
         slot, remainder = divmod(frame + self._pole, self._period)
         is_quiet = frame in self._quiet_frames and not is_clock_verified
-        if remainder or frame in self._sent_ns or is_quiet:
+        if remainder or frame in self._hellos or is_quiet:
             return False
         if self._has_spare_slots:
             is_keepalive_slot = slot % _KEEPALIVE_STRIDE == 0
@@ -54,9 +59,9 @@ class HelloSchedule:
                 return False
             if is_attached and is_clock_verified and not is_keepalive_slot:
                 return False
-        self._sent_ns[frame] = monotonic_ns
-        if len(self._sent_ns) > _REMEMBERED_HELLOS:
-            del self._sent_ns[next(iter(self._sent_ns))]
+        self._hellos[frame] = None
+        if len(self._hellos) > _REMEMBERED_HELLOS:
+            del self._hellos[next(iter(self._hellos))]
         return True
 
     def select_node(self, frame: int, replicas: tuple[ReplicaAddress, ...]) -> int | None:
@@ -76,12 +81,15 @@ class HelloSchedule:
         """Return whether the pole has uploaded shortly before frame."""
         return any(self._has_uploaded(node, frame) for node in self.upload_frames)
 
-    def take_sent_ns(self, frame: int) -> int | None:
-        """Return when the hello of frame was sent; None if it was not, or is already answered."""
-        sent_ns = self._sent_ns.get(frame)
-        if sent_ns is not None:
-            self._sent_ns[frame], self._answered_frame = None, frame
-        return sent_ns
+    def record_hello(self, frame: int, hello: SentHello) -> None:
+        """Remember the hello that was sent in the claimed slot frame."""
+        self._hellos[frame] = hello
+
+    def take_hello(self, frame: int) -> SentHello | None:
+        """Return the hello of frame; None if it was not sent, or is already answered."""
+        if hello := self._hellos.get(frame):
+            self._hellos[frame], self._answered_frame = None, frame
+        return hello
 
     def _has_uploaded(self, node: int, frame: int) -> bool:
         upload_frame = self.upload_frames.get(node)

@@ -18,11 +18,35 @@ _RETRY_INTERVAL_S: Final = 5.0
 logger = logging.getLogger(__name__)
 
 
+Endpoint = tuple[socket.AddressFamily, Any]
+
+
+class NodeRoute:
+    """Chooses among the addresses of one node, of which the pole may be able to reach only some.
+
+    A hello after an unanswered one tries the next address. Uploads use the last that answered.
+    """
+
+    def __init__(self, endpoints: list[Endpoint]) -> None:
+        self.endpoints, self.upload_endpoint = endpoints, endpoints[0]
+        self._hello_index, self._is_answered = 0, True
+
+    def select_hello_endpoint(self) -> Endpoint:
+        """Return the destination of the next hello."""
+        self._hello_index = (self._hello_index + (not self._is_answered)) % len(self.endpoints)
+        self._is_answered = False
+        return self.endpoints[self._hello_index]
+
+    def confirm_endpoint(self) -> None:
+        """Record that the newest hello was answered."""
+        self.upload_endpoint, self._is_answered = self.endpoints[self._hello_index], True
+
+
 class ReplicaDirectory:
-    """Its methods block. Another thread may read endpoints, the socket addresses by node ID."""
+    """Its methods block. Another thread may use routes, which are by node ID."""
 
     def __init__(self, path: Path, pole_file: PoleFile) -> None:
-        self.endpoints: dict[int, tuple[socket.AddressFamily, Any]] = {}
+        self.routes: dict[int, NodeRoute] = {}
         self._path, self._replicas = path, pole_file.replicas
         self._refresh_time_s = 0.0
         self._resolve_hosts()
@@ -44,8 +68,10 @@ class ReplicaDirectory:
                 logger.warning("cannot resolve host %s: %s", replica.host, error)
                 interval_s = _RETRY_INTERVAL_S
             else:
-                family, *_, address = results[0]
-                self.endpoints[replica.node] = family, address
+                endpoints: list[Endpoint] = [(family, address) for family, *_, address in results]
+                route = self.routes.get(replica.node)
+                if route is None or set(route.endpoints) != set(endpoints):
+                    self.routes[replica.node] = NodeRoute(endpoints)
         self._refresh_time_s = time.monotonic() + interval_s
 
     def _save_replicas(self) -> None:

@@ -1,6 +1,5 @@
 """Runs a PoleAgent with real clocks, UDP sockets and an Encoder."""
 
-import contextlib
 import logging
 import secrets
 import select
@@ -15,13 +14,21 @@ import numpy as np
 
 from polefuse.codec.bundle import SHIPPED_NAMES, ModelBundle, load_bundle
 from polefuse.config.pole_file import PoleFile, load_pole_file
-from polefuse.constants import FRAME_PERIOD_NS, FRAME_PERIOD_S, MILLISECOND_NS, SECOND_NS
+from polefuse.constants import (
+    FRAME_PERIOD_NS,
+    FRAME_PERIOD_S,
+    MILLISECOND_NS,
+    SECOND_NS,
+    TOKENS_PER_POLE,
+)
 from polefuse.errors import InputError
-from polefuse.pole.agent import PoleAgent
+from polefuse.pole.agent import ENCODER_TIMEOUT_NS, PoleAgent
 from polefuse.pole.clock import ClockReading
 from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView
-from polefuse.pole.replica_directory import ReplicaDirectory
+from polefuse.pole.replica_directory import Endpoint, ReplicaDirectory
 from polefuse.pole.upload_builder import compile_pole_kernels
+from polefuse.pole.views import EncoderFailure
+from polefuse.wire.hello import parse_hello
 
 _RECEIVE_BUFFER_BYTES: Final = 2048
 # A frame is skipped if the encoder is still busy this long after its capture time.
@@ -29,6 +36,8 @@ _MAX_CAPTURE_DELAY_NS: Final = FRAME_PERIOD_NS // 4
 _MAINTENANCE_INTERVAL_S: Final = 0.2
 # Exceeds three of the longest hello periods.
 _CONTACT_TIMEOUT_NS: Final = 20 * SECOND_NS
+# An encoder's traceback or slowness is logged at most once in this time.
+_ENCODER_LOG_INTERVAL_NS: Final = 60 * SECOND_NS
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +51,8 @@ def run_pole(
 ) -> None:
     """Serve grants with the tokens of encoder until stop_event is set.
 
-    encoder.encode_frame is called on this thread at each frame's capture time.
+    encoder.encode_frame is called on this thread at each frame's capture time. If it raises an
+    Exception, the pole is blind for that frame.
 
     Args:
         pole_path: The pole's key file. It is rewritten when the sector moves to other nodes.
@@ -50,7 +60,8 @@ def run_pole(
         stop_event: Also set by this function before it returns or raises.
 
     Raises:
-        InputError: A file or an encoded frame is invalid, or the service uses another bundle.
+        InputError: A file or the encoder's first output is invalid, or every replica has answered
+            with another bundle since the start.
     """
     path = Path(pole_path)
     pole_file = load_pole_file(path)
@@ -67,16 +78,32 @@ def _read_clocks() -> ClockReading:
     return time.monotonic_ns(), time.time_ns()
 
 
-def _copy_view(encoded: EncoderOutput) -> EncoderOutput:
-    """Return a copy with the agent's dtypes, so that the encoder may reuse its arrays."""
-    if isinstance(encoded, NoView):
-        return encoded
-    if not isinstance(encoded, EncodedFrame):
-        raise InputError(f"encode_frame returned {type(encoded).__name__}, expected EncodedFrame")
-    with np.errstate(over="ignore"):
-        tokens = np.array(encoded.tokens, np.float16, order="C")
-    salience = np.array(encoded.salience, np.float32, order="C")
-    return EncodedFrame(tokens, salience, np.array(encoded.location_xy_m, np.float32, order="C"))
+def _convert_output(output: EncoderOutput, bundle: ModelBundle) -> EncoderOutput:
+    """Return output with the agent's dtypes, or raise an InputError that says what is invalid."""
+    if isinstance(output, NoView):
+        return output
+    if not isinstance(output, EncodedFrame):
+        name = type(output).__name__
+        raise InputError(f"encode_frame returned {name}, expected EncodedFrame or NoView")
+    try:
+        with np.errstate(over="ignore"):
+            encoded = EncodedFrame(
+                np.array(output.tokens, np.float16, order="C"),
+                np.array(output.salience, np.float32, order="C"),
+                np.array(output.location_xy_m, np.float32, order="C"),
+                None if output.capture_ns is None else int(output.capture_ns),
+                bool(output.is_truncated),
+            )
+    except (TypeError, ValueError, OverflowError) as error:
+        raise InputError(f"encode_frame returned a field of the wrong type: {error}") from None
+    shapes = (encoded.tokens.shape, encoded.salience.shape, encoded.location_xy_m.shape)
+    expected = ((TOKENS_PER_POLE, bundle.token_width), (TOKENS_PER_POLE,), (TOKENS_PER_POLE, 2))
+    if shapes != expected:
+        raise InputError(
+            f"the encoder's tokens, salience and location_xy_m have shapes {shapes}, "
+            f"but bundle {bundle.name} needs {expected}"
+        )
+    return encoded
 
 
 class _PoleRunner:
@@ -91,6 +118,9 @@ class _PoleRunner:
         self._agent_lock = threading.Lock()
         self._wake_reader, self._wake_writer = socket.socketpair()
         self._sockets: dict[socket.AddressFamily, socket.socket] = {}
+        self._is_first_output = True
+        self._is_bundle_confirmed = False  # a replica has answered with this pole's bundle
+        self._log_times_ns: dict[str, int] = {}  # by message format
 
     def run_threads(self, encoder: Encoder) -> None:
         with self._wake_reader, self._wake_writer, ThreadPoolExecutor(2, "pole") as executor:
@@ -116,10 +146,38 @@ class _PoleRunner:
             if frame == previous_frame or not 0 <= delay_ns <= _MAX_CAPTURE_DELAY_NS:
                 self._stop_event.wait(-delay_ns % FRAME_PERIOD_NS / SECOND_NS)
                 continue
-            encoded, previous_frame = _copy_view(encoder.encode_frame(frame)), frame
+            output, previous_frame = self._call_encoder(encoder, frame), frame
             with self._agent_lock:
-                agent.submit_frame(_read_clocks(), frame, encoded)
+                agent.submit_frame(_read_clocks(), frame, output)
             self._wake_writer.send(b"\0")
+
+    def _call_encoder(self, encoder: Encoder, frame: int) -> EncoderOutput | EncoderFailure:
+        start_ns = time.monotonic_ns()
+        try:
+            output = encoder.encode_frame(frame)
+        except Exception as error:
+            self._log_encoder_warning("encode_frame raised an exception", error=error)
+            return EncoderFailure(f"encode_frame raises {type(error).__name__}")
+        if (duration_ns := time.monotonic_ns() - start_ns) > ENCODER_TIMEOUT_NS:
+            self._log_encoder_warning(
+                "encode_frame took %d ms; above %d ms, a view is sent with a later frame",
+                duration_ns // MILLISECOND_NS,
+                ENCODER_TIMEOUT_NS // MILLISECOND_NS,
+            )
+        is_first, self._is_first_output = self._is_first_output, False
+        try:
+            return _convert_output(output, self._bundle)
+        except InputError as error:
+            if is_first:
+                raise  # an installation error, which no retry repairs
+            return EncoderFailure(str(error))
+
+    def _log_encoder_warning(
+        self, message: str, *arguments: int, error: Exception | None = None
+    ) -> None:
+        if time.monotonic_ns() >= self._log_times_ns.get(message, 0):
+            self._log_times_ns[message] = time.monotonic_ns() + _ENCODER_LOG_INTERVAL_NS
+            logger.warning("pole %s: %s", self._name, message % arguments, exc_info=error)
 
     def _run_network(self) -> None:
         agent = self._agent
@@ -135,15 +193,26 @@ class _PoleRunner:
                 self._receive_datagram(readable)
 
     def _send_datagram(self, node: int, datagram: bytes) -> None:
-        if (endpoint := self._directory.endpoints.get(node)) is None:
+        if (route := self._directory.routes.get(node)) is None:
             return
+        if parse_hello(datagram) is None:
+            self._transmit_datagram(route.upload_endpoint, datagram)
+            return
+        for _ in route.endpoints:
+            if self._transmit_datagram(route.select_hello_endpoint(), datagram):
+                return
+
+    def _transmit_datagram(self, endpoint: Endpoint, datagram: bytes) -> bool:
+        """Return whether datagram left. Without a route, it is lost like any other."""
         family, address = endpoint
-        # While the modem has no route, datagrams are lost like any others.
-        with contextlib.suppress(OSError):
+        try:
             if family not in self._sockets:
                 self._sockets[family] = socket.socket(family, socket.SOCK_DGRAM)
                 self._sockets[family].setblocking(False)
             self._sockets[family].sendto(datagram, address)
+        except OSError:
+            return False
+        return True
 
     def _receive_datagram(self, readable: socket.socket) -> None:
         try:
@@ -153,11 +222,21 @@ class _PoleRunner:
         if readable is self._wake_reader:
             return
         with self._agent_lock:
-            self._agent.receive_datagram(_read_clocks(), datagram)
-        if self._agent.service_bundle_hash not in (None, self._bundle.hash):
+            node = self._agent.receive_datagram(_read_clocks(), datagram)
+        if node is not None:
+            self._directory.routes[node].confirm_endpoint()
+            self._check_bundle()
+
+    def _check_bundle(self) -> None:
+        """Stop a newly started pole whose bundle no replica has. Otherwise a node may be wrong."""
+        hashes = self._agent.bundle_hashes
+        self._is_bundle_confirmed |= self._bundle.hash in hashes.values()
+        has_all_replies = all(replica.node in hashes for replica in self._agent.replicas)
+        if has_all_replies and not self._is_bundle_confirmed:
+            service_hashes = ", ".join(sorted(set(hashes.values())))
             raise InputError(
                 f"pole {self._name} is refused because of a wrong bundle: {self._bundle.name} has "
-                f"hash {self._bundle.hash}, but the service uses {self._agent.service_bundle_hash}"
+                f"hash {self._bundle.hash}, but the service uses {service_hashes}"
             )
 
     def _run_maintenance(self) -> None:
@@ -173,15 +252,20 @@ class _PoleRunner:
         agent = self._agent
         with self._agent_lock:
             now = _read_clocks()
-            grant_age_ns = agent.clock.read_time_ns(now) - agent.get_capture_ns(
-                agent.newest_granted_frame
-            )
+            time_ns = agent.clock.read_time_ns(now)
+            grant_age_ns = time_ns - agent.get_capture_ns(agent.newest_granted_frame)
+            fault = agent.views.describe_fault(time_ns)
         addresses = ", ".join(f"{replica.host}:{replica.port}" for replica in agent.replicas)
         if now[0] - agent.reply_monotonic_ns > _CONTACT_TIMEOUT_NS:
             causes = "they are down or unreachable over UDP, or this pole's key is not valid"
             return logging.WARNING, f"no reply from {addresses}: {causes}"
         if not agent.clock.is_verified:
             return logging.INFO, f"sending hellos to {addresses}"
+        if fault:
+            return logging.WARNING, f"cannot see: {fault}"
+        for replica in agent.replicas:
+            if agent.bundle_hashes.get(replica.node, self._bundle.hash) != self._bundle.hash:
+                return logging.WARNING, f"{replica.host}:{replica.port} uses another bundle"
         if abs(agent.clock.wall_error_ns) > _MAX_CAPTURE_DELAY_NS:
             error_ms = round(agent.clock.wall_error_ns // MILLISECOND_NS, -1)
             return logging.WARNING, f"system clock error is {error_ms:+} ms; using the service's"

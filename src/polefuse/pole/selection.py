@@ -29,8 +29,8 @@ from polefuse.planner.hints import (
 from polefuse.planner.parameters import RankingWeights, read_parameters
 from polefuse.planner.predictions import PREDICTION_BYTES, decode_predictions
 from polefuse.planner.value import Record, Records
-from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.ranking import compute_staleness_value, compute_token_values
+from polefuse.pole.tracker import TrackedView
 from polefuse.wire.grant import Grant
 from polefuse.wire.sizes import (
     MAX_DATAGRAM_TOKEN_BYTES,
@@ -38,9 +38,6 @@ from polefuse.wire.sizes import (
     compute_upload_wire_bytes,
 )
 
-# An index holds another candidate if its coarse location moves further than this between grants.
-_MAX_JUMP_M: Final = 6.0
-_MAX_TRAVEL_M_PER_FRAME: Final = 1.8
 _MAX_AGE_FRAMES: Final = 30
 _PRECEDENCE_FACTOR: Final = 1e4
 
@@ -48,8 +45,7 @@ _TOKEN_STATE: Final = np.dtype(
     [
         ("sent_frame", "i8"),
         ("seen_frame", "i8"),
-        ("x_m", "f4"),  # coarse location in seen_frame
-        ("y_m", "f4"),
+        ("track_id", "i8"),
         ("sent_count", "i4"),  # of this candidate
         ("is_reported", "?"),  # this candidate has been sent
     ],
@@ -67,23 +63,21 @@ class Selection(NamedTuple):
 
 
 @kernel
-def _track_candidates(
+def _list_candidates(
     states: Records,
+    track_ids: NDArray[np.int64],
     salience: NDArray[np.float32],
     location_xy_m: NDArray[np.float32],
     max_range_m: int,
     frame: int,
 ) -> NDArray[np.int64]:
-    """Update states with this frame's locations, and return the indices in use and in range."""
+    """Update states with this frame's tracks, and return the indices in use and in range."""
     indices, count = np.empty(TOKENS_PER_POLE, np.int64), 0
     for index, state in enumerate(states):
         if salience[index] > 0:
             x_m, y_m = location_xy_m[index, 0], location_xy_m[index, 1]
-            limit_m = _MAX_JUMP_M + _MAX_TRAVEL_M_PER_FRAME * (frame - state["seen_frame"])
-            state["is_reported"] &= (x_m - state["x_m"]) ** 2 + (
-                y_m - state["y_m"]
-            ) ** 2 <= limit_m**2
-            state["seen_frame"], state["x_m"], state["y_m"] = frame, x_m, y_m
+            state["is_reported"] &= state["track_id"] == track_ids[index]
+            state["seen_frame"], state["track_id"] = frame, track_ids[index]
             indices[count] = index
             count += min(x_m**2 + y_m**2, UNLIMITED_RANGE**2) <= max_range_m**2
     return indices[:count]
@@ -228,6 +222,7 @@ def _select_tokens(
     states: Records,
     frame: int,
     encoded: tuple[NDArray[np.uint16], NDArray[np.float32], NDArray[np.float32]],
+    track_ids: NDArray[np.int64],
     hint: NDArray[np.uint8],
     token_rates: NDArray[np.uint16],
     limits: tuple[int, int, int, int],
@@ -237,7 +232,9 @@ def _select_tokens(
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
     token_bits, salience, location_xy_m = encoded
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
-    indices = _track_candidates(states, salience, location_xy_m, header["max_range_m"], frame)
+    indices = _list_candidates(
+        states, track_ids, salience, location_xy_m, header["max_range_m"], frame
+    )
     measurements = measure_tokens(tables, token_bits, indices)
     if header["ranking"] == RANK_BY_PREDICTIONS:
         predictions = decode_predictions(hint[HINT_HEADER_BYTES:])
@@ -284,15 +281,16 @@ class TokenSelector:
         self._states = np.zeros(TOKENS_PER_POLE, _TOKEN_STATE)
         self._default_hint = _build_default_hint()
 
-    def select_tokens(self, frame: int, encoded: EncodedFrame, grant: Grant) -> Selection:
+    def select_tokens(self, frame: int, view: TrackedView, grant: Grant) -> Selection:
         """Return tokens and a summary within grant, as compute_upload_wire_bytes counts them."""
-        bundle, hint = self._bundle, grant.hint
+        bundle, hint, encoded = self._bundle, grant.hint, view.encoded
         if len(hint) < HINT_HEADER_BYTES or (len(hint) - HINT_HEADER_BYTES) % PREDICTION_BYTES:
             hint = self._default_hint
         indices, rates, summary = _select_tokens(
             self._states,
             frame,
             (bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m),
+            view.track_ids,
             hint,
             grant.token_rates,
             (grant.byte_limit, grant.wildcard_count, grant.wildcard_rate, grant.protection),

@@ -13,10 +13,12 @@ from polefuse.jit import kernel
 from polefuse.planner.hints import skips_frame
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
-from polefuse.wire.body import assign_datagrams, write_bodies
+from polefuse.pole.tracker import TrackedView
+from polefuse.pole.views import ViewMonitor, take_view
+from polefuse.wire.body import EMPTY_BODY, assign_datagrams, write_bodies
 from polefuse.wire.grant import Grant, pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
-from polefuse.wire.sizes import MAX_DATAGRAM_TOKEN_BYTES
+from polefuse.wire.sizes import MAX_DATAGRAM_TOKEN_BYTES, compute_upload_wire_bytes
 
 
 @kernel
@@ -44,14 +46,18 @@ class UploadBuilder:
     def __init__(self, bundle: ModelBundle) -> None:
         self._bundle, self._selector = bundle, TokenSelector(bundle)
 
-    def build_bodies(self, frame: int, encoded: EncodedFrame, grant: Grant) -> list[bytes]:
-        """Return the data bodies, which are within grant whatever the selector returns."""
-        if skips_frame(grant.hint, frame):
-            return []
-        selection = self._selector.select_tokens(frame, encoded, grant)
+    def build_bodies(self, frame: int, view: TrackedView | None, grant: Grant) -> list[bytes]:
+        """Return the data bodies, which are within grant whatever the selector returns.
+
+        Without a view, the one body has no summary, so it says nothing about the road.
+        """
+        if view is None:
+            wire_bytes = compute_upload_wire_bytes(0, 0, 0, grant.protection)
+            return [EMPTY_BODY] if wire_bytes <= grant.byte_limit else []
+        selection = self._selector.select_tokens(frame, view, grant)
         buffer, offsets = _encode_bodies(
             self._bundle.reference,
-            self._bundle.get_token_bits(encoded.tokens),
+            self._bundle.get_token_bits(view.encoded.tokens),
             selection.indices,
             np.frombuffer(bytearray(selection.summary), np.uint8),
             grant.token_rates,
@@ -69,4 +75,8 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
         location_xy_m=np.zeros((TOKENS_PER_POLE, 2), np.float32),
     )
     body, _ = pack_grants(allocate_plan(1), [0])
-    UploadBuilder(bundle).build_bodies(0, encoded, parse_grant(body))
+    grant, monitor = parse_grant(body), ViewMonitor(bundle)
+    skips_frame(grant.hint, 0)
+    monitor.add_output(encoded, 0)
+    for view in (take_view(monitor.newest, 0)[1], None):
+        UploadBuilder(bundle).build_bodies(0, view, grant)

@@ -1,5 +1,6 @@
 """Creation of a node's listening sockets."""
 
+import ipaddress
 import socket
 from typing import NamedTuple
 
@@ -14,10 +15,18 @@ class WorkerListeners(NamedTuple):
     peers: socket.socket
 
 
+def _choose_wildcard_address(host: str) -> str:
+    try:
+        is_ipv6 = ipaddress.ip_address(host).version == 6
+    except ValueError:  # a name, which may have both A and AAAA records
+        is_ipv6 = socket.has_dualstack_ipv6()
+    return "::" if is_ipv6 else "0.0.0.0"
+
+
 def get_listen_host(node: Node, listen_host: str | None) -> str:
     """Return the address to which node binds its sockets."""
     if not node.is_loopback:
-        return listen_host or ("::" if ":" in node.host else "0.0.0.0")
+        return listen_host or _choose_wildcard_address(node.host)
     if listen_host not in (None, node.host):
         raise InputError(
             f"node {node.name} has the loopback host {node.host} and serves HTTP without TLS, "
@@ -32,6 +41,8 @@ def bind_socket(host: str, port: int, kind: socket.SocketKind) -> socket.socket:
     try:
         if kind == socket.SOCK_STREAM:
             bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if bound.family == socket.AF_INET6:
+            bound.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
         bound.bind((host, port))
     except OSError as error:
         bound.close()

@@ -24,6 +24,7 @@ from polefuse.wire.sizes import (
     MAX_SUMMARY_BYTES,
 )
 
+EMPTY_BODY: Final = b"\0"
 _UNSENT: Final = -1
 
 

@@ -111,7 +111,7 @@ class WireInspector:
         for index, datagram in enumerate(datagrams):
             wire_bytes = len(datagram) + IP_UDP_HEADER_BYTES
             if (residue := get_frame_residue(datagram)) != NOT_AN_UPLOAD:
-                word, flags = UPLOAD_HEADER.unpack_from(datagram)
+                word, flags, _ = UPLOAD_HEADER.unpack_from(datagram)
                 frame, pole_row = resolve_frame(residue, current_frames[index]), word & ROW_MASK
                 if pole_row >= len(self._pole_ids):
                     continue

@@ -20,6 +20,7 @@ from polefuse.wire.upload import (
     Upload,
     pack_upload_header,
     read_upload_header,
+    read_view_code,
 )
 
 _ENTRY_FIELDS: Final = {
@@ -65,6 +66,7 @@ class Reassembly(NamedTuple):
     arrivals: Arrivals
     bodies: Bodies
     is_complete: NDArray[np.bool_]  # [pole]
+    view_codes: NDArray[np.uint8]  # [pole]
     arrived_wire_bytes: int
     ungranted_count: int  # datagrams beyond their pole's byte limit
 
@@ -72,7 +74,7 @@ class Reassembly(NamedTuple):
 def pack_log_entry(upload: Upload, offset_ns: int = 0) -> bytes:
     """Return the entry that a replica logs for upload, which arrived offset_ns after capture."""
     body = upload[-1]
-    return ENTRY_HEADER.pack(pack_upload_header(0, upload), offset_ns, len(body)) + body
+    return ENTRY_HEADER.pack(pack_upload_header(0, upload, False, 0), offset_ns, len(body)) + body
 
 
 @inline_kernel
@@ -112,6 +114,7 @@ def reassemble_uploads(
 ) -> Reassembly:
     """Enforce byte_limits and remove duplicates."""
     states = np.zeros(len(byte_limits), _POLE_STATE)
+    view_codes = np.zeros(len(states), np.uint8)
     entry_count = _count_entries(log, len(states))
     arrivals, bodies = np.empty((4, entry_count), np.int64), np.empty((4, entry_count), np.int64)
     end = arrival_count = body_count = arrived_bytes = ungranted_count = 0
@@ -128,6 +131,7 @@ def reassemble_uploads(
             continue
         state["received_mask"] |= 1 << ordinal
         state["wire_bytes"] += wire_bytes
+        view_codes[row] = read_view_code(log, start - _ENTRY_BYTES)
         if is_new:
             arrival = (row, ordinal, wire_bytes, entry["offset_ns"])
             arrival_count = _append_column(arrivals, arrival_count, arrival)
@@ -146,6 +150,7 @@ def reassemble_uploads(
         Arrivals(*_split_rows(arrivals, arrival_count)),
         Bodies(*_split_rows(bodies, body_count)),
         is_complete,
+        view_codes,
         arrived_bytes,
         ungranted_count,
     )

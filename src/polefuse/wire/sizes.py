@@ -12,7 +12,7 @@ PROTECTION_REPEAT: Final = 1  # one copy of the first datagram
 # Longer than a mean loss burst, and short enough for the copy to arrive before most frames close.
 REPEAT_DELAY_NS: Final = 35 * MILLISECOND_NS
 
-UPLOAD_HEADER_BYTES: Final = 3
+UPLOAD_HEADER_BYTES: Final = 4
 UPLOAD_TAG_BYTES: Final = 8
 DATAGRAM_OVERHEAD_BYTES: Final = IP_UDP_HEADER_BYTES + UPLOAD_HEADER_BYTES + UPLOAD_TAG_BYTES
 MAX_SUMMARY_BYTES: Final = 16

@@ -1,9 +1,10 @@
-"""Upload datagrams: a 24-bit header, an encrypted body and a short tag.
+"""Upload datagrams: a 32-bit header, an encrypted body and a short tag.
 
 From the most significant bit, the header holds a set bit, which no other datagram type has, the
 low bits of the frame (4 bits), the pole's row (11), whether the pole lacks its next grant (1),
-whether this is the last data datagram (1) and the ordinal (6). The key authenticates the boot ID,
-the nonce the header and the whole frame number, and the associated data the destination node.
+whether this is the last data datagram (1), the ordinal (6) and the view code (8). The key
+authenticates the boot ID, the nonce the header and the whole frame number, and the associated data
+the destination node.
 """
 
 import struct
@@ -34,8 +35,8 @@ FRAME_WINDOW: Final = 16
 # A header's frame is resolved within the FRAME_WINDOW frames that end this far in the future.
 _FUTURE_FRAMES: Final = 2
 
-# The header as a word with the upload flag, the frame and the row, and a byte with the rest.
-UPLOAD_HEADER: Final = struct.Struct(">HB")
+# A word with the upload flag, the frame and the row; two flags and the ordinal; the view code.
+UPLOAD_HEADER: Final = struct.Struct(">HBB")
 assert UPLOAD_HEADER.size == UPLOAD_HEADER_BYTES
 _UPLOAD_FLAG: Final = 1 << 15
 _FRAME_SHIFT: Final = 11
@@ -57,12 +58,13 @@ def encode_destination(node: int) -> bytes:
     return node.to_bytes(2)
 
 
-def pack_upload_header(frame: int, upload: Upload, needs_grant: bool = False) -> bytes:
+def pack_upload_header(frame: int, upload: Upload, needs_grant: bool, view_code: int) -> bytes:
     """Return the header of upload."""
     pole_row, ordinal, is_last, _ = upload
     return UPLOAD_HEADER.pack(
         _UPLOAD_FLAG | frame % FRAME_WINDOW << _FRAME_SHIFT | pole_row,
         needs_grant * NEEDS_GRANT_FLAG | is_last * _LAST_FLAG | ordinal,
+        view_code,
     )
 
 
@@ -71,9 +73,11 @@ def encode_nonce_prefix(frame: int) -> bytes:
     return frame.to_bytes(NONCE_BYTES - UPLOAD_HEADER_BYTES)
 
 
-def seal_upload(cipher: AESCCM, frame: int, upload: Upload, node: int, needs_grant: bool) -> bytes:
+def seal_upload(
+    cipher: AESCCM, frame: int, upload: Upload, node: int, needs_grant: bool, view_code: int = 0
+) -> bytes:
     """Return the datagram of upload for node. A cipher may seal each (frame, ordinal) only once."""
-    header, body = pack_upload_header(frame, upload, needs_grant), upload[-1]
+    header, body = pack_upload_header(frame, upload, needs_grant, view_code), upload[-1]
     nonce = encode_nonce_prefix(frame) + header
     return header + cipher.encrypt(nonce, body, encode_destination(node))
 
@@ -95,6 +99,12 @@ def read_upload_header(content: NDArray[np.uint8], start: int) -> tuple[int, int
     """Return the pole row, the ordinal and is_last of the header at start in content."""
     word, flags = 256 * content[start] + content[start + 1], int(np.int64(content[start + 2]))
     return word & ROW_MASK, flags & MAX_ORDINAL, flags & _LAST_FLAG != 0
+
+
+@inline_kernel
+def read_view_code(content: NDArray[np.uint8], start: int) -> int:
+    """Return the view code of the header at start in content."""
+    return int(content[start + UPLOAD_HEADER_BYTES - 1])
 
 
 def open_upload(

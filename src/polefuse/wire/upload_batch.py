@@ -23,6 +23,7 @@ class UploadBatch(NamedTuple):
     arrivals: Arrivals
     is_complete: NDArray[np.bool_]  # [pole], all of its data has arrived
     has_body: NDArray[np.bool_]  # [pole], the batch has a valid body of it
+    view_codes: NDArray[np.uint8]  # [pole], see polefuse.wire.view_code
     summaries: NDArray[np.uint8]  # [pole, MAX_SUMMARY_BYTES]
     summary_lengths: NDArray[np.int64]  # [pole]
     arrived_wire_bytes: int
@@ -67,6 +68,7 @@ def _parse_log(
         reassembly.arrivals,
         reassembly.is_complete,
         has_body,
+        reassembly.view_codes,
         summaries,
         summary_lengths,
         reassembly.arrived_wire_bytes,

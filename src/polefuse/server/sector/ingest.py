@@ -138,7 +138,7 @@ class Ingest:
         unpack_header, pack_entry = UPLOAD_HEADER.unpack_from, ENTRY_HEADER.pack
         parts: list[bytes] = []
         for datagram, address, monotonic_ns in uploads:
-            word, flags = unpack_header(datagram)
+            word, flags, _ = unpack_header(datagram)
             row, bit = word & ROW_MASK, 1 << (flags & MAX_ORDINAL)
             if row >= pole_count or (session := sessions[row]) is None:
                 drop_counts[DropReason.UNKNOWN_POLE] += 1

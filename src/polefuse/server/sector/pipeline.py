@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.decoding import decode_measurements
 from polefuse.config.layout import SectorLayout
-from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAMES_PER_SECOND
+from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
@@ -18,13 +18,13 @@ from polefuse.planner.observations import FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
-    UNKNOWN_EVIDENCE_AGE_MS,
     AbstainReason,
     SectorOutcome,
     TokenTable,
 )
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
+from polefuse.server.sector.evidence import ViewReports
+from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.plan import Plan
@@ -34,27 +34,6 @@ from polefuse.wire.upload_batch import UploadBatch
 _MAX_PLANNER_IDLE_FRAMES: Final = FRAMES_PER_SECOND
 # Late uploads reach the planner for this many frames after their own.
 _LATE_FRAME_COUNT: Final = 5
-
-
-@kernel
-def _mark_evidence(
-    has_evidence: NDArray[np.bool_],
-    upload_frames: NDArray[np.int64],
-    frame: int,
-    has_body: NDArray[np.bool_],
-    pole_weights: NDArray[np.float32],
-    intersection_rows: NDArray[np.int64],
-) -> bool:
-    """Record which poles and intersections uploaded in frame; return whether all the latter did."""
-    evidence_count = 0
-    for pole, row in enumerate(intersection_rows):
-        if has_body[pole]:
-            upload_frames[pole] = frame
-            # The upload of a pole that fusion distrusts completely is not evidence (P7).
-            if pole_weights[pole] > 0 and not has_evidence[row]:
-                has_evidence[row] = True
-                evidence_count += 1
-    return evidence_count == len(has_evidence)
 
 
 @kernel
@@ -90,14 +69,13 @@ class SectorPipeline:
         self.pole_ids: list[int] = layout.pole_ids.tolist()
         self.upload_frames = np.zeros(layout.pole_count, np.int64)  # of each pole's newest
         self.fusion = SectorFusion(layout, bundle)
+        self.views = ViewReports(layout, outcomes)
         self._bundle = bundle
         # It outlives a planner: its state is dated, and rebuilding it would delay a takeover.
         self._policy = create_policy(policy, layout, bundle, self.fusion.slot_count)
         self._outcomes, self._counters = outcomes, counters
         self._planner = SectorPlanner(layout, bundle, self._policy, self.fusion)
         self._pole_rows = {pole: row for row, pole in enumerate(self.pole_ids)}
-        self._no_reasons = np.zeros(layout.intersection_count, np.uint8)
-        self._zero_ages_ms = np.zeros(layout.intersection_count, np.int64)
         self._fused_frame: int | None = None
         self._closed: deque[tuple[FrameCollection, Plan]] = deque(maxlen=_LATE_FRAME_COUNT)
 
@@ -117,6 +95,8 @@ class SectorPipeline:
         self._resume_from_decided(frame)
         self._observe_late_uploads()
         uploads = self._take_uploads(collection, plan)
+        self.views.record_uploads(frame, uploads)
+        self.upload_frames[uploads.has_body] = frame
         batch = FrameBatch(
             frame,
             uploads.pole_rows,
@@ -157,6 +137,7 @@ class SectorPipeline:
         if hello_poles:
             rows = [self._pole_rows[pole] for pole in hello_poles if pole in self._pole_rows]
             self._planner.observe_hellos(np.array(rows, np.int64))
+        self._planner.is_seeing = self.views.find_seeing_poles()
         return self._planner.plan_frame(frame, budget_bytes, is_reachable, mode)
 
     def _resume_from_decided(self, frame: int) -> None:
@@ -192,26 +173,13 @@ class SectorPipeline:
         self, frame: int, uploads: UploadBatch, fused: FusedFrame, reason: AbstainReason
     ) -> SectorOutcome:
         layout = self.layout
-        has_evidence = np.zeros(layout.intersection_count, np.bool_)
-        reasons, ages_ms = self._no_reasons, self._zero_ages_ms
-        if not _mark_evidence(
-            has_evidence,
-            self.upload_frames,
-            frame,
-            uploads.has_body,
-            self.fusion.pole_weights,
-            layout.pole_intersection_rows,
-        ):
-            ages_ms = self._outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids)
-            ages_ms[has_evidence] = 0
-            is_stale = ages_ms >= EVIDENCE_WINDOW_FRAMES * FRAME_PERIOD_MS
-            reasons = (is_stale | (ages_ms == UNKNOWN_EVIDENCE_AGE_MS)) * np.uint8(reason)
+        evidence = self.views.assess_evidence(frame, self.fusion.pole_weights)
         return SectorOutcome(
             model_hash=self._bundle.hash,
             phase_ns=layout.phase_ns,
             intersection_ids=layout.intersection_ids,
-            abstain_reasons=reasons,
-            evidence_age_ms=ages_ms,
+            abstain_reasons=evidence.is_missing * np.uint8(reason),
+            evidence_age_ms=evidence.ages_ms,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(

@@ -178,6 +178,8 @@ class SectorReplica:
         pole_ids, health = pipeline.layout.pole_ids, pipeline.fusion.pole_health
         newest = next(reversed(self._ingest.collections.values()), None)
         sessions = self._sessions.by_pole
+        is_frozen = health.is_frozen | pipeline.views.find_frozen_poles()
+        blindness_causes = pipeline.views.describe_blind_poles() if is_owner else {}
         return SectorStatus(
             replica=self._replica.get_status(now),
             is_owner=is_owner,
@@ -189,7 +191,9 @@ class SectorReplica:
             refused_birth_count=int(pipeline.fusion.refused_birth_count),
             intersections=outcomes.list_intersections(),
             silent_poles=self._list_silent_poles(now) if is_owner else (),
-            frozen_poles=tuple(pole_ids[health.is_frozen & is_owner].tolist()),
+            frozen_poles=tuple(pole_ids[is_frozen & is_owner].tolist()),
+            blind_poles=tuple(blindness_causes),
+            blindness_causes=tuple(blindness_causes.values()),
             misaligned_poles=tuple(pole_ids[health.is_misaligned & is_owner].tolist()),
             wrong_bundle_poles=tuple(
                 key for key, item in sessions.items() if item.has_wrong_bundle

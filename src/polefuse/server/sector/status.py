@@ -40,7 +40,7 @@ class IntersectionStatus(msgspec.Struct, frozen=True):
 
 
 class SectorStatus(msgspec.Struct, frozen=True):
-    """A snapshot of one replica. Only the owner lists silent, frozen and misaligned poles."""
+    """A snapshot of one replica. Only the owner lists the poles' sensor faults and silence."""
 
     replica: ReplicaStatus
     is_owner: bool
@@ -54,4 +54,6 @@ class SectorStatus(msgspec.Struct, frozen=True):
     frozen_poles: tuple[int, ...]
     misaligned_poles: tuple[int, ...]
     wrong_bundle_poles: tuple[int, ...]
+    blind_poles: tuple[int, ...] = ()
+    blindness_causes: tuple[str, ...] = ()  # of each of blind_poles
     refused_birth_count: int = 0  # objects that found no free slot in this replica's fusion

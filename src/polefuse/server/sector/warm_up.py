@@ -17,13 +17,13 @@ from polefuse.server.sector.frame_plan import FramePlan
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.status import SectorCounters
+from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.reassembly import pack_log_entry
 
 # The planner runs its allocation kernels only if the budget binds.
 _BINDING_BUDGET_BYTES = 300
 _AMPLE_BUDGET_BYTES = 1_000_000
-_EMPTY_BODY = b"\0"
 
 
 def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
@@ -51,10 +51,10 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
         plan = exclude_skipping_poles(plan, frame)
         frame_plan = FramePlan(bundle.hash, (0,), 0)
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
-        collection.log += pack_log_entry((0, 0, True, _EMPTY_BODY))
+        collection.log += pack_log_entry((0, 0, True, EMPTY_BODY))
         pipeline.compute_close_offset_ns(collection, plan, 0)
         outcome = _add_object(pipeline.fuse_frame(collection, plan, AbstainReason.NONE))
-        collection.log += pack_log_entry((1, 0, True, _EMPTY_BODY))
+        collection.log += pack_log_entry((1, 0, True, EMPTY_BODY))
         outcomes.add_outcome(frame, outcome, is_own=False)
         outcomes.list_intersections()
         render_results(outcome, frame)

@@ -1,0 +1,135 @@
+"""Decides, from the poles' reports on their views, which intersections have evidence (P7)."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.config.layout import SectorLayout
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, MILLISECOND_NS, SECOND_NS
+from polefuse.jit import kernel
+from polefuse.planner.value import Records
+from polefuse.results.tables import UNKNOWN_EVIDENCE_AGE_MS
+from polefuse.server.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
+from polefuse.wire.upload_batch import UploadBatch
+from polefuse.wire.view_code import MAX_VIEW_AGE_NS, ViewState, decode_view_code
+
+_WINDOW_MS: Final = EVIDENCE_WINDOW_FRAMES * FRAME_PERIOD_MS
+_MAX_AGE_MS: Final = _WINDOW_MS + MAX_VIEW_AGE_NS // MILLISECOND_NS
+# A pole's report of a truncated view holds until its next upload, or for this many frames.
+_TRUNCATION_FRAMES: Final = 10
+_NEW_IMAGE, _NO_NEW_IMAGE = int(ViewState.NEW_IMAGE), int(ViewState.NO_NEW_IMAGE)
+_BLINDNESS_CAUSES: Final = {
+    ViewState.OUTDATED: "its encoder hangs or its views are too old",
+    ViewState.BLIND: "its encoder reports that it is blind",
+    ViewState.ENCODER_ERROR: "its encoder raises an exception or returns invalid values",
+}
+
+# [pole]: its newest upload.
+_REPORT: Final = np.dtype([("frame", "i8"), ("state", "u1"), ("is_truncated", "?")], align=True)
+
+
+class Evidence(NamedTuple):
+    """One row per intersection."""
+
+    ages_ms: NDArray[np.int64]  # of the newest fused view of its own poles
+    is_missing: NDArray[np.bool_]  # it must abstain
+    is_truncated: NDArray[np.bool_]  # one of its poles has more candidates than tokens
+
+
+@kernel
+def _record_reports(
+    reports: Records, frame: int, has_body: NDArray[np.bool_], view_codes: NDArray[np.uint8]
+) -> NDArray[np.float32]:
+    ages_s = np.zeros(len(reports), np.float32)
+    for pole, report in enumerate(reports):
+        if has_body[pole]:
+            report.state, age_ns, report.is_truncated = decode_view_code(int(view_codes[pole]))
+            report.frame, ages_s[pole] = frame, age_ns / SECOND_NS
+    return ages_s
+
+
+@kernel
+def _collect_evidence(
+    reports: Records,
+    frames: tuple[int, int],
+    ages_s: NDArray[np.float32],
+    pole_weights: NDArray[np.float32],
+    intersection_rows: NDArray[np.int64],
+    intersection_count: int,
+) -> Evidence:
+    """Return the evidence in reports, with the ages of this frame's images alone.
+
+    frames holds the current frame and the newest decided one.
+    """
+    frame, decided_frame = frames
+    evidence = Evidence(
+        np.full(intersection_count, _MAX_AGE_MS),
+        np.ones(intersection_count, np.bool_),
+        np.zeros(intersection_count, np.bool_),
+    )
+    for pole, row in enumerate(intersection_rows):
+        report = reports[pole]
+        if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
+            continue
+        if frame - report.frame < _TRUNCATION_FRAMES:
+            evidence.is_truncated[row] |= report.is_truncated
+        if report.frame == frame or frame - EVIDENCE_WINDOW_FRAMES < report.frame <= decided_frame:
+            evidence.is_missing[row] = False
+        if report.frame == frame and report.state == _NEW_IMAGE:
+            evidence.ages_ms[row] = min(evidence.ages_ms[row], round(1000 * ages_s[pole]))
+    return evidence
+
+
+class ViewReports:
+    """What each pole's newest fused upload said about its view.
+
+    Attributes:
+        ages_s: [pole], the age of its image in the newest frame; 0 if that frame has none.
+    """
+
+    def __init__(self, layout: SectorLayout, outcomes: DecidedOutcomes) -> None:
+        self.ages_s = np.zeros(layout.pole_count, np.float32)
+        self._layout, self._outcomes = layout, outcomes
+        self._reports = np.zeros(layout.pole_count, _REPORT)
+
+    def record_uploads(self, frame: int, uploads: UploadBatch) -> None:
+        """Read the view codes of the uploads that arrived before frame closed."""
+        self.ages_s = _record_reports(self._reports, frame, uploads.has_body, uploads.view_codes)
+
+    def find_seeing_poles(self) -> NDArray[np.bool_]:
+        """Return, per pole, whether it could see when it last uploaded."""
+        return self._reports["state"] <= _NO_NEW_IMAGE
+
+    def find_frozen_poles(self) -> NDArray[np.bool_]:
+        """Return, per pole, whether its agent reports that the encoder repeats one view."""
+        return np.asarray(self._reports["state"] == ViewState.FROZEN)
+
+    def describe_blind_poles(self) -> dict[int, str]:
+        """Return, by pole ID, the cause for each pole that cannot see and is not frozen."""
+        states = zip(self._layout.pole_ids.tolist(), self._reports["state"].tolist(), strict=True)
+        return {pole: cause for pole, state in states if (cause := _BLINDNESS_CAUSES.get(state))}
+
+    def assess_evidence(self, frame: int, pole_weights: NDArray[np.float32]) -> Evidence:
+        """Return the evidence of frame. Poles that cannot see or have no weight do not count.
+
+        An intersection needs a fused image from within the evidence window. An older image serves,
+        up to _MAX_AGE_MS, if an upload within the window says that a pole has no newer one.
+        """
+        layout, outcomes = self._layout, self._outcomes
+        evidence = _collect_evidence(
+            self._reports,
+            (frame, outcomes.newest_frame),
+            self.ages_s,
+            pole_weights,
+            layout.pole_intersection_rows,
+            layout.intersection_count,
+        )
+        if not evidence.ages_ms.any():
+            return evidence
+        ages_ms = outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids)
+        is_newer = (evidence.ages_ms < ages_ms) | (ages_ms == UNKNOWN_EVIDENCE_AGE_MS)
+        np.copyto(ages_ms, evidence.ages_ms, where=is_newer & (evidence.ages_ms < _MAX_AGE_MS))
+        is_missing = ages_ms >= np.where(evidence.is_missing, _WINDOW_MS, _MAX_AGE_MS)
+        is_missing |= ages_ms == UNKNOWN_EVIDENCE_AGE_MS
+        return Evidence(ages_ms, is_missing, evidence.is_truncated)

@@ -1,0 +1,45 @@
+"""The byte of an upload's header that describes the pole's view.
+
+The high bit is TRUNCATED_FLAG. The other bits hold the age of the view from which the tokens come,
+in AGE_STEP_NS, or else the ViewState that explains why the upload has no tokens.
+"""
+
+from enum import IntEnum
+from typing import Final
+
+from polefuse.constants import MILLISECOND_NS
+from polefuse.jit import inline_kernel
+
+AGE_STEP_NS: Final = 5 * MILLISECOND_NS
+# An older view is not sent, and a pole that has no newer one cannot see.
+MAX_VIEW_AGE_NS: Final = 600 * MILLISECOND_NS
+TRUNCATED_FLAG: Final = 0x80
+
+
+class ViewState(IntEnum):
+    """What a pole has for a frame. From FROZEN on, it cannot see."""
+
+    NEW_IMAGE = 0
+    NO_NEW_IMAGE = 122  # its newest view is recent, and has been sent before
+    FROZEN = 123  # the encoder has repeated one view for longer than MAX_VIEW_AGE_NS
+    OUTDATED = 124  # the encoder hangs, or its views are older than MAX_VIEW_AGE_NS
+    BLIND = 125  # the encoder says so
+    ENCODER_ERROR = 126  # an exception, or invalid output
+
+
+assert MAX_VIEW_AGE_NS // AGE_STEP_NS < ViewState.NO_NEW_IMAGE
+_FIRST_STATE_CODE, _LAST_STATE_CODE = int(ViewState.NO_NEW_IMAGE), int(max(ViewState))
+
+
+def encode_new_image(age_ns: int, is_truncated: bool) -> int:
+    """Return the code of a view that is age_ns older than its frame, at most MAX_VIEW_AGE_NS."""
+    return (max(age_ns, 0) + AGE_STEP_NS // 2) // AGE_STEP_NS | is_truncated * TRUNCATED_FLAG
+
+
+@inline_kernel
+def decode_view_code(code: int) -> tuple[int, int, bool]:
+    """Return the ViewState, the age in ns of a new image, and whether the view is truncated."""
+    value, is_truncated = code & ~TRUNCATED_FLAG, code & TRUNCATED_FLAG != 0
+    if value < _FIRST_STATE_CODE:
+        return 0, value * AGE_STEP_NS, is_truncated
+    return min(value, _LAST_STATE_CODE), 0, is_truncated
