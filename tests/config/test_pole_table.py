@@ -66,6 +66,30 @@ def test_rows_must_agree_on_the_centre(tmp_path):
         read_table(tmp_path, text)
 
 
+@pytest.mark.parametrize(
+    "rows",
+    [
+        ["37.9099,-122.6861,45", "37.9099,-122.6859,315"],
+        ["37.9099,-122.6861,45", "37.9099,-122.6859,315", "37.9101,-122.6859,225"],
+    ],
+)
+def test_t_junction_needs_its_centre(tmp_path, rows):
+    header, lines = TABLE.splitlines()[0], [f"P{key},T,Town,{row}" for key, row in enumerate(rows)]
+    with pytest.raises(InputError, match="add the columns intersection_latitude"):
+        read_table(tmp_path, "\n".join([header, *lines]))
+    header += ",intersection_latitude,intersection_longitude"
+    (town,) = read_table(
+        tmp_path, "\n".join([header, *(f"{line},37.91,-122.686" for line in lines)])
+    )
+    assert town.intersections[0].latitude == 37.91
+
+
+def test_oversized_sector_is_refused_at_the_first_surplus_pole(tmp_path):
+    lines = [f"A,I{row},Town,37.9,-122.6,0" for row in range(100_000)]
+    with pytest.raises(InputError, match=r"line 2050: .* limit of 2048"):
+        read_table(tmp_path, "\n".join([TABLE.splitlines()[0], *lines]))
+
+
 def test_wrapped_name_becomes_one_line(tmp_path):
     path = tmp_path / "poles.csv"
     path.write_text('name,intersection,sector,latitude,longitude,heading\n"N\r\n\tE",A,B,38,9,0\n')
@@ -78,6 +102,8 @@ def test_wrapped_name_becomes_one_line(tmp_path):
         ("37.9101", "97.9", "line 2: latitude"),
         ("37.9101", "37.9201", "m from the centre of 'Wharf & Brighton'"),
         ("SW,", "\x1b[2JSW,", "line 3: name = .* control character"),
+        ("37.9151,-122.6959", "0,0", "line 4: latitude .* expected a surveyed position"),
+        ("Zone 1,37.9151", "Harbour,-37.9151", "line 4: .* km from 'Wharf & Brighton'"),
         ("SW,", "ne,", "line 3: name = 'ne': appears twice"),
         ("Harbour,37.9099", "Hill,37.9099", "line 3: sector = 'Hill'"),
         ("Mesa & Olema", "", "line 4: intersection"),

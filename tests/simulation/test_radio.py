@@ -103,6 +103,16 @@ def test_delay_trace_replaces_the_modelled_delay(tmp_path, separator):
     assert set(delays_ms.ravel()) == {10, 490, 20}
 
 
+def test_delay_trace_may_have_unnamed_columns_but_no_split_decimals(tmp_path):
+    path = tmp_path / "trace.txt"
+    path.write_text("pub_time(ms) delay(ms) rsrp(db)\n1000 30 -80 10.5 2\n1050 32 -80 10.5 2\n")
+    assert load_delay_trace(str(path)).one_way_ms.tolist() == [15, 17]
+    path = tmp_path / "trace.csv"
+    path.write_text("time_ms,round_trip_ms\n0,5,20\n50,5,30\n")
+    with pytest.raises(InputError, match="has 3 cells"):
+        load_delay_trace(str(path))
+
+
 def test_invalid_delay_trace_names_the_line(tmp_path):
     path = tmp_path / "trace.csv"
     path.write_text("time_ms,round_trip_ms\n0,20\n50,-1\n")

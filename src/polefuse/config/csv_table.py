@@ -185,7 +185,9 @@ def _number_records(path: Path, body: str, header: _Header, record_count: int) -
     return np.array(line_numbers[:-1])
 
 
-def _parse_records(path: Path, body: str, header: _Header) -> tuple[pa.Table, NDArray[np.int64]]:
+def _parse_records(
+    path: Path, body: str, header: _Header, allow_unnamed_columns: bool
+) -> tuple[pa.Table, NDArray[np.int64]]:
     """Return every record as one text per header cell, and the records' line numbers."""
     names = [str(index) for index in range(len(header.names))]
     ragged_texts: dict[int, str] = {}  # by record index; they have another number of cells
@@ -212,7 +214,7 @@ def _parse_records(path: Path, body: str, header: _Header) -> tuple[pa.Table, ND
     records = []
     for index, text in ragged_texts.items():
         cells = next(csv.reader([text], delimiter=header.delimiter, skipinitialspace=True))
-        if "".join(cells[len(names) :]).strip():
+        if not allow_unnamed_columns and "".join(cells[len(names) :]).strip():
             raise InputError(
                 f"{path}, line {line_numbers[index]}: has {len(cells)} cells, but the header has "
                 f"{len(names)}; quote a value that contains {header.delimiter!r}"
@@ -230,10 +232,13 @@ def read_csv_table(
     optional_columns: Sequence[str] = (),
     aliases: Mapping[str, str] | None = None,
     max_bytes: int = MAX_FILE_BYTES,
+    allow_unnamed_columns: bool = False,
 ) -> CsvTable:
     """Read the named columns of a file that has at least one data row.
 
     Names are in lower case with underscores. aliases maps other accepted names to them.
+    allow_unnamed_columns ignores cells beyond the header's, except in a comma-separated file,
+    where decimal commas would produce them.
     """
     text = _read_text(path, max_bytes)
     header = _find_header(path, text, required_columns, aliases or {})
@@ -241,8 +246,10 @@ def read_csv_table(
     for name in names:
         if header.names.count(name) > 1:
             raise InputError(f"{path}, line {header.line_number}: column {name} appears twice")
+    allow_unnamed_columns &= header.delimiter != ","
     try:
-        table, line_numbers = _parse_records(path, text[header.end_offset :] + "\n", header)
+        body = text[header.end_offset :] + "\n"
+        table, line_numbers = _parse_records(path, body, header, allow_unnamed_columns)
     except (pa.ArrowInvalid, csv.Error) as error:
         raise InputError(f"{path}: not valid CSV: {str(error)!r:.200}") from None
     cells = [pc.utf8_trim_whitespace(column).combine_chunks() for column in table.columns]

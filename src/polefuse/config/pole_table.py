@@ -1,11 +1,13 @@
 """Reads a CSV file of poles into sectors and intersections."""
 
+import cmath
 import itertools
 import math
 import re
 import statistics
 import unicodedata
-from collections.abc import Sequence
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Final
 
@@ -13,7 +15,14 @@ from msgspec.structs import replace
 
 from polefuse.config.csv_table import CsvTable, read_csv_table
 from polefuse.config.geography import LocalProjection
-from polefuse.config.site import MAX_ID, MAX_NAME_LENGTH, Intersection, Pole, Sector
+from polefuse.config.site import (
+    MAX_ID,
+    MAX_NAME_LENGTH,
+    MAX_POLES_PER_SECTOR,
+    Intersection,
+    Pole,
+    Sector,
+)
 from polefuse.constants import MAX_POLES_PER_INTERSECTION
 from polefuse.errors import InputError
 
@@ -36,6 +45,12 @@ _WHOLE_NUMBER: Final = re.compile(r"([0-9]+)([.,]0{1,2})?")
 _MAX_FILE_BYTES: Final = 64 << 20
 # A larger distance is a mistyped coordinate, or two intersections that share a name.
 _MAX_POLE_DISTANCE_M: Final = 200.0
+# A sector has one projection. At this distance from its origin and 60 degrees of latitude, lengths
+# are wrong by 0.4%.
+_MAX_SECTOR_RADIUS_M: Final = 16_000.0
+# Limits within which poles count as standing around their mean.
+_MAX_ASYMMETRY_M: Final = 5.0
+_MAX_FACING_ERROR_RAD: Final = math.radians(15)
 
 
 def add_pole_table(
@@ -54,6 +69,7 @@ def add_pole_table(
     sector_names = _read_names(table, "sector")
     by_id = {sector.id: sector for sector in sectors}
     ids_by_name = {_normalize_name(sector.name): sector.id for sector in sectors}
+    pole_counts = Counter({sector.id: len(sector.poles) for sector in sectors})
     for rows, intersection in _read_intersections(table, sectors):
         name = sector_names[rows[0]]
         for row in rows:
@@ -65,8 +81,27 @@ def add_pole_table(
             sector_id = ids_by_name[_normalize_name(name)] = max(by_id, default=-1) + 1
             by_id[sector_id] = Sector(sector_id, name, (), budget_mbit_s)
         sector = by_id[sector_id]
+        pole_counts[sector_id] += len(rows)
+        if pole_counts[sector_id] > MAX_POLES_PER_SECTOR:
+            problem = f"has more poles than the limit of {MAX_POLES_PER_SECTOR}"
+            raise table.build_error(rows[-1], "sector", problem)
+        if sector.intersections:
+            _validate_distance(table, rows[0], intersection, sector.intersections[0])
         by_id[sector_id] = replace(sector, intersections=(*sector.intersections, intersection))
     return list(by_id.values())
+
+
+def _validate_distance(
+    table: CsvTable, row: int, intersection: Intersection, origin: Intersection
+) -> None:
+    project = LocalProjection(origin.latitude, origin.longitude).project_position
+    distance_m = math.hypot(*project(intersection.latitude, intersection.longitude))
+    if distance_m > _MAX_SECTOR_RADIUS_M:
+        problem = (
+            f"is {distance_m / 1000:.0f} km from {origin.name!r}, the first of its sector, above "
+            f"the limit of {_MAX_SECTOR_RADIUS_M / 1000:.0f} km; check the coordinates of both"
+        )
+        raise table.build_error(row, "intersection", problem)
 
 
 def _normalize_name(name: str) -> str:
@@ -90,8 +125,11 @@ def _parse_id(name: str) -> int | None:
 
 
 def _read_positions(table: CsvTable, latitude: str, longitude: str) -> list[tuple[float, float]]:
-    latitudes = table.parse_floats(latitude, -89, 89).tolist()
-    return list(zip(latitudes, table.parse_floats(longitude, -180, 180).tolist(), strict=True))
+    latitudes = table.parse_floats(latitude, -89, 89)
+    longitudes = table.parse_floats(longitude, -180, 180)
+    problem = f"{longitude} is 0 too; expected a surveyed position"
+    table.check_rows((latitudes != 0) | (longitudes != 0), latitude, problem)
+    return list(zip(latitudes.tolist(), longitudes.tolist(), strict=True))
 
 
 def _read_poles(table: CsvTable, first_id: int) -> list[Pole]:
@@ -106,8 +144,8 @@ def _read_poles(table: CsvTable, first_id: int) -> list[Pole]:
 
 def _read_intersections(
     table: CsvTable, sectors: Sequence[Sector]
-) -> list[tuple[list[int], Intersection]]:
-    """Return each new intersection with its rows of table."""
+) -> Iterator[tuple[list[int], Intersection]]:
+    """Yield each new intersection with its rows of table."""
     existing = [item for sector in sectors for item in sector.intersections]
     last_pole_id = max((pole.id for item in existing for pole in item.poles), default=-1)
     poles = _read_poles(table, last_pole_id + 1)
@@ -123,7 +161,6 @@ def _read_intersections(
     used_ids = {item.id for item in existing}
     used_names = {_normalize_name(item.name) for item in existing}
     free_ids = itertools.count(max([*used_ids, *named_ids.values()], default=-1) + 1)
-    intersections = []
     for key, rows in rows_by_name.items():
         intersection_id = named_ids[key] if key in named_ids else next(free_ids)
         if key in used_names or intersection_id in used_ids:
@@ -133,8 +170,13 @@ def _read_intersections(
         centre = _get_stated_centre(table, rows, centres) if centres else _compute_centre(own_poles)
         intersection = Intersection(intersection_id, names[rows[0]], *centre, own_poles)
         _validate_poles(table, rows, intersection)
-        intersections.append((rows, intersection))
-    return intersections
+        if not centres and not _is_centre_evident(intersection):
+            problem = (
+                "its poles neither stand symmetrically around one point nor face each other, so "
+                f"its centre is unknown; add the columns {' and '.join(_CENTRE_COLUMNS)}"
+            )
+            raise table.build_error(rows[0], "intersection", problem)
+        yield rows, intersection
 
 
 def _get_stated_centre(
@@ -153,6 +195,26 @@ def _compute_centre(poles: Sequence[Pole]) -> tuple[float, float]:
     projection = LocalProjection(poles[0].latitude, poles[0].longitude)
     positions = [projection.project_position(pole.latitude, pole.longitude) for pole in poles]
     return projection.unproject_position(*map(statistics.fmean, zip(*positions, strict=True)))
+
+
+def _is_centre_evident(intersection: Intersection) -> bool:
+    """Return whether the poles' geometry confirms that their mean is the centre.
+
+    The mean of three corners, or of the two corners of a T-junction, is metres from it.
+    """
+    project = LocalProjection(intersection.latitude, intersection.longitude).project_position
+    offsets = [complex(*project(pole.latitude, pole.longitude)) for pole in intersection.poles]
+    if len(offsets) == 1:
+        return True  # results are then relative to the pole
+    if len(offsets) >= 4 and all(
+        min(abs(offset + other) for other in offsets) <= _MAX_ASYMMETRY_M for offset in offsets
+    ):
+        return True
+    return all(
+        abs(cmath.phase(-offset * cmath.rect(1, math.radians(pole.heading_deg - 90))))
+        <= _MAX_FACING_ERROR_RAD
+        for offset, pole in zip(offsets, intersection.poles, strict=True)
+    )
 
 
 def _validate_poles(table: CsvTable, rows: list[int], intersection: Intersection) -> None:

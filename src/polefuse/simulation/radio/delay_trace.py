@@ -32,7 +32,11 @@ class DelayTrace(NamedTuple):
 def load_delay_trace(path: str) -> DelayTrace:
     """Read a table with the columns time_ms and round_trip_ms."""
     table = read_csv_table(
-        Path(path), ("time_ms", "round_trip_ms"), aliases=_COLUMN_ALIASES, max_bytes=MAX_TRACE_BYTES
+        Path(path),
+        ("time_ms", "round_trip_ms"),
+        aliases=_COLUMN_ALIASES,
+        max_bytes=MAX_TRACE_BYTES,
+        allow_unnamed_columns=True,
     )
     time_ms = table.parse_floats("time_ms", 0, 1e15)
     round_trip_ms = table.parse_floats("round_trip_ms", 0, MAX_ROUND_TRIP_MS)
