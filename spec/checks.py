@@ -62,6 +62,7 @@ _EXHAUSTIVE_CHECKS = [
     Check("founding", "two_revisions", ""),
     Check("founding", "two_new_members", "TWO_NEW_MEMBERS"),
     Check("clocks", "one_wrong_clock", ""),
+    Check("clocks", "running_group", "RUNNING_GROUP"),
 ]
 
 # The bounds of each removal lie within those of an exhaustive check, so the removal is the only
@@ -145,6 +146,10 @@ _REMOVAL_CHECKS = [
         "saved_result",
         "retire_after_handoff durable_manifest",
     ),
+    *_remove_each(
+        "epochs", f"{_OLD_FRAME} DESTRUCTION RESTARTS=0", "one_result", "successor_votes"
+    ),
+    *_remove_each("clocks", "RUNNING_GROUP", "fence_covers_votes", "anchored_clock"),
     *_remove_each(
         "clocks",
         "",

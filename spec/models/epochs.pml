@@ -33,7 +33,7 @@ mtype = { /* safeguards */
     seal, unanimous_seal, durable_seal, single_seal, seal_in_newest_epoch, no_seal_after_vote,
     epoch_match, conclusive_report, fence_covers_old_epochs, epochs_before_values,
     gate_on_planned_frame, plan_revision, implicit_vote_if_destroyed, retire_after_handoff,
-    durable_manifest, unanimous_founding
+    durable_manifest, unanimous_founding, successor_votes
 };
 mtype = { /* goals */
     decision_by_new_member, decision_after_failed_change, implicit_vote_decision,
@@ -76,7 +76,7 @@ bool is_epoch_decided, is_old_plan_granted, is_disk_lost, is_handoff_complete;
 #define MEMBERS(epoch) (epoch == NEW_EPOCH -> NEW_MEMBERS : OLD_MEMBERS)
 #define VOTERS(epoch) (TRACKED == NEW_FRAME -> MEMBERS(epoch) : OLD_MEMBERS)
 #define IS_RUNNING(node) (node != C || !is_removed)
-/* Group.get_implicit_votes */
+/* Reconfigurer.request_seal and Voters.is_quorum */
 #define IMPLICIT_NODES (is_destroyed || !HAS(implicit_vote_if_destroyed) -> BIT(C) : 0)
 #define IS_GATED (TRACKED == NEW_FRAME || (TRACKED == PLAN_FRAME && HAS(gate_on_planned_frame)))
 
@@ -194,19 +194,22 @@ proctype voter(byte node, index) {
     )
     :: STEP(
         /* Acceptor._admit_vote and Proposer.receive_accepted */
-        IS_RUNNING(node) && round.revision != NONE && (VOTERS(round.revision) & BIT(node))
+        IS_RUNNING(node) && round.revision != NONE
+        && ((VOTERS(round.revision) & BIT(node)) || (node == D && IMPLICIT_NODES))
         && is_frame_votable && self.epoch_count > 0 && self.history == NONE
         && (self.voted_round == NONE || self.voted_round == index)
         && (!IS_GATED || self.epoch_count == round.revision || !HAS(epoch_match))
         && (!IS_GATED || self.sealed_frame == NONE || !HAS(seal)) ->
-        weight = (self.is_fenced -> FENCED_WEIGHT : UNFENCED_WEIGHT);
+        weight = (self.is_fenced || !(VOTERS(round.revision) & BIT(node))
+            -> FENCED_WEIGHT : UNFENCED_WEIGHT);
         printf("%c votes in round %d with weight %d\n", NAME(node), index, weight);
         self.voted_round = index;
         self.has_seen_frame = true;
         sync_vote_log();
         round.weights[node] = (round.proposer == NO_NODE -> 0 : MAX(round.weights[node], weight));
-        count = (!round.weights[C] && (VOTERS(round.revision) & IMPLICIT_NODES)) * FENCED_WEIGHT;
-        for (n : A .. D) { count = count + round.weights[n] };
+        count = (!round.weights[C] && (VOTERS(round.revision) & IMPLICIT_NODES)
+            && (round.weights[D] || !HAS(successor_votes))) * FENCED_WEIGHT;
+        for (n : A .. D) { count = count + (VOTERS(round.revision) >> n & 1) * round.weights[n] };
         if
         :: count >= QUORUM_WEIGHT -> announce_decision()
         :: else
@@ -226,8 +229,7 @@ proctype reporter(byte node, peer) {
         && (!HAS(conclusive_report) || (replicas[peer].epoch_count == self.epoch_count
             && replicas[peer].sealed_frame == NONE)) ->
         self.reporting_nodes = self.reporting_nodes | BIT(peer);
-        answer = self.reporting_nodes | (IMPLICIT_NODES & MEMBERS(self.epoch_count) & ~BIT(node));
-        self.is_fenced = is_frame_votable && !HAS_TWO_NODES(answer);
+        self.is_fenced = is_frame_votable && !HAS_TWO_NODES(self.reporting_nodes);
         printf("%c reports to %c; fenced: %d\n", NAME(peer), NAME(node), self.is_fenced)
     )
     od
@@ -324,9 +326,9 @@ proctype operator() {
         remove_node()
     )
     :: STEP(
-        is_destroyed && !is_handoff_complete
-        && HAS_CAUGHT_UP(A) && HAS_CAUGHT_UP(B) && HAS_CAUGHT_UP(D) ->
-        printf("the replacement of C is complete\n");
+        is_destroyed && !is_handoff_complete && HAS_CAUGHT_UP(D) ->
+        printf("the replacement of C is complete, and the older rounds have timed out\n");
+        for (b : 1 .. 2) { end_round(rounds[b]) };
         is_handoff_complete = true
     )
 #endif
@@ -347,6 +349,7 @@ init {
             :: TRACKED == NEW_FRAME || (TRACKED != NO_FRAME && node != D) ->
                 for (index : 1 .. 2) { run voter(node, index) };
                 for (index : 1 .. NODES - 1) { run reporter(node, (node + index) % NODES) }
+            :: TRACKED < NEW_FRAME && node == D -> for (index : 1 .. 2) { run voter(node, index) }
             :: else
             fi
         };

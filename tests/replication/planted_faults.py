@@ -12,6 +12,7 @@ from polefuse.replication.group import Group
 from polefuse.replication.group_clock import GroupClock
 from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.history_repair import HistoryCopier
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.learner import Learner
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
@@ -19,6 +20,7 @@ from polefuse.replication.reader import Reader
 from polefuse.replication.reconfiguration import Reconfigurer
 from polefuse.replication.takeover import TakeoverScheduler
 from polefuse.replication.vote_log import VoteLog
+from polefuse.replication.voters import Voters
 from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate_schedule
 from tests.replication.scripted_schedules import (
@@ -51,7 +53,9 @@ class PlantedFault(NamedTuple):
             return generate_schedule(seed)
         return replace(self.schedule, seed=self.schedule.seed + seed)
 
-    def apply(self, monkeypatch):
+    def apply(self, monkeypatch, keeps_assertions=False):
+        if not keeps_assertions:  # They would stop the replica before a checker could fail.
+            monkeypatch.setattr(fail_invariant, "__code__", (lambda _description: None).__code__)
         source = textwrap.dedent(inspect.getsource(self.function))
         assert source.count(self.old_text) == 1
         namespace = {}
@@ -108,13 +112,6 @@ PLANTED_FAULTS = {
         "check_agreement",
         generate_schedule(9300089),
     ),
-    "local files are trusted on an old or sealed report": PlantedFault(
-        Group.confirms_epochs,
-        "return self",
-        "return True or self",
-        "check_agreement",
-        generate_schedule(9137848),
-    ),
     "former members do not contact each other": PlantedFault(
         Group.list_contacts,
         "self.node not in members",
@@ -135,6 +132,12 @@ PLANTED_FAULTS = {
         "False",
         "check_agreement",
         build_return_of_retired_members(split_s=12.3),
+    ),
+    "a destroyed member votes without its successor": PlantedFault(
+        Voters.is_quorum,
+        " and weights.keys() >= set(self.successors)",
+        "",
+        "check_agreement",
     ),
     "history is not synced": PlantedFault(
         HistoryFiles._append_to_segment,
@@ -162,8 +165,8 @@ PLANTED_FAULTS = {
     ),
     "expiry by the wall clock": PlantedFault(
         Learner.advance_expiry,
-        "self.newest_frame - ",
-        "self._group.get_frame_at(self._group.now.wall_ns) - ",
+        "self.service.advance_expiry(expiry_frame, retention_frames)",
+        "group.get_frame_at(group.now.wall_ns) - retention_frames",
         "check_read_statuses",
         FAST_CLOCK,
     ),
@@ -177,7 +180,11 @@ PLANTED_FAULTS = {
         "check_deadlines",
     ),
     "own clock instead of the median": PlantedFault(
-        GroupClock.add_sample, "[:3])[1]", "[:1])[0]", "check_deadlines", FAST_CLOCK
+        GroupClock.add_sample,
+        "self._find_median([own_offset_ns, *peer_offsets_ns])",
+        "now.wall_ns - now.monotonic_ns",
+        "check_deadlines",
+        FAST_CLOCK,
     ),
     "owner without uploads keeps the sector": PlantedFault(
         Ownership.report_starvation,

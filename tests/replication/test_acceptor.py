@@ -15,11 +15,16 @@ from polefuse.constants import (
 from polefuse.replication import messages
 from polefuse.replication.interface import Instant
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, ROUND_TIMEOUT_NS
-from polefuse.replication.messages import FENCED_WEIGHT, UNFENCED_WEIGHT
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import EpochsRecord, LoadVotes, StorageCompletion
+from polefuse.replication.storage_requests import (
+    EpochsRecord,
+    LoadVotes,
+    ReadHistory,
+    StorageCompletion,
+)
 from polefuse.replication.values import Ballot, Configuration, Epoch, Owner, Span, Value
+from polefuse.replication.voters import FENCED_WEIGHT, UNFENCED_WEIGHT
 from polefuse.simulation.memory_disk import MemoryDisk
 
 FRAME = 1000
@@ -37,6 +42,7 @@ class ScriptedGroup:
         self.replica = Replica(IDENTITY, 0, 0, target, self.now)
         self.storage = Storage(MemoryDisk())
         self.decisions = []
+        self.storage_requests = []
         self.collect_messages()
         self.send_message(1, messages.Epochs([Epoch(0, CONFIGURATION)]))
         self.replica.choose_next_owner(self.now, FRAME, is_starved=True)
@@ -53,6 +59,7 @@ class ScriptedGroup:
                 messages.decode_message(item.payload) for item in effects.messages if item.node == 1
             ]
             self.decisions += effects.decisions
+            self.storage_requests += effects.storage_requests
             for completion in self.storage.execute_requests(effects.storage_requests):
                 self.replica.complete_storage(self.now, completion)
         return [message for message in sent if isinstance(message, message_type)]
@@ -110,6 +117,19 @@ def test_inconclusive_second_report_leaves_the_clock_bound(fields):
         FENCED_WEIGHT,
         UNFENCED_WEIGHT,
     ]
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_searched"),
+    [({}, True), ({"sealed_frame": FRAME}, False), ({"echoed_incarnation": 3}, False)],
+)
+def test_local_files_are_searched_only_after_two_conclusive_reports(fields, is_searched):
+    group = ScriptedGroup()
+    group.send_heartbeat(1)
+    group.send_heartbeat(2, **fields)
+    group.replica.handle_timer(group.now)
+    group.collect_messages()
+    assert any(isinstance(item, ReadHistory) for item in group.storage_requests) == is_searched
 
 
 def test_no_fence_is_learned_before_the_first_decision():

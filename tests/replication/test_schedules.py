@@ -3,6 +3,7 @@ import json
 import pytest
 from typer.testing import CliRunner
 
+from polefuse.replication.invariants import InvariantError
 from polefuse.simulation.schedules.__main__ import application, check_seed
 from polefuse.simulation.schedules.checkers import CHECKERS, find_violations
 from polefuse.simulation.schedules.cluster import Cluster
@@ -42,6 +43,14 @@ def test_planted_fault_is_found(name, monkeypatch):
         schedules = map(fault.get_schedule, range(500))
         schedule = next(item for item in schedules if fault.checker in check_schedule(item))
     assert check_schedule(schedule) == {}
+
+
+@pytest.mark.parametrize("name", ["promises are ignored", "vote after decision"])
+def test_replica_asserts_agreement(name, monkeypatch):
+    fault = PLANTED_FAULTS[name]
+    fault.apply(monkeypatch, keeps_assertions=True)
+    with pytest.raises(InvariantError, match=r"decided twice|two values"):
+        list(map(check_schedule, map(fault.get_schedule, range(500))))
 
 
 def test_every_checker_has_a_planted_fault():

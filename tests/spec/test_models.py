@@ -26,7 +26,7 @@ QUICK_IDENTIFIERS = [
     "epochs/without_seal",
     "epochs/without_gate_on_planned_frame",
     "epochs/without_implicit_vote_if_destroyed",
-    "clocks/one_wrong_clock",
+    "clocks/running_group",
     "clocks/without_median_clock",
 ]
 

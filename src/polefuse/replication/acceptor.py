@@ -3,8 +3,9 @@
 from typing import Final
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
-from polefuse.replication.fence import Fence, compute_vote_weight
+from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     CACHED_FRAMES,
@@ -24,8 +25,9 @@ from polefuse.replication.messages import (
     Sealed,
 )
 from polefuse.replication.storage_requests import AcceptRecord, LogRecord, PromiseRecord, SealRecord
-from polefuse.replication.values import Ballot
+from polefuse.replication.values import Ballot, Epoch
 from polefuse.replication.vote_writer import VoteWriter
+from polefuse.replication.voters import Voters, compute_vote_weight
 
 _MAX_PROMISE_COUNT: Final = 128
 # The start, the stop and the ballot of a record, and the record.
@@ -48,11 +50,12 @@ class Acceptor:
         self._votes: list[_Vote] = []
         self._vote_stop = 0  # No vote covers this frame or a later one.
         self._sealed_frame: int | None = None
+        self._sealed_members: tuple[int, ...] = ()
 
     def restore_record(self, record: PromiseRecord | AcceptRecord | SealRecord) -> None:
         """Adopt a record of the vote log."""
         if isinstance(record, SealRecord):
-            self._sealed_frame = record.frame
+            self._sealed_frame, self._sealed_members = record.frame, record.members
         else:
             self._add_vote(_build_vote(record))
 
@@ -60,7 +63,7 @@ class Acceptor:
         """Return the records from which restore_record rebuilds this state."""
         records: list[LogRecord] = [record for *_, record in self._votes]
         if (sealed_frame := self.get_sealed_frame()) is not None:
-            records.append(SealRecord(sealed_frame))
+            records.append(SealRecord(sealed_frame, self._sealed_members))
         return records
 
     def get_sealed_frame(self) -> int | None:
@@ -71,6 +74,14 @@ class Acceptor:
         ):
             self._sealed_frame = None
         return self._sealed_frame
+
+    def get_sealed_members(self) -> tuple[int, ...]:
+        """Return the members of the epoch that the sealed frame may decide."""
+        return () if self.get_sealed_frame() is None else self._sealed_members
+
+    def find_voters(self, epoch: Epoch) -> Voters:
+        """Return the voters of the frames of epoch."""
+        return self._group.find_voters(epoch, self.get_sealed_members())
 
     def receive_prepare(self, node: int, message: Prepare) -> None:
         """Promise, and report the accepted values."""
@@ -103,9 +114,9 @@ class Acceptor:
             and group.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
             and self.get_sealed_frame() in (None, message.frame)
         ):
-            self._sealed_frame = message.frame
-            reply = Sealed(message.frame)
-            self._writer.write_vote([SealRecord(message.frame)], node, reply)
+            record = SealRecord(message.frame, message.members)
+            self.restore_record(record)
+            self._writer.write_vote([record], node, Sealed(message.frame))
 
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
@@ -164,12 +175,26 @@ class Acceptor:
     def _add_vote(self, vote: _Vote) -> None:
         start, stop, _, _ = vote
         if start < self._vote_stop:
+            if any(_conflicts(vote, old) for old in self._votes):
+                fail_invariant(f"{vote[2]} proposes two values for frame {start}")
             self._votes = [old for old in self._votes if not _supersedes(vote, old)]
         self._votes.append(vote)
         if stop > self._vote_stop:
             self._vote_stop = stop
         if stop > self._group.highest_frame:
             self._group.highest_frame = stop - 1
+
+
+def _conflicts(new: _Vote, old: _Vote) -> bool:
+    (start, stop, ballot, record), (old_start, old_stop, old_ballot, old_record) = new, old
+    return (
+        ballot == old_ballot
+        and start < old_stop
+        and old_start < stop
+        and isinstance(record, AcceptRecord)
+        and isinstance(old_record, AcceptRecord)
+        and record.span.value != old_record.span.value
+    )
 
 
 def _supersedes(new: _Vote, old: _Vote) -> bool:

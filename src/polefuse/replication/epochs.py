@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.values import Epoch
 
 # Older epochs drop their application payload, which only live frames need.
@@ -53,6 +54,8 @@ class EpochList:
         ordered = sorted((*epochs, *self.items), key=_get_key)
         items = list({epoch.first_frame: epoch for epoch in ordered}.values())
         keys = [_get_key(epoch) for epoch in items]
+        if len(keys) != len({_get_key(epoch) for epoch in ordered}):
+            fail_invariant(f"two epochs start at one frame: {list(map(_get_key, ordered))}")
         if keys == [_get_key(epoch) for epoch in self.items]:
             return False
         for index, epoch in enumerate(items[:-_PAYLOAD_EPOCH_COUNT]):

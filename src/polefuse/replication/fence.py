@@ -3,13 +3,8 @@
 from polefuse.constants import PLAN_LEAD_FRAMES, REPLICA_COUNT
 from polefuse.replication.group import Group
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
-from polefuse.replication.messages import FENCED_WEIGHT, UNFENCED_WEIGHT, Summary
+from polefuse.replication.messages import Summary
 from polefuse.replication.values import NO_FRAME
-
-
-def compute_vote_weight(start: int, fence_frame: int) -> int:
-    """Return the weight of a vote on frames from start by a replica with that fence."""
-    return UNFENCED_WEIGHT if start > fence_frame else FENCED_WEIGHT
 
 
 class Fence:
@@ -46,8 +41,7 @@ class Fence:
             group.epochs.items[-1].first_frame - 1,
             *(report.highest_frame for report in reports.values()),
         )
-        destroyed_nodes = group.get_implicit_votes(group.epochs.get_members(MAX_FRAME))
-        if len(reports.keys() | destroyed_nodes.keys()) >= REPLICA_COUNT - 1:
+        if len(reports) >= REPLICA_COUNT - 1:
             self._is_exact = True
         else:
             bound = max(bound, self._compute_clock_bound(summary))

@@ -17,13 +17,9 @@ from polefuse.replication.limits import (
     PEER_TIMEOUT_NS,
     STANDBY_JOIN_DELAY_NS,
 )
-from polefuse.replication.messages import (
-    FENCED_WEIGHT,
-    Message,
-    Summary,
-    encode_message,
-)
-from polefuse.replication.values import NO_FRAME, Configuration, Owner
+from polefuse.replication.messages import Message, Summary, encode_message
+from polefuse.replication.values import NO_FRAME, Configuration, Epoch, Owner
+from polefuse.replication.voters import Voters, find_voters
 from polefuse.replication.worker_load import WorkerLoad
 
 
@@ -175,14 +171,15 @@ class Group:
             if epoch.first_frame > frame
         )
 
-    def get_implicit_votes(self, members: tuple[int, ...]) -> dict[int, int]:
-        """Return a fenced vote for one member that the operator has declared destroyed.
-
-        It is the group's one lost disk, and an empty disk would cast the same vote. Without it,
-        whatever needs all three members would wait for ever.
-        """
-        for configuration in (self.target, self.epochs.items[-1].configuration):
-            for node in configuration.destroyed_nodes:
-                if node in members and not self.is_reachable(node):
-                    return {node: FENCED_WEIGHT}
-        return {}
+    def find_voters(self, epoch: Epoch, sealed_members: tuple[int, ...]) -> Voters:
+        """Return the voters of epoch. sealed_members are those of this replica's own seal."""
+        summaries = {
+            node: summary
+            for node, summary in self.get_current_summaries().items()
+            if self.peers[node].is_fresh
+        }
+        for summary in summaries.values():
+            sealed_members += summary.sealed_members
+        voters = find_voters(epoch, self.epochs.items, self.target, sealed_members)
+        # One survivor may have lost its disk, so only both together know every successor.
+        return voters if {self.node, *summaries} >= {*voters.members} else Voters(voters.members)

@@ -1,10 +1,20 @@
-"""The median of the members' wall clocks, held as an offset from the monotonic clock."""
+"""The median of the members' clocks, held as an offset from the monotonic clock."""
+
+from typing import Final
 
 import msgspec
 
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.replication.interface import Instant
-from polefuse.replication.limits import CLOCK_SAMPLE_LIFETIME_NS
 from polefuse.replication.messages import Echo, Summary
+
+_SAMPLE_LIFETIME_NS: Final = 2 * SECOND_NS
+# Clocks that differ by less than this agree.
+_TOLERANCE_NS: Final = 40 * MILLISECOND_NS
+# An anchored clock follows a step of the wall clock once it has lasted this long.
+_STEP_DELAY_NS: Final = 20 * SECOND_NS
+# It never moves further from its anchor, because moving back stops the results for as long.
+MAX_STEP_NS: Final = 5 * SECOND_NS
 
 
 class _Sample(msgspec.Struct, frozen=True, gc=False):
@@ -13,9 +23,31 @@ class _Sample(msgspec.Struct, frozen=True, gc=False):
     lowest_ns: int
     highest_ns: int
     taken_ns: int
+    held_back_ns: int | None  # its wall clock minus its anchored clock
 
-    def clamp_offset(self, offset_ns: int) -> int:
-        return max(self.lowest_ns, min(offset_ns, self.highest_ns))
+    def clamp_offset(self, offset_ns: int, lag_ns: int = 0) -> int:
+        """Return the possible offset nearest to offset_ns, of a clock lag_ns behind the peer's."""
+        return max(self.lowest_ns - lag_ns, min(offset_ns, self.highest_ns - lag_ns))
+
+
+class _AnchoredClock:
+    """The local wall clock without its sudden or large steps, as an offset from monotonic time."""
+
+    def __init__(self, offset_ns: int, now: Instant) -> None:
+        self.offset_ns = self._anchor_ns = self._wall_offset_ns = offset_ns
+        self._step_time_ns = now.monotonic_ns
+
+    def follow_wall_clock(self, now: Instant, group_offset_ns: int) -> None:
+        wall_offset_ns = now.wall_ns - now.monotonic_ns
+        if abs(wall_offset_ns - self._wall_offset_ns) > _TOLERANCE_NS:
+            self._wall_offset_ns, self._step_time_ns = wall_offset_ns, now.monotonic_ns
+        distance_ns = abs(wall_offset_ns - self._anchor_ns)
+        has_lasted = now.monotonic_ns >= self._step_time_ns + _STEP_DELAY_NS
+        if distance_ns <= (MAX_STEP_NS if has_lasted else _TOLERANCE_NS):
+            self.offset_ns = wall_offset_ns
+        elif distance_ns > MAX_STEP_NS and abs(wall_offset_ns - group_offset_ns) <= _TOLERANCE_NS:
+            # The monotonic clock has stood still, as in a suspended machine.
+            self.offset_ns = self._anchor_ns = wall_offset_ns
 
 
 class GroupClock:
@@ -23,37 +55,75 @@ class GroupClock:
 
     A sample is an interval as wide as its round trip, and moves the clock only as far as it proves
     it wrong. A heartbeat that waited in a queue or behind a pause therefore changes nothing.
+
+    A starting group follows its wall clocks. Once it serves frames at a time on which two of them
+    agree, it is anchored: each member contributes an _AnchoredClock instead of its wall clock, and
+    a member that restarts takes its anchor from a peer.
     """
 
     def __init__(self, now: Instant) -> None:
         self.offset_ns = now.wall_ns - now.monotonic_ns
         self.is_synchronized = False
         self._samples: dict[int, _Sample] = {}
+        self._anchored: _AnchoredClock | None = None
 
     def add_sample(self, now: Instant, node: int, summary: Summary, echo: Echo) -> None:
         """Update the clock from a member's heartbeat that echoes one of this incarnation."""
-        round_trip_ns = echo.compute_round_trip_ns(now.monotonic_ns)
         lowest_ns = summary.wall_ns - now.monotonic_ns
-        sample = _Sample(lowest_ns, lowest_ns + round_trip_ns, now.monotonic_ns)
+        highest_ns = lowest_ns + echo.compute_round_trip_ns(now.monotonic_ns)
+        sample = _Sample(lowest_ns, highest_ns, now.monotonic_ns, summary.held_back_ns)
         self._samples[node] = sample
         own_offset_ns = now.wall_ns - now.monotonic_ns
-        if not self.is_synchronized:
-            self.is_synchronized = True
-            if summary.group_ns is None:
-                # Two clocks have no median. The earlier one cannot expire or preempt anything.
-                self.offset_ns = min(own_offset_ns, sample.highest_ns)
-            else:
-                correction_ns = summary.group_ns - summary.wall_ns
-                self.offset_ns = sample.clamp_offset(own_offset_ns - correction_ns) + correction_ns
+        adopts_anchor = self._anchored is None and summary.held_back_ns is not None
+        if summary.group_ns is not None and (adopts_anchor or not self.is_synchronized):
+            self.offset_ns = sample.clamp_offset(own_offset_ns, summary.wall_ns - summary.group_ns)
+        elif not self.is_synchronized:
+            # Two clocks have no median. The earlier one cannot decide a future frame.
+            self.offset_ns = min(own_offset_ns, sample.highest_ns)
+        self.is_synchronized = True
+        if adopts_anchor:
+            self._anchored = _AnchoredClock(self.offset_ns, now)
+        if self._anchored is not None:
+            self._anchored.follow_wall_clock(now, self.offset_ns)
+            own_offset_ns = self._anchored.offset_ns
         peer_offsets_ns = [
-            sample.clamp_offset(self.offset_ns)
-            for sample in self._samples.values()
-            if now.monotonic_ns - sample.taken_ns < CLOCK_SAMPLE_LIFETIME_NS
+            item.clamp_offset(self.offset_ns, item.held_back_ns or 0)
+            for item in self._list_samples(now)
+            if self._anchored is None or item.held_back_ns is not None
         ]
-        # The held offset stands in for a silent member.
-        self.offset_ns = sorted([own_offset_ns, *peer_offsets_ns, self.offset_ns][:3])[1]
+        self.offset_ns = self._find_median([own_offset_ns, *peer_offsets_ns])
+
+    def anchor_clock(self, now: Instant) -> None:
+        """Anchor the clock if two wall clocks confirm it. Call this while frames are served."""
+        if self._anchored is None:
+            errors_ns = [abs(item - self.offset_ns) for item in self._list_wall_offsets_ns(now)]
+            if sum(error_ns <= _TOLERANCE_NS for error_ns in errors_ns) > 1:
+                self._anchored = _AnchoredClock(self.offset_ns, now)
+
+    def get_held_back_ns(self, now: Instant) -> int | None:
+        """Return the local wall clock minus the anchored clock; None before it is anchored."""
+        if self._anchored is None:
+            return None
+        return now.wall_ns - now.monotonic_ns - self._anchored.offset_ns
+
+    def compute_refused_step_ns(self, now: Instant) -> int:
+        """Return the median wall clock minus the group clock; 0 if they agree."""
+        step_ns = self._find_median(self._list_wall_offsets_ns(now)) - self.offset_ns
+        return step_ns if abs(step_ns) > _TOLERANCE_NS else 0
 
     def get_peer_offset_ns(self, node: int) -> int | None:
         """Return the proven difference between node's wall clock and the group clock."""
         sample = self._samples.get(node)
         return None if sample is None else sample.clamp_offset(self.offset_ns) - self.offset_ns
+
+    def _list_samples(self, now: Instant) -> list[_Sample]:
+        oldest_ns = now.monotonic_ns - _SAMPLE_LIFETIME_NS
+        return [sample for sample in self._samples.values() if sample.taken_ns > oldest_ns]
+
+    def _list_wall_offsets_ns(self, now: Instant) -> list[int]:
+        offsets_ns = [sample.clamp_offset(self.offset_ns) for sample in self._list_samples(now)]
+        return [now.wall_ns - now.monotonic_ns, *offsets_ns]
+
+    def _find_median(self, offsets_ns: list[int]) -> int:
+        # The held offset stands in for a silent member.
+        return sorted([*offsets_ns, self.offset_ns, self.offset_ns][:3])[1]

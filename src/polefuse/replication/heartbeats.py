@@ -4,7 +4,7 @@ from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group, Peer
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import NEVER_NS
+from polefuse.replication.limits import LIVE_FRAMES, NEVER_NS
 from polefuse.replication.messages import Echo, Heartbeat, Summary
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.reconfiguration import Reconfigurer
@@ -32,7 +32,8 @@ class Heartbeats:
     @property
     def is_ready(self) -> bool:
         newest_frame = self._learner.newest_frame
-        return self._fence.frame < newest_frame >= self._group.get_first_live_frame()
+        is_live = abs(self._group.get_current_frame() - newest_frame) < LIVE_FRAMES
+        return is_live and newest_frame > self._fence.frame
 
     def send_heartbeats(self) -> None:
         """Send the summary to all contacts, each with an echo of its latest heartbeat."""
@@ -80,4 +81,7 @@ class Heartbeats:
             expiry_frame=self._learner.expiry_frame,
             health=self._ownership.build_health(group.get_current_frame(), self.is_ready),
             cpu_share=group.worker_load.cpu_share,
+            held_back_ns=clock.get_held_back_ns(now),
+            sealed_members=self._acceptor.get_sealed_members(),
+            served_bounds=self._learner.service.frames.bounds,
         )

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
 from polefuse.replication.interface import Decision
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     CACHED_FRAMES,
     HISTORY_FLUSH_INTERVAL_NS,
@@ -14,6 +15,7 @@ from polefuse.replication.limits import (
     RECOVERY_FLUSH_INTERVAL_NS,
     SEGMENT_FRAMES,
 )
+from polefuse.replication.retention import ServiceRecord
 from polefuse.replication.storage_requests import (
     DeleteHistory,
     EpochsRecord,
@@ -34,6 +36,7 @@ class Learner:
         self.cache: dict[int, Span] = {}  # by start: unstored spans and the newest stored ones
         self.newest_frame = NO_FRAME  # learned by this incarnation
         self.expiry_frame = 0
+        self.service = ServiceRecord()
         self.error: str | None = None
         self._group = group
         self._writer = writer
@@ -56,6 +59,8 @@ class Learner:
         self.stored = FrameSet(manifest.stored_bounds)
         self.known = FrameSet(manifest.stored_bounds)
         self.expiry_frame = manifest.expiry_frame
+        served_bounds = manifest.served_bounds
+        self.service = ServiceRecord(self.stored.bounds if served_bounds is None else served_bounds)
         self._raise_highest_frame()
 
     def build_manifest(self) -> ManifestRecord:
@@ -64,7 +69,7 @@ class Learner:
         frames = FrameSet(self.stored.bounds)
         for start, stop in self.damaged.list_ranges():
             frames.add_range(start, stop)
-        return ManifestRecord(frames.bounds, self.expiry_frame)
+        return ManifestRecord(frames.bounds, self.expiry_frame, self.service.frames.bounds.copy())
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
         """Adopt decided epochs. They reach the vote log before any vote that depends on them."""
@@ -76,7 +81,12 @@ class Learner:
     def learn_span(self, span: Span) -> None:
         """Record a decided span."""
         if self.known.covers(span.start, span.stop):
+            for old in self.list_cached_spans(span.start, span.stop):
+                if old.value != span.value:
+                    fail_invariant(f"frame {max(old.start, span.start)} is decided twice")
             return
+        if span.value.author is not None:
+            self.service.frames.add_range(span.start, span.stop)
         if span.value.next_epoch is not None:
             self.learn_epochs([span.value.next_epoch])
         self.cache[span.start] = span
@@ -173,12 +183,18 @@ class Learner:
         self._rebuild_known()
 
     def advance_expiry(self) -> None:
-        """Expire frames by the newest decided frame, which no single clock can advance."""
-        summaries = self._group.get_current_summaries().values()
-        expiry_frame = max([self.expiry_frame, *(summary.expiry_frame for summary in summaries)])
-        if epoch := self._group.epochs.get_epoch(self.newest_frame):
-            retention_frames = max(epoch.configuration.retention_frames, MIN_RETENTION_FRAMES)
-            expiry_frame = max(expiry_frame, self.newest_frame - retention_frames)
+        """Expire the frames that a full retention period of served frames follows."""
+        group, expiry_frame = self._group, self.expiry_frame
+        for summary in group.get_current_summaries().values():
+            expiry_frame = max(expiry_frame, summary.expiry_frame)
+            self.service.merge_bounds(summary.served_bounds)
+        if epoch := group.epochs.get_epoch(max(self.service.frames.bounds, default=0) - 1):
+            retention_frames = epoch.configuration.retention_frames
+            # Full disks cannot decide an epoch, so a lower retention applies without one.
+            if group.target.revision > epoch.configuration.revision:
+                retention_frames = min(retention_frames, group.target.retention_frames)
+            retention_frames = max(retention_frames, MIN_RETENTION_FRAMES)
+            expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames)
         self.expiry_frame = expiry_frame
         self.stored.add_range(0, expiry_frame)
         self._adopt_stored_frames()

@@ -64,7 +64,6 @@ STARTUP_HEARTBEAT_INTERVAL_NS: Final = FRAME_PERIOD_NS
 # since a standby's round would start too late.
 STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
 PEER_TIMEOUT_NS: Final = SECOND_NS
-CLOCK_SAMPLE_LIFETIME_NS: Final = 2 * SECOND_NS
 # Assumed only by a replica that restarts and reaches one peer: see Fence.
 CLOCK_ERROR_BOUND_NS: Final = SECOND_NS
 

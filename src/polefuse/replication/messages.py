@@ -7,11 +7,6 @@ import msgspec
 from polefuse.replication.storage_requests import AcceptRecord
 from polefuse.replication.values import Ballot, Epoch, HistoryEntry, Span
 
-# Safeguard "fenced quorum": two unfenced votes are a quorum, and so are any three votes.
-UNFENCED_WEIGHT: Final = 3
-FENCED_WEIGHT: Final = 2
-QUORUM_WEIGHT: Final = 6
-
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Base of the peer messages."""
@@ -81,6 +76,7 @@ class Seal(_Message, frozen=True, tag=8):
 
     epoch_count: int
     frame: int
+    members: tuple[int, ...] = ()  # of that successor
 
 
 class Sealed(_Message, frozen=True, tag=9):
@@ -154,6 +150,9 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expiry_frame: int
     health: OwnerHealth
     cpu_share: float  # of its worker, which limits the rate at which history is copied from it
+    held_back_ns: int | None  # wall_ns minus its anchored clock; None until it is anchored
+    sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide
+    served_bounds: list[int]  # of its ServiceRecord
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

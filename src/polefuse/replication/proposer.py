@@ -5,10 +5,11 @@ from collections.abc import Callable, Collection
 
 import msgspec
 
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import PLAN_LEAD_FRAMES, REPLICA_COUNT
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
 from polefuse.replication.interface import ProposalRequest
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     HEDGE_OFFSET_NS,
     HEDGE_TIMEOUT_NS,
@@ -19,7 +20,6 @@ from polefuse.replication.limits import (
     ROUND_TIMEOUT_NS,
 )
 from polefuse.replication.messages import (
-    QUORUM_WEIGHT,
     Accept,
     Accepted,
     Commit,
@@ -30,6 +30,7 @@ from polefuse.replication.messages import (
 )
 from polefuse.replication.storage_requests import AcceptRecord
 from polefuse.replication.values import OWNER_BALLOT_NUMBER, Ballot, Epoch, Span, Value
+from polefuse.replication.voters import Voters
 
 
 class _Round(msgspec.Struct, gc=False):
@@ -41,6 +42,7 @@ class _Round(msgspec.Struct, gc=False):
     epoch: Epoch
     expiry_ns: int
     request: Prepare | Accept | None = None
+    voters: Voters = Voters(())
     retransmit_ns: int = NEVER_NS
     retransmit_interval_ns: int = RETRANSMIT_INTERVAL_NS
     weights: dict[int, int] = msgspec.field(default_factory=dict)
@@ -52,12 +54,19 @@ class _Round(msgspec.Struct, gc=False):
 class Proposer:
     """proposals holds the application's values for undecided frames, for use in later rounds."""
 
-    def __init__(self, group: Group, damaged: FrameSet, learn_span: Callable[[Span], None]) -> None:
+    def __init__(
+        self,
+        group: Group,
+        damaged: FrameSet,
+        learn_span: Callable[[Span], None],
+        find_voters: Callable[[Epoch], Voters],
+    ) -> None:
         self.proposals: dict[int, Value] = {}
         self.rounds: dict[int, _Round] = {}  # by start
         self._group = group
         self._damaged = damaged
         self._learn_span = learn_span
+        self.find_voters = find_voters
         self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *group.identity)
         self._ballot_number = OWNER_BALLOT_NUMBER
         self._previous_round: _Round | None = None  # the latest that decided a value
@@ -94,7 +103,7 @@ class Proposer:
         if round_ is not None and isinstance(round_.request, Prepare):
             round_.weights[node] = message.weight
             round_.accepted += message.accepted
-            if sum(round_.weights.values()) >= QUORUM_WEIGHT:
+            if round_.voters.is_quorum(round_.weights):
                 self._finish_prepare(round_)
 
     def receive_accepted(self, node: int, message: Accepted) -> None:
@@ -102,7 +111,7 @@ class Proposer:
         round_ = self._find_round(message.ballot, message.start)
         if round_ is not None and isinstance(round_.request, Accept):
             round_.weights[node] = message.weight
-            if sum(round_.weights.values()) >= QUORUM_WEIGHT:
+            if round_.voters.is_quorum(round_.weights):
                 self._announce_decision(round_, round_.request.span)
 
     def receive_reject(self, _node: int, message: Reject) -> None:
@@ -161,10 +170,10 @@ class Proposer:
         # Safeguard "proposer reports": a fence covers every round that may count an old vote.
         if round_.stop > group.highest_frame:
             group.highest_frame = round_.stop - 1
-        round_.weights = group.get_implicit_votes(members)
+        round_.voters = self.find_voters(round_.epoch)
         self.rounds[round_.start] = round_
         nodes: list[int] = []
-        for node in members:
+        for node in round_.voters.nodes:
             is_asked = node in first_nodes or node == group.node or not first_nodes
             (nodes if is_asked else round_.skipped_nodes).append(node)
         self._send_request(round_, nodes)
@@ -174,7 +183,7 @@ class Proposer:
 
     def _retransmit_request(self, round_: _Round) -> None:
         round_.retransmit_interval_ns *= 2
-        self._send_request(round_, round_.skipped_nodes or round_.epoch.configuration.members)
+        self._send_request(round_, round_.skipped_nodes or round_.voters.nodes)
         round_.skipped_nodes = []
 
     def _send_request(self, round_: _Round, nodes: Collection[int]) -> None:
@@ -203,6 +212,8 @@ class Proposer:
     def _announce_decision(self, round_: _Round, span: Span) -> None:
         group, members = self._group, round_.epoch.configuration.members
         del self.rounds[round_.start]
+        if len(round_.weights.keys() & members) <= REPLICA_COUNT // 2:
+            fail_invariant(f"frame {span.start} is decided by the votes {round_.weights}")
         self._learn_span(span)
         self._previous_round = round_
         # A replica keeps only live values until their Commit.

@@ -85,7 +85,7 @@ class Reconfigurer:
         if not group.is_change_pending or frame < self._sealing_frame + SEAL_RETRY_FRAMES:
             return
         members = group.epochs.get_members(frame)
-        voters = set(members) - group.get_implicit_votes(members).keys()
+        voters = set(members) - set(group.target.destroyed_nodes)
         ready_nodes = {group.node} | {
             node
             for node, summary in group.get_current_summaries().items()
@@ -94,7 +94,8 @@ class Reconfigurer:
         if ready_nodes >= {*voters, *group.target.members}:
             self._sealing_frame, self._unsealed_nodes = frame, voters
             self._sealing_target = group.target
-            group.send_message(sorted(voters), Seal(len(group.epochs.items), frame))
+            seal = Seal(len(group.epochs.items), frame, group.target.members)
+            group.send_message(sorted(voters), seal)
 
     def receive_sealed(self, node: int, message: Sealed) -> None:
         """Count a seal."""

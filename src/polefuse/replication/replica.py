@@ -67,7 +67,9 @@ class Replica:
         self._writer = VoteWriter(group)
         self._learner = learner = Learner(group, self._writer)
         self._acceptor = Acceptor(group, fence, learner, self._writer)
-        self._proposer = Proposer(group, learner.damaged, self._learn_span)
+        self._proposer = Proposer(
+            group, learner.damaged, self._learn_span, self._acceptor.find_voters
+        )
         self._ownership = Ownership(group)
         self._takeovers = TakeoverScheduler(group, fence, learner, self._proposer, self._ownership)
         self._reconfigurer = Reconfigurer(group, fence, learner, site_first_frame)
@@ -158,6 +160,10 @@ class Replica:
         if (is_overloaded and self._ownership.report_overload(frame)) or is_starved:
             self._heartbeats.send_heartbeats()
         return self._ownership.choose_next_owner(frame, self._heartbeats.is_ready)
+
+    def report_starvation(self, frame: int) -> None:
+        """Let peers own the frames from frame on, since this replica cannot use the uploads."""
+        self._ownership.report_starvation(frame)
 
     def observe_lag(self, lag_ns: int) -> None:
         """Record how late one of the worker's timers ran. Call it about once per frame."""
@@ -288,6 +294,8 @@ class Replica:
         self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
         if group.node in (self.owner_node, group.target.members[0]):
             group.worker_load.primary_ns = group.now.monotonic_ns
+        if self.is_ready:
+            group.clock.anchor_clock(group.now)
         learner.advance_expiry()
         learner.delete_expired_history()
         learner.flush_history(self._fence.frame)

@@ -1,10 +1,14 @@
 """Describes a replica's state to operators."""
 
+from datetime import UTC, datetime
+
+from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
 from polefuse.replication.group import Group
+from polefuse.replication.group_clock import MAX_STEP_NS
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.interface import PeerStatus, ReplicaStatus
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import MAX_FRAME
+from polefuse.replication.limits import LIVE_FRAMES, MAX_FRAME
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.reconfiguration import is_retired
 from polefuse.replication.vote_writer import VoteWriter
@@ -23,9 +27,10 @@ def build_status(
     revision = epoch.configuration.revision if epoch else 0
     first_frames = [item.first_frame for item in group.epochs.items[:1]]
     is_stalled = writer.is_stalled or learner.is_backlogged
+    unready_reason = _describe_clock_fault(group) or (None if is_ready else _describe_wait(group))
     return ReplicaStatus(
-        is_ready=is_ready,
-        unready_reason=None if is_ready else _describe_wait(group),
+        is_ready=unready_reason is None,
+        unready_reason=unready_reason,
         is_retired=is_retired(group),
         owner_node=ownership.owner_node,
         members=epoch.configuration.members if epoch else (),
@@ -45,6 +50,25 @@ def build_status(
     )
 
 
+def _describe_clock_fault(group: Group) -> str | None:
+    if step_ns := group.clock.compute_refused_step_ns(group.now):
+        remedy = "correct them; if they are right, the service follows them shortly"
+        if abs(step_ns) > MAX_STEP_NS:
+            remedy = "correct them; if they are right, stop all nodes, then start them again"
+        return (
+            f"most clocks are {step_ns / SECOND_NS:+.1f} s from the time by which frames are "
+            f"served: {remedy}"
+        )
+    lead_frame_count = group.highest_frame - group.get_current_frame()
+    if group.clock.is_synchronized and lead_frame_count >= LIVE_FRAMES:
+        newest_time = datetime.fromtimestamp(group.highest_frame // FRAMES_PER_SECOND, UTC)
+        return (
+            f"the clocks are behind the newest saved frame, of {newest_time:%Y-%m-%d %H:%M:%S} "
+            "UTC; results resume when they pass it"
+        )
+    return None
+
+
 def _describe_wait(group: Group) -> str:
     members = group.epochs.get_members(MAX_FRAME) or group.target.members
     silent_nodes = [node for node in members if not group.is_reachable(node)]
@@ -56,4 +80,6 @@ def _describe_wait(group: Group) -> str:
             f"the data directory is empty; waiting for a replica with data, {founding} "
             f"(unreachable: {silent_nodes})"
         )
-    return f"nodes {silent_nodes} are unreachable" if silent_nodes else "recovering"
+    return (
+        f"nodes {silent_nodes} are unreachable" if silent_nodes else "no current frame is decided"
+    )

@@ -36,6 +36,7 @@ class SealRecord(_Record, frozen=True, tag=3):
     """The acceptor casts no vote that depends on the epoch that the undecided frame may start."""
 
     frame: int
+    members: tuple[int, ...] = ()  # of that epoch
 
 
 class EpochsRecord(_Record, frozen=True, tag=4):
@@ -49,6 +50,7 @@ class ManifestRecord(_Record, frozen=True, tag=5):
 
     stored_bounds: list[int]
     expiry_frame: int
+    served_bounds: list[int] | None = None  # of the ServiceRecord; None in storage format 1
 
 
 LogRecord = PromiseRecord | AcceptRecord | SealRecord | EpochsRecord | ManifestRecord

@@ -5,7 +5,7 @@ import itertools
 import msgspec
 
 from polefuse.constants import DEADLINE_NS, FIRST_TAKEOVER_NS, FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
-from polefuse.replication.fence import Fence, compute_vote_weight
+from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
 from polefuse.replication.interface import ProposalRequest
@@ -26,10 +26,10 @@ from polefuse.replication.limits import (
     ROUND_TIMEOUT_NS,
     TAKEOVER_OFFSETS_NS,
 )
-from polefuse.replication.messages import QUORUM_WEIGHT
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner
+from polefuse.replication.voters import compute_vote_weight
 
 
 class _Contention(msgspec.Struct, gc=False):
@@ -271,9 +271,6 @@ class TakeoverScheduler:
         return ranges
 
     def _has_quorum(self, frame: int) -> bool:
-        members = self._group.epochs.get_members(frame)
-        weights = self._group.get_implicit_votes(members)
-        for node, fence_frame in self._get_fence_frames().items():
-            if node in members:
-                weights[node] = compute_vote_weight(frame, fence_frame)
-        return sum(weights.values()) >= QUORUM_WEIGHT
+        epoch, fence_frames = self._group.epochs.get_epoch(frame), self._get_fence_frames()
+        weights = {node: compute_vote_weight(frame, item) for node, item in fence_frames.items()}
+        return epoch is not None and self._proposer.find_voters(epoch).is_quorum(weights)

@@ -5,6 +5,7 @@ from typing import Final
 
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.interface import ReadStatus
+from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.simulation.schedules.schedule import WARM_UP_NS, FaultKind
 from polefuse.simulation.schedules.trace import (
     FIRST_FRAME,
@@ -83,17 +84,19 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
     """No read calls a saved frame missing or expires it early, and every final read succeeds."""
     first_deliveries = index_first_deliveries(trace)
     skews = [fault for fault in trace.schedule.faults if fault.kind is FaultKind.SKEW_CLOCK]
+    # A group that starts with wrong clocks and then follows their step serves the live frames
+    # of both times at once.
     has_wrong_majority = len({fault.node for fault in skews}) > 1
-    skew_ns = max(0, *(fault.amount for fault in skews)) if has_wrong_majority else 0
+    retention_frames = trace.schedule.retention_frames - has_wrong_majority * LIVE_FRAMES
     for reread in trace.rereads:
         frame, status = reread.answer.first_frame, reread.answer.status
         delivery = first_deliveries.get(frame)
-        newest_frame = get_frame(reread.time_ns + skew_ns)
+        true_frame = min(frame, get_frame(delivery.time_ns)) if delivery else frame
         is_wrong = {
             ReadStatus.FOUND: frame < FIRST_FRAME,
             ReadStatus.BEFORE_START: frame >= FIRST_FRAME,
             ReadStatus.NOT_YET: delivery is not None and delivery.time_ns < reread.time_ns,
-            ReadStatus.EXPIRED: frame >= newest_frame - trace.schedule.retention_frames,
+            ReadStatus.EXPIRED: true_frame >= get_frame(reread.time_ns) - retention_frames,
             ReadStatus.UNKNOWN: reread.is_final,
         }
         if is_wrong[status]:

@@ -137,12 +137,11 @@ class Cluster:
         elif fault.kind is FaultKind.DESTROY and self._may_destroy_node():
             self._destroyed_node = self._lost_disk_node = fault.node
             self._stop_node(fault.node)
+            self._poll_replacement(self._site.members, 0)
 
     def _may_destroy_node(self) -> bool:
-        """A node is replaced only in a founded sector whose previous change is complete."""
-        revisions = {node: item.get_status().revision for node, item in self.processes.items()}
-        is_settled = revisions == dict.fromkeys(self._site.members, self._site.revision)
-        return is_settled and self._lost_disk_node is None
+        """A node is destroyed only in a sector that has run, and has no other lost disk."""
+        return bool(self.environment.trace.deliveries) and self._lost_disk_node is None
 
     def _end_fault(self, fault: Fault) -> None:
         self._log_event(f"end {fault}")
@@ -189,6 +188,21 @@ class Cluster:
             self._lost_disk_node = None
         else:
             environment.call_at(self._get_poll_ns(), self._poll_recovery, node, process, poll_count)
+
+    def _poll_replacement(self, old_members: tuple[int, ...], poll_count: int) -> None:
+        """Another disk may be lost once a new member has stored the destroyed node's frames."""
+        statuses = {node: item.get_status() for node, item in self.processes.items()}
+        is_replaced = any(
+            node in status.members and node not in old_members and _is_caught_up(status)
+            for node, status in statuses.items()
+            if not any(fault.node == node for fault in self.environment.active_faults)
+        )
+        poll_count = poll_count + 1 if is_replaced else 0
+        if poll_count == _RECOVERY_POLL_COUNT:
+            self._lost_disk_node = None
+        else:
+            poll_ns = self._get_poll_ns()
+            self.environment.call_at(poll_ns, self._poll_replacement, old_members, poll_count)
 
     def _get_poll_ns(self) -> int:
         """Return the time of the next poll, skipping an outage of all nodes."""

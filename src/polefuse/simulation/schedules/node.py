@@ -132,7 +132,10 @@ class NodeProcess:
         environment = self._environment
         effects = self.replica.take_effects()
         for message in effects.messages:
-            self._send(self.node, message.node, message.payload)
+            if not (
+                message.is_bulk and environment.find_fault(message.node, FaultKind.DROP_HISTORY)
+            ):
+                self._send(self.node, message.node, message.payload)
         for request in effects.storage_requests:
             queue = self._queues[request.lane]
             queue.append(request)

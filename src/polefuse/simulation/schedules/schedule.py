@@ -29,6 +29,7 @@ class FaultKind(Enum):
     SKEW_CLOCK = "skew_clock"  # Fault.amount is the offset in nanoseconds
     LOSE_POLES = "lose_poles"
     DESTROY = "destroy"  # the node never returns
+    DROP_HISTORY = "drop_history"  # the node receives no bulk message, so its history copy stalls
 
 
 class DiskState(Enum):
@@ -101,6 +102,10 @@ def generate_schedule(seed: int) -> Schedule:
         return _generate_single_fault(rng, seed)
     if seed % 10 == 9:
         return _generate_bulk_replacement(rng, seed)
+    if seed % 20 == 1:
+        return _generate_clock_step(rng, seed)
+    if seed % 20 == 11:
+        return _generate_loss_after_replacement(rng, seed)
     if rng.randrange(6) == 0:
         return _generate_interrupted_change(rng, seed)
     return _generate_overlapping_faults(rng, seed)
@@ -153,6 +158,41 @@ def _generate_bulk_replacement(rng: Random, seed: int) -> Schedule:
     return _draw_lossy_schedule(rng, seed, faults, changes)
 
 
+def _generate_clock_step(rng: Random, seed: int) -> Schedule:
+    """The time source of a running group steps by up to 11 days, and a node has another fault."""
+    at_ns = 2 * WARM_UP_NS + rng.randrange(3 * SECOND_NS)
+    step_ns = rng.choice((-1, 1)) * draw_duration_ns(rng, 50, 10**9)
+    faults = [
+        Fault(
+            at_ns + rng.randrange(SECOND_NS),
+            draw_duration_ns(rng, 1000, 30_000),
+            FaultKind.SKEW_CLOCK,
+            node,
+            step_ns,
+        )
+        for node in rng.sample(INITIAL_MEMBERS, rng.randint(2, REPLICA_COUNT))
+    ]
+    faults.append(_draw_fault(rng, at_ns + rng.randrange(2 * SECOND_NS), rng.randrange(3)))
+    return Schedule(seed, tuple(faults), is_single_fault=False, retention_frames=80)
+
+
+def _generate_loss_after_replacement(rng: Random, seed: int) -> Schedule:
+    """A destroyed node is replaced; later a survivor loses its disk, and the other one lags."""
+    lagging_node, destroyed_node, crashing_node = rng.sample(INITIAL_MEMBERS, REPLICA_COUNT)
+    destruction_ns = WARM_UP_NS + draw_duration_ns(rng, 1000, 4000)
+    loss_ns = destruction_ns + draw_duration_ns(rng, 7000, 14_000)
+    change = _draw_change(rng, destruction_ns, INITIAL_MEMBERS, (destroyed_node,))
+    disk = rng.choice((DiskState.STALE, DiskState.EMPTY))
+    faults = [
+        Fault(WARM_UP_NS, destruction_ns - WARM_UP_NS, FaultKind.CRASH, lagging_node),
+        Fault(destruction_ns, 0, FaultKind.DESTROY, destroyed_node),
+        Fault(destruction_ns, loss_ns - destruction_ns, FaultKind.DROP_HISTORY, lagging_node),
+        Fault(loss_ns, draw_duration_ns(rng, 1, 300), FaultKind.CRASH, crashing_node, disk=disk),
+        *build_partition(loss_ns, draw_duration_ns(rng, 2000, 6000), INITIAL_MEMBERS),
+    ]
+    return _draw_lossy_schedule(rng, seed, faults, [change])
+
+
 def _draw_lossy_schedule(
     rng: Random, seed: int, faults: list[Fault], changes: list[Change]
 ) -> Schedule:
@@ -201,7 +241,7 @@ def _generate_overlapping_faults(rng: Random, seed: int) -> Schedule:
         faults += _draw_power_failure(rng, at_ns, outage_ns)
     return Schedule(
         seed,
-        _limit_wrong_clocks(faults),
+        tuple(faults),
         tuple(changes),
         is_single_fault=False,
         loss_probability=rng.choice((0.0, 0.02, 0.1, 0.3)),
@@ -254,7 +294,9 @@ def _draw_quorum_with_lost_disk(rng: Random, at_ns: int, members: tuple[int, ...
 
 
 _PARTITION_KINDS: Final = (FaultKind.ISOLATE, FaultKind.DROP_RECEIVED)
-_TRANSIENT_KINDS: Final = tuple(kind for kind in FaultKind if kind is not FaultKind.DESTROY)
+_TRANSIENT_KINDS: Final = tuple(
+    kind for kind in FaultKind if kind not in (FaultKind.DESTROY, FaultKind.DROP_HISTORY)
+)
 
 
 def _draw_fault(rng: Random, at_ns: int, node: int) -> Fault:
@@ -278,15 +320,3 @@ def _draw_change(
     ]
     new_members = rng.sample([*kept_nodes, rng.choice(spare_nodes)], REPLICA_COUNT)
     return Change(at_ns, tuple(new_members), draw_duration_ns(rng, 1, 1000))
-
-
-def _limit_wrong_clocks(faults: list[Fault]) -> tuple[Fault, ...]:
-    """Keep to the fence's assumption: if a disk may lose data, only one node's clock is wrong."""
-    skewed_nodes = [fault.node for fault in faults if fault.kind is FaultKind.SKEW_CLOCK]
-    disks = {fault.disk for fault in faults if fault.kind is FaultKind.CRASH}
-    if disks <= {DiskState.INTACT, DiskState.POWER_LOSS}:
-        return tuple(faults)
-    return tuple(
-        replace(fault, node=skewed_nodes[0]) if fault.kind is FaultKind.SKEW_CLOCK else fault
-        for fault in faults
-    )

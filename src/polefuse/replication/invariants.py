@@ -1,0 +1,10 @@
+"""Stops a replica whose state contradicts the safety argument of docs/replication.md."""
+
+
+class InvariantError(AssertionError):
+    """The worker must exit before it votes, stores or publishes anything else."""
+
+
+def fail_invariant(description: str) -> None:
+    """Raise InvariantError. Unlike an assert statement, this also runs under `python -O`."""
+    raise InvariantError(description)

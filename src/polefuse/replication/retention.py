@@ -1,0 +1,40 @@
+"""Measures the age of history in served frames, which no step of a clock can add."""
+
+import itertools
+from collections.abc import Iterable
+from typing import Final
+
+from polefuse.replication.frame_set import FrameSet
+
+# Beyond this many interruptions within the retention period, the shortest counts as served.
+_MAX_GAP_COUNT: Final = 64
+
+
+class ServiceRecord:
+    """frames holds the unexpired frames for which some replica proposed an outcome in time.
+
+    A restart with clocks that are a week ahead looks like an outage of a week, so the time between
+    those frames does not count towards retention.
+    """
+
+    def __init__(self, bounds: Iterable[int] = ()) -> None:
+        self.frames = FrameSet(bounds)
+
+    def merge_bounds(self, bounds: list[int]) -> None:
+        """Add the frames of another replica's record."""
+        for start, stop in FrameSet(bounds).list_ranges():
+            self.frames.add_range(start, stop)
+
+    def advance_expiry(self, expiry_frame: int, retention_frames: int) -> int:
+        """Return expiry_frame, raised until at most retention_frames served frames follow it."""
+        for start, stop in reversed(self.frames.list_ranges()):
+            if stop - start > retention_frames:
+                expiry_frame = max(expiry_frame, stop - 1 - retention_frames)
+                break
+            retention_frames -= stop - start
+        self.frames.remove_range(0, expiry_frame)
+        while len(self.frames.bounds) > 2 * (_MAX_GAP_COUNT + 1):
+            pairs = itertools.pairwise(self.frames.list_ranges())
+            gaps = [(start - stop, stop, start) for (_, stop), (start, _) in pairs]
+            self.frames.add_range(*min(gaps)[1:])
+        return expiry_frame
