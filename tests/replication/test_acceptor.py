@@ -70,7 +70,7 @@ class ScriptedGroup:
 
     def send_heartbeat(self, node, echoed_incarnation=IDENTITY.incarnation, **fields):
         summary = replace(
-            self.summary, known_bounds=[0, 1], **{"highest_frame": FRAME - 5, **fields}
+            self.summary, **{"known_bounds": [0, 1], "highest_frame": FRAME - 5, **fields}
         )
         self.send_message(
             node, messages.Heartbeat(summary, messages.Echo(echoed_incarnation, self.now_ns, 0))
@@ -125,8 +125,8 @@ def test_inconclusive_second_report_leaves_the_clock_bound(fields):
 )
 def test_local_files_are_searched_only_after_two_conclusive_reports(fields, is_searched):
     group = ScriptedGroup()
-    group.send_heartbeat(1)
-    group.send_heartbeat(2, **fields)
+    group.send_heartbeat(1, known_bounds=[])
+    group.send_heartbeat(2, known_bounds=[], **fields)
     group.replica.handle_timer(group.now)
     group.collect_messages()
     assert any(isinstance(item, ReadHistory) for item in group.storage_requests) == is_searched
