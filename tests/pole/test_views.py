@@ -62,6 +62,7 @@ def test_results_do_not_depend_on_the_order_of_tokens(budget_mbit_s):
         (lambda view: view._replace(salience=view.salience * np.nan), "invalid values"),
         (lambda view: view._replace(location_xy_m=view.location_xy_m + np.inf), "invalid values"),
         (lambda view: EncodedFrame(view.tokens * np.nan, 0 * view[1], view[2]), "invalid values"),
+        (lambda view: view._replace(tokens=np.roll(view.tokens, 1, axis=1)), "meaningless"),
         (lambda view: view._replace(capture_ns=2**62), "invalid values"),
     ],
 )
@@ -131,7 +132,7 @@ def test_lost_image_of_a_slow_camera_raises_the_evidence_age_without_an_abstain(
 
 def test_image_whose_first_frame_had_no_grant_is_sent_with_its_age():
     monitor = ViewMonitor(get_bundle("compact"))
-    view = EncodedFrame(np.ones((64, 128), "f2"), np.ones(64, "f4"), np.ones((64, 2), "f4"))
+    view = Cluster().world.advance_frame().list_views()[0]
     codes = []
     for frame_ms in (0, 100, 200):
         monitor.add_output(view, frame_ms * MILLISECOND_NS)

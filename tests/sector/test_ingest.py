@@ -142,6 +142,16 @@ def test_pole_with_another_bundle_is_refused_and_both_sides_say_so(caplog):
     assert all(cluster.get_status(node).wrong_bundle_poles == () for node in cluster.replicas)
 
 
+def test_owner_with_another_bundle_passes_the_sector_to_a_peer():
+    cluster = start_cluster()
+    cluster.start_replica(1, dataclasses.replace(cluster.bundle, hash="ab" * 16))
+    cluster.run_frames(80)
+    del cluster.replicas[0]
+    outcomes = cluster.run_frames(300)
+    assert sum(item.abstain_reasons.any() for item in outcomes) < 30
+    assert cluster.owner_node == 2
+
+
 def test_datagrams_beyond_the_limit_per_batch_are_not_examined():
     cluster = start_cluster()
     cluster.replicas[1].receive_datagrams([(b"?", OTHER_ADDRESS, 0)] * 10_000)

@@ -33,6 +33,7 @@ _MAX_SPEED_COST: Final = 12.0
 _MISS_COST: Final = 4.0  # of a track that the previous view lacked, since misses come in runs
 _CLASS_CONFUSION: Final = 0.02
 _CLASS_SMOOTHING: Final = 0.4
+_TOLERATED_UNREADABLE_SALIENCE: Final = 1.0
 
 # The covariance of position and speed along one axis.
 _AXIS: Final = np.dtype([("position_m2", "f8"), ("cross_m2_s", "f8"), ("speed_m2_s2", "f8")])
@@ -71,6 +72,7 @@ class TrackedView(NamedTuple):
     encoded: EncodedFrame
     track_ids: NDArray[np.int64]  # [TOKENS_PER_POLE]; it changes with the index's candidate
     source_rows: NDArray[np.int64]  # [TOKENS_PER_POLE], in the encoder's output, or NO_ROW
+    is_readable: bool = True  # the token head recognizes the tokens with most of the salience
 
 
 @internal_kernel
@@ -259,14 +261,16 @@ def _assign_indices(
     tables: TablesReference,
     encoded: tuple[NDArray[np.uint16], NDArray[np.float32], NDArray[np.float32]],
     elapsed_s: float,
-) -> NDArray[np.int64]:
-    """Update tracks with a view, and return the encoder's row for each index."""
+) -> tuple[NDArray[np.int64], bool]:
+    """Update tracks with a view. Return the encoder's row for each index, and is_readable."""
     token_bits, salience, location_xy_m = encoded
     rows = np.flatnonzero(salience > 0)
     rows = rows[hash_tokens(token_bits, rows).argsort()]  # no result depends on the encoder's order
     measurements = measure_tokens(tables, token_bits, rows)
     detections = np.empty(len(rows), _DETECTION)
+    readable_margin = _TOLERATED_UNREADABLE_SALIENCE
     for position, row in enumerate(rows):
+        readable_margin += salience[row] * (1 if measurements.modalities[position].any() else -1)
         location_m = complex(location_xy_m[row, 0], location_xy_m[row, 1])
         _read_detection(detections[position], measurements, position, location_m)
     for track in tracks:
@@ -285,7 +289,7 @@ def _assign_indices(
             index = _find_free_index(tracks, source_rows)
             _start_track(tracks[index], detections[position])
             source_rows[index] = row
-    return source_rows
+    return source_rows, readable_margin >= 0
 
 
 class TokenTracker:
@@ -302,9 +306,9 @@ class TokenTracker:
         elapsed_s = min(abs(capture_ns - self._capture_ns) / SECOND_NS, 2 * _TRACK_TIMEOUT_S)
         self._capture_ns, bundle = capture_ns, self._bundle
         arrays = bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m
-        rows = _assign_indices(self._tracks, bundle.reference, arrays, elapsed_s)
+        rows, is_readable = _assign_indices(self._tracks, bundle.reference, arrays, elapsed_s)
         salience = encoded.salience.take(rows)
         salience[rows == NO_ROW] = 0
         tokens, location_xy_m = encoded.tokens.take(rows, 0), encoded.location_xy_m.take(rows, 0)
         ordered = EncodedFrame(tokens, salience, location_xy_m, capture_ns, encoded.is_truncated)
-        return TrackedView(ordered, self._tracks["track_id"].copy(), rows)
+        return TrackedView(ordered, self._tracks["track_id"].copy(), rows, is_readable)

@@ -35,6 +35,8 @@ class Image:
 
     def get_state(self, frame_ns: int) -> ViewState:
         """Return what the image offers to the frame whose capture time is frame_ns."""
+        if not self.view.is_readable:
+            return ViewState.MEANINGLESS
         if frame_ns - self.capture_ns > MAX_VIEW_AGE_NS:
             return ViewState.FROZEN if self.is_repeated else ViewState.OUTDATED
         return ViewState.NO_NEW_IMAGE if self.is_sent else ViewState.NEW_IMAGE
@@ -119,6 +121,7 @@ class ViewMonitor:
             "or its capture_ns is too old",
             ViewState.BLIND: "the encoder returns NoView.BLIND",
             ViewState.ENCODER_ERROR: self._failure_cause,
+            ViewState.MEANINGLESS: "the bundle cannot read the tokens; was it fitted to them?",
         }.get(newest.get_state(time_ns) if isinstance(newest, Image) else newest)
 
     def _record_failure(self, cause: str) -> None:

@@ -25,10 +25,11 @@ class ViewState(IntEnum):
     OUTDATED = 124  # the encoder hangs, or its views are older than MAX_VIEW_AGE_NS
     BLIND = 125  # the encoder says so
     ENCODER_ERROR = 126  # an exception, or invalid output
+    MEANINGLESS = 127  # the token head cannot read most of the view's tokens
 
 
 assert MAX_VIEW_AGE_NS // AGE_STEP_NS < ViewState.NO_NEW_IMAGE
-_FIRST_STATE_CODE, _LAST_STATE_CODE = int(ViewState.NO_NEW_IMAGE), int(max(ViewState))
+_FIRST_STATE_CODE: Final = int(ViewState.NO_NEW_IMAGE)
 
 
 def encode_new_image(age_ns: int, is_truncated: bool) -> int:
@@ -42,4 +43,4 @@ def decode_view_code(code: int) -> tuple[int, int, bool]:
     value, is_truncated = code & ~TRUNCATED_FLAG, code & TRUNCATED_FLAG != 0
     if value < _FIRST_STATE_CODE:
         return 0, value * AGE_STEP_NS, is_truncated
-    return min(value, _LAST_STATE_CODE), 0, is_truncated
+    return value, 0, is_truncated

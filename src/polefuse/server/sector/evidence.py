@@ -23,6 +23,7 @@ _BLINDNESS_CAUSES: Final = {
     ViewState.OUTDATED: "its encoder hangs or its views are too old",
     ViewState.BLIND: "its encoder reports that it is blind",
     ViewState.ENCODER_ERROR: "its encoder raises an exception or returns invalid values",
+    ViewState.MEANINGLESS: "its tokens are meaningless to the model bundle",
 }
 
 # [pole]: its newest upload.

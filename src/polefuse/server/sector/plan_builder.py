@@ -70,6 +70,12 @@ class PlanBuilder:
         self._draft: _Draft | None = None
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
 
+    @property
+    def is_starved(self) -> bool:
+        """Whether this replica gets no usable uploads, so that a peer should own the sector."""
+        is_bundle_unused = self._draft is not None and self._draft.roster.is_bundle_unused
+        return self.receivers.is_starved or is_bundle_unused
+
     def build_empty_plan(self, settings: SectorSettings, owner_node: int) -> FramePlan:
         """Return a plan without grants. During an overload, its frame is not even fused."""
         return FramePlan(

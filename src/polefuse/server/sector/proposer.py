@@ -135,7 +135,7 @@ class FrameProposer:
         next_owner = self._replica.choose_next_owner(
             now,
             collection.frame,
-            plans.receivers.is_starved and not is_takeover,
+            plans.is_starved and not is_takeover,
             plans.shedder.prefers_other_owner and not is_takeover,
         )
         is_on_time = plans.shedder.admit_fusion(time_ns - collection.capture_ns)

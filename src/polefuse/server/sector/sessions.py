@@ -47,6 +47,7 @@ class Roster(NamedTuple):
     is_booted: NDArray[np.bool_]  # [pole]
     boots: dict[int, Boot]  # by pole row
     encoded_boots: bytes
+    is_bundle_unused: bool  # poles have been heard, and every one of them has another bundle
 
 
 def is_current_hello(hello: Hello, current_frame: int) -> bool:
@@ -105,6 +106,7 @@ class SessionTable:
         self._hello_poles.add(hello.pole)
         has_wrong_bundle = hello.bundle_fingerprint != self._fingerprint
         if has_wrong_bundle and not session.has_wrong_bundle:
+            self._roster = None
             log_warning(
                 "pole_refused",
                 pole=hello.pole,
@@ -132,7 +134,8 @@ class SessionTable:
                 if session and session.boot_id != NO_BOOT_ID
             }
             is_booted = np.array([row in boots for row in range(len(pole_ids))], np.bool_)
-            self._roster = Roster(pole_ids, is_booted, boots, encode_plan_part(boots))
+            is_unused = not boots and any(item.has_wrong_bundle for item in self.by_pole.values())
+            self._roster = Roster(pole_ids, is_booted, boots, encode_plan_part(boots), is_unused)
         return self._roster
 
     def get_row_sessions(self, pole_ids: Sequence[int]) -> list[PoleSession | None]:
