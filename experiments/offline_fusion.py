@@ -16,6 +16,7 @@ from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.simulation.world.sensors.model import SensorModel
+from polefuse.simulation.world.traffic.model import TrafficModel
 
 Columns = dict[str, np.ndarray]
 Transcoder = Callable[[np.ndarray], Measurements]
@@ -35,9 +36,11 @@ class Upload(NamedTuple):
     truth_hazards: Columns
 
 
-def create_world(seed: int, sensor_model: SensorModel | None = None) -> SectorWorld:
+def create_world(
+    seed: int, sensor_model: SensorModel | None = None, traffic_model: TrafficModel | None = None
+) -> SectorWorld:
     scenario = parse_scenario({"seed": seed, "site": {"intersections": INTERSECTION_COUNT}})
-    return SectorWorld(scenario, 0, sensor_model=sensor_model)
+    return SectorWorld(scenario, 0, sensor_model=sensor_model, traffic_model=traffic_model)
 
 
 def generate_uploads(world: SectorWorld, upload_period: int = 1) -> Iterator[Upload]:

@@ -15,10 +15,13 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.codec.decoding import read_measurements
 from polefuse.evaluation.scoring import compute_accuracy, sum_counts
 from polefuse.simulation.world.sensors.model import SENSOR_PROFILES, SHUFFLED_ORDER, SensorModel
+from polefuse.simulation.world.traffic.model import TRAFFIC_BEHAVIOURS, TrafficModel
 
 # The arguments of create_world.
 VARIANTS: dict[str, dict] = {
     "none": {},
+    "turns are not defensive": {"traffic_model": TrafficModel(has_defensive_turns=False)},
+    "rough traffic": {"traffic_model": TRAFFIC_BEHAVIOURS["rough"]},
     "false candidates move": {"sensor_model": SensorModel(moving_false_candidate_share=0.6)},
     "indices are permuted": {"sensor_model": SensorModel(token_order=SHUFFLED_ORDER)},
     "field sensors": {"sensor_model": SENSOR_PROFILES["field"]},

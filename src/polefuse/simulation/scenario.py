@@ -57,6 +57,7 @@ class TrafficSettings(_Table, frozen=True):
     zipf_exponent: Annotated[float, Meta(ge=0, le=5)] = 0.6
     hazards_per_minute: Annotated[float, Meta(ge=0, le=60)] = 2
     condition: Literal["clear", "night", "rain"] = "clear"
+    behaviour: Literal["calm", "rough"] = "calm"
     trajectories: str | None = None  # an absolute path after loading
 
 

@@ -20,6 +20,7 @@ from polefuse.simulation.world.sensors.sector_sensors import (
 )
 from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
+from polefuse.simulation.world.traffic.model import TrafficModel
 from polefuse.simulation.world.trajectories import RecordedTraffic
 from polefuse.simulation.world.truth import Columns, build_truth
 
@@ -78,14 +79,17 @@ class SectorWorld:
         sector: int,
         encode_tokens: TokenEncoder | None = None,
         sensor_model: SensorModel | None = None,
+        traffic_model: TrafficModel | None = None,
     ) -> None:
-        """sensor_model replaces what the scenario says about sensors and their condition."""
+        """The models replace the scenario's sensors, traffic.condition and traffic.behaviour."""
         self.layout = build_sector_layout(scenario, sector)
         root = np.random.default_rng([_RANDOM_STREAM, sector, scenario.seed])
         traffic_generator, sensor_generator, self._appearance_generator = root.spawn(3)
         self._traffic: TrafficSource
         if scenario.traffic.trajectories is None:
-            self._traffic = GeneratedTraffic(scenario, self.layout, traffic_generator)
+            self._traffic = GeneratedTraffic(
+                scenario, self.layout, traffic_generator, traffic_model
+            )
         else:
             self._traffic = RecordedTraffic(scenario, self.layout)
         self._degradations = DegradationSchedule(scenario, self.layout)

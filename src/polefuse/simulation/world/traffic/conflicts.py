@@ -16,11 +16,13 @@ from polefuse.simulation.world.objects import (
     Record,
     RecordArray,
 )
+from polefuse.simulation.world.traffic.model import TrafficModel
 from polefuse.simulation.world.traffic.roads import (
     CYCLE_THROUGH,
     DIRECTION_COUNT,
     EAST,
     EXIT_OFFSETS_M,
+    LANE_WIDTH_M,
     LEFT_CROSSWALK,
     MOVEMENT_COUNT,
     PAVEMENT_RANGE_M,
@@ -34,6 +36,8 @@ from polefuse.simulation.world.traffic.state import AGENT_DTYPE
 _ZONE_DTYPE = np.dtype([("start_m", np.float64), ("end_m", np.float64)], align=True)
 _SAMPLE_SPACING_M = 0.5
 _WIDTH_MARGIN_M = 0.2
+# Vehicles stay within their lanes, so parallel paths have no conflict.
+_MAX_WIDTH_M = LANE_WIDTH_M - 0.01
 _PATH_USERS = [
     *itertools.product(range(CYCLE_THROUGH), (CAR, TRUCK, BUS)),
     (CYCLE_THROUGH, CYCLIST),
@@ -48,10 +52,15 @@ def _update_poses(agents: RecordArray) -> None:
         update_pose(agent)
 
 
-def _sample_path(direction: int, movement: int, object_class: int) -> RecordArray:
+def _sample_path(
+    direction: int, movement: int, object_class: int, model: TrafficModel
+) -> RecordArray:
     """Return the class's largest box at each station from the stop line to the far side."""
-    length_m = CLASS_LENGTHS_M[object_class] * SIZE_SCALE_RANGE[1]
-    width_m = CLASS_WIDTHS_M[object_class] * SIZE_SCALE_RANGE[1] + _WIDTH_MARGIN_M
+    scale, stretch = SIZE_SCALE_RANGE[1], model.length_variation
+    length_m = CLASS_LENGTHS_M[object_class] * scale * (1 + stretch)
+    width_m = CLASS_WIDTHS_M[object_class] * scale * (1 + stretch / 2) + _WIDTH_MARGIN_M
+    if object_class <= BUS:
+        width_m = min(width_m + 2 * model.wander_m, _MAX_WIDTH_M)
     limit_m = STOP_LINE_M + length_m / 2
     if object_class == PEDESTRIAN:
         width_m += PAVEMENT_RANGE_M[1] - PAVEMENT_RANGE_M[0]
@@ -77,14 +86,14 @@ def _find_overlap(samples: RecordArray, other_samples: RecordArray) -> tuple[flo
     return start_m, end_m
 
 
-@functools.cache
-def build_conflict_zones() -> RecordArray:
+@functools.lru_cache(maxsize=8)
+def build_conflict_zones(model: TrafficModel) -> RecordArray:
     """Return the table that get_conflict_zone reads."""
     user_shape = (MOVEMENT_COUNT, CLASS_COUNT)
     zones = np.empty((*user_shape, DIRECTION_COUNT, *user_shape), _ZONE_DTYPE)
     zones[...] = (math.inf, -math.inf)
     samples = {
-        (direction, *user): _sample_path(direction, *user)
+        (direction, *user): _sample_path(direction, *user, model)
         for direction, user in itertools.product(range(DIRECTION_COUNT), _PATH_USERS)
     }
     for user, other in itertools.product(_PATH_USERS, samples):

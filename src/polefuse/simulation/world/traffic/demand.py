@@ -7,12 +7,14 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import SCORED_RADIUS_M, Record, RecordArray, compute_norm
 from polefuse.simulation.world.random_numbers import derive_key, draw_uniform
 from polefuse.simulation.world.traffic.driving import (
-    NORMAL_STYLE,
+    STANDSTILL_GAP_M,
     compute_safe_speed,
     compute_stop_line_speed,
+    get_normal_style,
     get_queue_length,
     get_stop_line_gap,
 )
+from polefuse.simulation.world.traffic.model import TrafficModel
 from polefuse.simulation.world.traffic.roads import (
     CYCLE_LANE,
     DIRECTION_COUNT,
@@ -23,6 +25,7 @@ from polefuse.simulation.world.traffic.roads import (
     get_exit_direction,
     get_exit_distance,
     get_lane,
+    get_lane_mask,
     update_pose,
 )
 from polefuse.simulation.world.traffic.state import (
@@ -46,7 +49,8 @@ _CONVOY_BUSES_PER_INTERSECTION = 3
 
 
 @internal_kernel
-def _record_approach(lane: Record, agent: Record) -> None:
+def record_approach(lane: Record, agent: Record) -> None:
+    """Add agent to the summary of lane."""
     tail_station_m = agent.station_m - agent.box.length_m / 2
     if tail_station_m < lane.tail_station_m:
         lane.tail_station_m, lane.tail_speed_m_s = tail_station_m, agent.speed_m_s
@@ -66,7 +70,9 @@ def summarize_lanes(agents: RecordArray, lanes: RecordArray) -> None:
     for agent in agents:
         if agent.activity != DRIVING:
             continue
-        _record_approach(lanes[agent.direction, get_lane(agent)], agent)
+        for lane_index in range(LANE_COUNT):
+            if get_lane_mask(agent) >> lane_index & 1:
+                record_approach(lanes[agent.direction, lane_index], agent)
         if agent.ticket != NO_TICKET:
             lane = lanes[get_exit_direction(agent), get_lane(agent)]
             lane.exit_load_m += get_queue_length(agent)
@@ -142,7 +148,7 @@ def _admit_vehicle(intersection: Record, lane: Record, agent: Record) -> None:
     intersection.agent_count += 1
     if not agent.is_in_convoy:
         intersection.deficits[agent.box.object_class] -= 1.0
-    _record_approach(lane, agent)
+    record_approach(lane, agent)
     update_pose(agent)
 
 
@@ -189,6 +195,19 @@ def transfer_vehicles(
 
 
 @internal_kernel
+def has_upstream_gap(intersection: Record, agent: Record, lanes: RecordArray, lane: int) -> bool:
+    """Return whether the vehicles that leave the previous intersection in lane can follow agent."""
+    upstream_row = intersection.neighbour_rows[(agent.direction + 2) % DIRECTION_COUNT]
+    if upstream_row == NO_NEIGHBOUR:
+        return True
+    upstream = lanes[upstream_row, agent.direction, lane]
+    tail_distance_m = intersection.block_length_m + agent.station_m - agent.box.length_m / 2
+    gap_m = tail_distance_m - upstream.head_distance_m
+    safe_speed_m_s = compute_safe_speed(get_normal_style(agent), gap_m, agent.speed_m_s)
+    return bool(gap_m >= STANDSTILL_GAP_M and safe_speed_m_s >= upstream.head_speed_m_s)
+
+
+@internal_kernel
 def _insert_vehicle(
     intersection: Record, agent: Record, lanes: RecordArray, row: int, direction: int
 ) -> None:
@@ -199,23 +218,16 @@ def _insert_vehicle(
     agent.station_m = -intersection.entry_distances_m[direction]
     _start_approach(intersection, agent, direction, lane_index)
     gap_m = lane.tail_station_m - agent.station_m - half_length_m
-    if gap_m < NORMAL_STYLE.standstill_gap_m or not _has_room(intersection, lane, agent):
+    if gap_m < STANDSTILL_GAP_M or not _has_room(intersection, lane, agent):
         return
     agent.speed_m_s = min(
-        min(agent.desired_speed_m_s, compute_stop_line_speed(NORMAL_STYLE, agent)),
-        compute_safe_speed(NORMAL_STYLE, gap_m, lane.tail_speed_m_s),
+        min(agent.desired_speed_m_s, compute_stop_line_speed(get_normal_style(agent), agent)),
+        compute_safe_speed(get_normal_style(agent), gap_m, lane.tail_speed_m_s),
     )
-    upstream_row = intersection.neighbour_rows[(direction + 2) % DIRECTION_COUNT]
-    if upstream_row != NO_NEIGHBOUR:
-        upstream = lanes[upstream_row, direction, lane_index]
-        tail_distance_m = intersection.block_length_m + agent.station_m - half_length_m
-        gap_m = tail_distance_m - upstream.head_distance_m
-        if (
-            not intersection.has_mid_block_access
-            or gap_m < NORMAL_STYLE.standstill_gap_m
-            or compute_safe_speed(NORMAL_STYLE, gap_m, agent.speed_m_s) < upstream.head_speed_m_s
-        ):
-            return
+    is_at_edge = intersection.neighbour_rows[(direction + 2) % DIRECTION_COUNT] == NO_NEIGHBOUR
+    has_access = is_at_edge or intersection.has_mid_block_access
+    if not (has_access and has_upstream_gap(intersection, agent, lanes, lane_index)):
+        return
     intersection.last_id += 1
     agent.box.id = intersection.last_id
     _admit_vehicle(intersection, lane, agent)
@@ -229,6 +241,7 @@ def generate_arrivals(
     row: int,
     step: int,
     is_convoy_active: bool,
+    model: TrafficModel,
 ) -> None:
     """Add at most one vehicle per class and one convoy bus. agents includes unused elements."""
     step_key = derive_key(intersection.demand_key, step)
@@ -245,6 +258,6 @@ def generate_arrivals(
             is_due = draw_uniform(key, 1) < probability
         if is_due and intersection.agent_count < MAX_AGENTS_PER_INTERSECTION:
             agent = agents[intersection.agent_count]
-            initialize_agent(agent, object_class, derive_key(key, 2))
+            initialize_agent(agent, object_class, derive_key(key, 2), model)
             agent.is_in_convoy = is_in_convoy
             _insert_vehicle(intersection, agent, lanes, row, direction)

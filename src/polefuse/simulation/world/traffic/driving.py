@@ -14,6 +14,7 @@ from polefuse.jit import internal_kernel
 from polefuse.simulation.world.hazards import compute_time_to_collision
 from polefuse.simulation.world.objects import Record, RecordArray
 from polefuse.simulation.world.traffic.conflicts import compute_yield_distance, get_conflict_zone
+from polefuse.simulation.world.traffic.jaywalking import compute_jaywalker_gap
 from polefuse.simulation.world.traffic.roads import (
     GREEN_STEPS,
     INNER_LANE,
@@ -25,11 +26,14 @@ from polefuse.simulation.world.traffic.roads import (
     get_exit_direction,
     get_exit_distance,
     get_lane,
+    get_lane_mask,
     get_steps_since_green,
+    is_changing_lane,
     update_pose,
 )
 from polefuse.simulation.world.traffic.state import (
     DRIVING,
+    JAYWALKING,
     NO_NEIGHBOUR,
     NO_TICKET,
     STEP_OUT_DISTANCE_M,
@@ -47,7 +51,7 @@ class DrivingStyle(NamedTuple):
     is_defensive: bool  # slows down in a turn that points the vehicle at someone
 
 
-NORMAL_STYLE = DrivingStyle(2.5, 1.0, 1.5, 2.5, is_defensive=True)
+STANDSTILL_GAP_M = 1.5
 NEAR_MISS_STYLE = DrivingStyle(6.5, 0.15, 0.5, 4.5, is_defensive=False)
 
 _MAX_DECELERATION_M_S2 = 8.0
@@ -61,6 +65,12 @@ _PEDESTRIAN_CLEARANCE_M = 0.5
 
 
 @internal_kernel
+def get_normal_style(agent: Record) -> DrivingStyle:
+    """Return the style in which agent drives outside a scripted near miss."""
+    return DrivingStyle(agent.deceleration_m_s2, 1.0, STANDSTILL_GAP_M, 2.5, agent.is_defensive)
+
+
+@internal_kernel
 def compute_safe_speed(style: DrivingStyle, gap_m: float, leader_speed_m_s: float) -> float:
     """Return the highest speed from which a driver can stop if the leader, gap_m ahead, brakes."""
     reaction = style.deceleration_m_s2 * style.reaction_time_s
@@ -71,7 +81,7 @@ def compute_safe_speed(style: DrivingStyle, gap_m: float, leader_speed_m_s: floa
 @internal_kernel
 def get_queue_length(agent: Record) -> float:
     """Return the length of lane that agent occupies in a queue."""
-    return float(agent.box.length_m + NORMAL_STYLE.standstill_gap_m)
+    return float(agent.box.length_m + STANDSTILL_GAP_M)
 
 
 @internal_kernel
@@ -97,7 +107,7 @@ def can_stop_at_line(style: DrivingStyle, agent: Record) -> bool:
 def share_approach_lane(agent: Record, other: Record) -> bool:
     """Return whether other is a vehicle that approaches in agent's lane."""
     is_parallel = other.activity == DRIVING and other.direction == agent.direction
-    return bool(is_parallel and get_lane(other) == get_lane(agent))
+    return bool(is_parallel and get_lane_mask(other) & get_lane_mask(agent) != 0)
 
 
 @internal_kernel
@@ -131,6 +141,15 @@ def _compute_turn_speed(style: DrivingStyle, agent: Record, agents: RecordArray)
 
 
 @internal_kernel
+def _compute_jaywalker_speed(style: DrivingStyle, agent: Record, jaywalker: Record) -> float:
+    """Return the speed that jaywalker allows. Braking exceeds style's only to avoid contact."""
+    gap_m = compute_jaywalker_gap(agent, jaywalker)
+    deceleration_m_s2 = max(style.deceleration_m_s2, agent.speed_m_s**2 / (2 * gap_m))
+    braked_speed_m_s = float(agent.speed_m_s - deceleration_m_s2 * FRAME_PERIOD_S)
+    return max(compute_safe_speed(style, gap_m, 0.0), braked_speed_m_s)
+
+
+@internal_kernel
 def _compute_following_speed(
     style: DrivingStyle, agent: Record, agents: RecordArray, zones: RecordArray
 ) -> tuple[float, bool]:
@@ -140,10 +159,13 @@ def _compute_following_speed(
         lead_m = 0.0
         if share_approach_lane(agent, other):
             has_diverged = other.station_m > get_conflict_zone(zones, other, agent).end_m
-            if other.movement == agent.movement or not has_diverged:
+            is_merging = is_changing_lane(agent) or is_changing_lane(other)
+            if is_merging or other.movement == agent.movement or not has_diverged:
                 lead_m = other.station_m - agent.station_m
             if lead_m > 0 and other.ticket == NO_TICKET:
                 leaders_hold_tickets = False
+        elif other.activity == JAYWALKING:
+            speed_m_s = min(speed_m_s, _compute_jaywalker_speed(style, agent, other))
         elif NO_TICKET < other.ticket < agent.ticket:
             gap_m = compute_yield_distance(zones, agent, other) + style.standstill_gap_m / 2
             speed_m_s = min(speed_m_s, compute_safe_speed(style, gap_m, 0.0))
@@ -175,7 +197,7 @@ def _inspect_exit(
     speed_m_s = min(speed_m_s, compute_safe_speed(style, gap_m, next_lane.tail_speed_m_s))
     # The next intersection issues no ticket before the transfer, so its stop line is an obstacle.
     gap_m = intersection.block_length_m - STOP_LINE_M - front_m
-    speed_m_s = min(speed_m_s, compute_safe_speed(NORMAL_STYLE, gap_m, 0.0))
+    speed_m_s = min(speed_m_s, compute_safe_speed(get_normal_style(agent), gap_m, 0.0))
     load_m = lanes[row, direction, lane].exit_load_m + next_lane.approach_load_m
     has_room = load_m + get_queue_length(agent) <= intersection.block_length_m - 2 * STOP_LINE_M
     return speed_m_s, has_room or intersection.has_mid_block_access
@@ -186,7 +208,9 @@ def _advance_vehicle(agent: Record, allowed_speed_m_s: float) -> None:
     speed_m_s = max(allowed_speed_m_s, agent.speed_m_s - _MAX_DECELERATION_M_S2 * FRAME_PERIOD_S)
     if speed_m_s < _MIN_SPEED_M_S:
         speed_m_s = 0.0
-    agent.station_m += (agent.speed_m_s + speed_m_s) / 2 * FRAME_PERIOD_S
+    distance_m = (agent.speed_m_s + speed_m_s) / 2 * FRAME_PERIOD_S
+    agent.station_m += distance_m
+    agent.odometer_m += distance_m
     agent.speed_m_s = speed_m_s
     update_pose(agent)
 
@@ -213,7 +237,7 @@ def move_vehicles(
         if agent.activity != DRIVING:
             continue
         is_scripted = step < agent.script_end_step
-        style = NEAR_MISS_STYLE if is_scripted else NORMAL_STYLE
+        style = NEAR_MISS_STYLE if is_scripted else get_normal_style(agent)
         following_speed, leaders_hold_tickets = _compute_following_speed(
             style, agent, agents, zones
         )

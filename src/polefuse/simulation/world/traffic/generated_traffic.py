@@ -6,7 +6,7 @@ from polefuse.config.layout import SectorLayout
 from polefuse.constants import FRAME_PERIOD_NS, FRAME_PERIOD_S, FRAMES_PER_SECOND
 from polefuse.jit import kernel
 from polefuse.simulation.scenario import BusHerd, Scenario
-from polefuse.simulation.world.objects import RecordArray
+from polefuse.simulation.world.objects import RecordArray, convert_field_types
 from polefuse.simulation.world.traffic.conflicts import build_conflict_zones
 from polefuse.simulation.world.traffic.demand import (
     count_agents,
@@ -16,6 +16,8 @@ from polefuse.simulation.world.traffic.demand import (
     update_deficits,
 )
 from polefuse.simulation.world.traffic.driving import move_vehicles
+from polefuse.simulation.world.traffic.lane_changes import start_lane_changes
+from polefuse.simulation.world.traffic.model import TRAFFIC_BEHAVIOURS, TrafficModel
 from polefuse.simulation.world.traffic.near_misses import schedule_near_misses
 from polefuse.simulation.world.traffic.population import build_population
 from polefuse.simulation.world.traffic.roads import DIRECTION_COUNT, LANE_COUNT
@@ -46,23 +48,35 @@ def _move_agents(
 
 
 @kernel
-def _generate_sector_arrivals(
+def _enter_lanes(
     intersections: RecordArray,
     agents: RecordArray,
     lanes: RecordArray,
     step: int,
     is_convoy_active: bool,
+    model: TrafficModel,
 ) -> None:
+    """Start lane changes and add new vehicles."""
     for row in range(len(intersections)):
-        generate_arrivals(intersections[row], agents[row], lanes, row, step, is_convoy_active)
+        intersection = intersections[row]
+        start_lane_changes(intersection, agents[row][: intersection.agent_count], lanes, row, model)
+        generate_arrivals(intersection, agents[row], lanes, row, step, is_convoy_active, model)
 
 
 class GeneratedTraffic:
     """A TrafficSource that simulates signals, drivers and pedestrians."""
 
     def __init__(
-        self, scenario: Scenario, layout: SectorLayout, generator: np.random.Generator
+        self,
+        scenario: Scenario,
+        layout: SectorLayout,
+        generator: np.random.Generator,
+        model: TrafficModel | None = None,
     ) -> None:
+        """model replaces the scenario's traffic.behaviour."""
+        self._model = model = convert_field_types(
+            model or TRAFFIC_BEHAVIOURS[scenario.traffic.behaviour]
+        )
         self._centres_m = layout.intersection_xy_m
         self._herds = [
             event
@@ -71,9 +85,9 @@ class GeneratedTraffic:
         ]
         self._near_misses_per_step = scenario.traffic.hazards_per_minute / 60 * FRAME_PERIOD_S
         count = layout.intersection_count
-        self._intersections, self._agents = build_population(scenario, count, generator)
+        self._intersections, self._agents = build_population(scenario, count, model, generator)
         self._lanes = np.zeros((count, DIRECTION_COUNT, LANE_COUNT), LANE_DTYPE)
-        self._zones = build_conflict_zones()
+        self._zones = build_conflict_zones(model)
         self._step = 0  # includes the burn-in
         for _ in range(_BURN_IN_STEPS):
             self._simulate_step()
@@ -99,5 +113,5 @@ class GeneratedTraffic:
         _move_agents(*state, self._zones, self._step, self._near_misses_per_step)
         update_deficits(self._intersections)
         transfer_vehicles(*state, is_convoy_active)
-        _generate_sector_arrivals(*state, self._step, is_convoy_active)
+        _enter_lanes(*state, self._step, is_convoy_active, self._model)
         self._step += 1

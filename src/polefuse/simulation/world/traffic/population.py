@@ -10,6 +10,7 @@ from polefuse.constants import BUS, CAR, FRAMES_PER_SECOND, PEDESTRIAN
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.world.grid import compute_grid_indices
 from polefuse.simulation.world.objects import CLASS_SHARES, RECORDED_RADIUS_M, Record, RecordArray
+from polefuse.simulation.world.traffic.model import TrafficModel
 from polefuse.simulation.world.traffic.roads import (
     CYCLE_STEPS,
     DIRECTION_COUNT,
@@ -21,6 +22,7 @@ from polefuse.simulation.world.traffic.state import (
     AT_BUS_STOP,
     BUS_STOP_DISTANCE_M,
     INTERSECTION_DTYPE,
+    JAYWALKING,
     MAX_AGENTS_PER_INTERSECTION,
     MAX_SCORED_OBJECTS,
     NO_BUS_STOP,
@@ -51,7 +53,12 @@ _STANDING_BUS_SHARE = 0.6
 _MAX_DRIVING_MOTOR_VEHICLES = 22
 _PARKING_DISTANCES_M = (18.5, 24.5, 30.5, 36.5)
 _PARKING_SPACE_LENGTH_M = 5.5
+_MAX_STANDING_BUS_LENGTH_M = 14.0  # fits between the crosswalk and the step-out line
 _MIN_PEDESTRIAN_DISTANCE_M = 15.0
+_JAYWALKING_DISTANCES_M = (18.0, 36.0)
+_JAYWALKING_MID_BLOCK_CLEARANCE_M = 9.0  # from the vehicles of the next intersection
+_JAYWALKING_PARKING_CLEARANCE_M = 0.55
+_JAYWALKING_LINE_ATTEMPTS = 200
 _MAX_START_DELAY_STEPS = 60 * FRAMES_PER_SECOND
 # The share of its time that a pedestrian spends within the scored radius, by pavement length.
 _PAVEMENT_ENDS_M, _PEDESTRIAN_SCORED_SHARES = (37.5, 39.0, 46.0), (1.0, 0.91, 0.85)
@@ -119,16 +126,22 @@ class _ResidentBuilder:
     """Adds the agents that stay at one intersection."""
 
     def __init__(
-        self, intersection: Record, agents: RecordArray, generator: np.random.Generator
+        self,
+        intersection: Record,
+        agents: RecordArray,
+        model: TrafficModel,
+        generator: np.random.Generator,
     ) -> None:
         self._intersection = intersection
         self._agents = agents
+        self._model = model
         self._generator = generator
 
     def add_bus_stop(self, has_passenger: bool) -> None:
         direction = int(self._generator.integers(DIRECTION_COUNT))
         self._intersection["bus_stop_direction"] = direction
-        self._add_agent(BUS, PARKED, direction, BUS_STOP_DISTANCE_M, PARKING_OFFSET_M)
+        bus = self._add_agent(BUS, PARKED, direction, BUS_STOP_DISTANCE_M, PARKING_OFFSET_M)["box"]
+        bus["length_m"] = min(bus["length_m"], _MAX_STANDING_BUS_LENGTH_M)
         if has_passenger:
             self._add_agent(
                 PEDESTRIAN, AT_BUS_STOP, direction, STEP_OUT_DISTANCE_M, BUS_STOP_OFFSET_M
@@ -158,13 +171,31 @@ class _ResidentBuilder:
         agent = self._add_agent(PEDESTRIAN, STANDING, direction, station_m, offset_m)
         agent["activity_end_step"] = generator.integers(_MAX_START_DELAY_STEPS)
 
+    def add_jaywalker(self) -> None:
+        """Add a jaywalker whose line passes between the parked vehicles, added before."""
+        generator, (min_m, max_m) = self._generator, _JAYWALKING_DISTANCES_M
+        mid_block_m = self._intersection["block_length_m"] / 2
+        max_m = min(max_m, mid_block_m - _JAYWALKING_MID_BLOCK_CLEARANCE_M)
+        stations_m = generator.uniform(min_m, max_m, _JAYWALKING_LINE_ATTEMPTS)
+        directions = generator.integers(DIRECTION_COUNT, size=_JAYWALKING_LINE_ATTEMPTS)
+        residents = self._agents[: self._intersection["agent_count"]]
+        parked = residents["box"][residents["activity"] == PARKED, None]
+        parked_stations_m = ((parked["x_m"] + 1j * parked["y_m"]) / 1j**directions).real
+        clearances_m = abs(parked_stations_m - stations_m) - parked["length_m"] / 2
+        best = clearances_m.min(axis=0, initial=_JAYWALKING_PARKING_CLEARANCE_M).argmax()
+        offset_m = generator.choice((-1, 1)) * WAYPOINT_OFFSET_RANGE_M[0]
+        direction, station_m = int(directions[best]), stations_m[best]
+        agent = self._add_agent(PEDESTRIAN, JAYWALKING, direction, station_m, offset_m)
+        agent["station_m"], agent["crossing_sign"] = station_m, np.sign(offset_m)
+        agent["running_speed_m_s"] = self._model.running_speed_m_s
+
     def _add_agent(
         self, object_class: int, activity: int, direction: int, station_m: float, offset_m: float
     ) -> Record:
         agent = self._agents[self._intersection["agent_count"]]
         self._intersection["agent_count"] += 1
         self._intersection["last_id"] += 1
-        initialize_agent(agent, object_class, int(self._generator.integers(2**63)))
+        initialize_agent(agent, object_class, int(self._generator.integers(2**63)), self._model)
         agent["activity"], agent["direction"] = activity, direction
         box = agent["box"]
         box["id"] = self._intersection["last_id"]
@@ -174,7 +205,10 @@ class _ResidentBuilder:
 
 
 def _add_residents(
-    intersections: RecordArray, agents: RecordArray, generator: np.random.Generator
+    intersections: RecordArray,
+    agents: RecordArray,
+    model: TrafficModel,
+    generator: np.random.Generator,
 ) -> None:
     """Add parked vehicles and pedestrians, and subtract them from the target counts."""
     targets = intersections["target_counts"]  # [intersection, class]
@@ -186,21 +220,26 @@ def _add_residents(
     has_passenger = (bus_counts > 0) & (targets[:, PEDESTRIAN] >= 1)
     pavement_end_m = get_pavement_end(intersections[0])
     scored_share = np.interp(pavement_end_m, _PAVEMENT_ENDS_M, _PEDESTRIAN_SCORED_SHARES)
+    walking_counts = targets[:, PEDESTRIAN] - has_passenger
+    jaywalker_counts = np.minimum(walking_counts, model.jaywalkers_per_intersection)
     pedestrian_counts = _round_counts(
-        (targets[:, PEDESTRIAN] - has_passenger) / scored_share, generator
+        jaywalker_counts + (walking_counts - jaywalker_counts) / scored_share, generator
     )
     targets[:, PEDESTRIAN] = 0
     for row, intersection in enumerate(intersections):
-        builder = _ResidentBuilder(intersection, agents[row], generator)
+        builder = _ResidentBuilder(intersection, agents[row], model, generator)
         if bus_counts[row]:
             builder.add_bus_stop(has_passenger[row])
         targets[row, CAR] = max(0, targets[row, CAR] - builder.add_parked_cars(car_counts[row]))
-        for _ in range(pedestrian_counts[row]):
-            builder.add_pedestrian()
+        for index in range(pedestrian_counts[row]):
+            if index < model.jaywalkers_per_intersection:
+                builder.add_jaywalker()
+            else:
+                builder.add_pedestrian()
 
 
 def build_population(
-    scenario: Scenario, count: int, generator: np.random.Generator
+    scenario: Scenario, count: int, model: TrafficModel, generator: np.random.Generator
 ) -> tuple[RecordArray, RecordArray]:
     """Return count intersections and their [intersection, agent] array, with empty lanes."""
     traffic = scenario.traffic
@@ -216,5 +255,5 @@ def build_population(
     intersections["target_counts"] = np.outer(object_counts, CLASS_SHARES)
     _link_streets(intersections, object_counts, scenario.site.block_length_m)
     agents = np.zeros((count, MAX_AGENTS_PER_INTERSECTION), AGENT_DTYPE)
-    _add_residents(intersections, agents, generator)
+    _add_residents(intersections, agents, model, generator)
     return intersections, agents

@@ -4,9 +4,11 @@ Each intersection owns the agents on its four legs: agents[row, :intersection.ag
 coordinates relative to its centre.
 """
 
+import math
+
 import numpy as np
 
-from polefuse.constants import CLASS_COUNT
+from polefuse.constants import BUS, CLASS_COUNT
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import (
     CLASS_HEIGHTS_M,
@@ -17,7 +19,8 @@ from polefuse.simulation.world.objects import (
     Record,
 )
 from polefuse.simulation.world.random_numbers import derive_key, draw_between
-from polefuse.simulation.world.traffic.roads import DIRECTION_COUNT
+from polefuse.simulation.world.traffic.model import TrafficModel
+from polefuse.simulation.world.traffic.roads import DIRECTION_COUNT, LANE_WIDTH_M
 
 MAX_AGENTS_PER_INTERSECTION = 160
 MAX_SCORED_OBJECTS = 90
@@ -25,7 +28,7 @@ MAX_SCORED_OBJECTS = 90
 # Values of agent.activity. Those from STANDING on are pedestrians'.
 PARKED, DRIVING = 0, 1
 STANDING, WALKING_TO_CORNER, WAITING_TO_CROSS, CROSSING, WALKING_AWAY = range(2, 7)
-AT_BUS_STOP, STEPPING_OUT = 7, 8
+AT_BUS_STOP, STEPPING_OUT, JAYWALKING = range(7, 10)
 
 NEAR_MISS_KIND_COUNT = 4
 RED_LIGHT_RUN, CROSSWALK_TURN, REAR_APPROACH, BUS_STEP_OUT = range(NEAR_MISS_KIND_COUNT)
@@ -50,9 +53,19 @@ AGENT_DTYPE = np.dtype(
         ("desired_speed_m_s", np.float64),
         ("ticket", np.int64),  # order of entry into the intersection; the lower has right of way
         ("script_end_step", np.int64),  # the agent acts in a near miss before this step
-        ("activity_end_step", np.int64),  # of STANDING and STEPPING_OUT
+        ("activity_end_step", np.int64),  # of STANDING, STEPPING_OUT and a jaywalker's gait
         ("target_x_m", np.float64),  # a pedestrian's waypoint
         ("target_y_m", np.float64),
+        ("gait_speed_m_s", np.float64),  # a jaywalker's: 0, the desired or the running speed
+        ("running_speed_m_s", np.float64),
+        ("crossing_sign", np.float64),  # 1 if a jaywalker is bound to the left of direction, or -1
+        ("deceleration_m_s2", np.float64),  # in normal driving
+        ("odometer_m", np.float64),  # distance driven, from a random origin
+        ("wander_amplitude_m", np.float64),
+        ("wander_rad_per_m", np.float64),
+        ("lane_change_start_m", np.float64),  # on the odometer
+        ("lane_change_end_m", np.float64),
+        ("is_defensive", np.bool_),
         ("is_in_convoy", np.bool_),
     ],
     align=True,
@@ -107,15 +120,29 @@ LANE_DTYPE = np.dtype(
 
 _CLASS_SPEEDS_M_S = np.array([11.0, 10.0, 9.5, 4.5, 1.35])
 _SPEED_SCALE_RANGE = (0.8, 1.2)
+_WANDER_WAVELENGTH_RANGE_M = (40.0, 80.0)
+
+
+@internal_kernel
+def _initialize_driver(agent: Record, key: int, model: TrafficModel) -> None:
+    agent.deceleration_m_s2, agent.is_defensive = model.deceleration_m_s2, model.has_defensive_turns
+    wavelength_m = draw_between(key, 0, _WANDER_WAVELENGTH_RANGE_M)
+    agent.odometer_m, agent.lane_change_end_m = draw_between(key, 1, (0.0, wavelength_m)), 0.0
+    agent.wander_rad_per_m = 2 * math.pi / wavelength_m
+    # The corners swing further than the centre, and must stay within the lane too.
+    corner_gain = math.hypot(1.0, agent.wander_rad_per_m * agent.box.length_m / 2)
+    room_m = max(0.0, LANE_WIDTH_M - agent.box.width_m) / 2 / corner_gain
+    agent.wander_amplitude_m = min(model.wander_m, room_m) * (agent.box.object_class <= BUS)
 
 
 @kernel
-def initialize_agent(agent: Record, object_class: int, key: int) -> None:
-    """Give an unused element a class, a size and a desired speed."""
+def initialize_agent(agent: Record, object_class: int, key: int, model: TrafficModel) -> None:
+    """Give an unused element a class, a size, a desired speed and a driving style."""
     scale = draw_between(key, 0, SIZE_SCALE_RANGE)
+    stretch = model.length_variation * draw_between(key, 3, (-1.0, 1.0))
     agent.box.object_class = object_class
-    agent.box.length_m = CLASS_LENGTHS_M[object_class] * scale
-    agent.box.width_m = CLASS_WIDTHS_M[object_class] * scale
+    agent.box.length_m = CLASS_LENGTHS_M[object_class] * scale * (1 + stretch)
+    agent.box.width_m = CLASS_WIDTHS_M[object_class] * scale * (1 + stretch / 2)
     agent.box.height_m = CLASS_HEIGHTS_M[object_class] * scale
     speed_scale = draw_between(key, 1, _SPEED_SCALE_RANGE)
     agent.desired_speed_m_s = _CLASS_SPEEDS_M_S[object_class] * speed_scale
@@ -123,6 +150,7 @@ def initialize_agent(agent: Record, object_class: int, key: int) -> None:
     agent.ticket = NO_TICKET
     agent.script_end_step = 0
     agent.is_in_convoy = False
+    _initialize_driver(agent, derive_key(key, 4), model)
 
 
 @internal_kernel

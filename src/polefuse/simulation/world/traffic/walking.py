@@ -7,6 +7,7 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.simulation.world.objects import Record, RecordArray, compute_norm, wrap_angle
 from polefuse.simulation.world.random_numbers import derive_key, draw_between, draw_uniform
 from polefuse.simulation.world.traffic.conflicts import compute_yield_distance
+from polefuse.simulation.world.traffic.jaywalking import steer_jaywalker
 from polefuse.simulation.world.traffic.roads import (
     DIRECTION_COUNT,
     LEFT_CROSSWALK,
@@ -22,6 +23,7 @@ from polefuse.simulation.world.traffic.state import (
     BUS_STEP_OUT,
     CROSSING,
     DRIVING,
+    JAYWALKING,
     NO_TICKET,
     STANDING,
     STEP_OUT_DISTANCE_M,
@@ -219,6 +221,10 @@ def move_pedestrians(
     """Advance the intersection's pedestrians by one step."""
     for agent in agents:
         if agent.activity < STANDING:
+            continue
+        if agent.activity == JAYWALKING:
+            velocity_x, velocity_y = steer_jaywalker(agent, agents, step)
+            _advance_pedestrian(agent, velocity_x, velocity_y)
             continue
         repulsion_x, repulsion_y, free_m = _scan_neighbours(agent, agents, zones)
         velocity_x, velocity_y = _compute_desired_velocity(agent, repulsion_x, repulsion_y, free_m)
