@@ -2,6 +2,7 @@
 
 import itertools
 
+import numba
 import numpy as np
 import pytest
 
@@ -17,7 +18,9 @@ from polefuse.simulation.scenario_file import load_scenario
 from polefuse.simulation.world.grid import build_sector_layout
 from polefuse.simulation.world.objects import concatenate_records
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
+from polefuse.simulation.world.traffic.jaywalking import steer_jaywalker
 from polefuse.simulation.world.traffic.model import TRAFFIC_BEHAVIOURS
+from polefuse.simulation.world.traffic.state import AGENT_DTYPE
 
 ROUGH = TRAFFIC_BEHAVIOURS["rough"]
 
@@ -100,8 +103,12 @@ def test_vehicles_wander_and_three_in_ten_change_lane_over_25_m():
 def test_drivers_brake_at_up_to_4_5_m_s2():
     _, frames = record_unscripted(ROUGH._replace(jaywalkers_per_intersection=0))
     tracks = itertools.chain(*(split_tracks(frames, index) for index in range(BUS + 1)))
-    decelerations = np.concatenate([-10 * np.diff(abs(get_velocities(track))) for track in tracks])
-    assert np.percentile(decelerations[decelerations > 1], 99.8) == pytest.approx(4.5, abs=0.15)
+    # The last step of a stop drops up to 0.1 m/s more, so steps that end at rest are left out.
+    speeds = [abs(get_velocities(track)) for track in tracks]
+    decelerations = np.concatenate([-10 * np.diff(values)[values[1:] > 0] for values in speeds])
+    # A box's centre also slows down as it enters a curve, by up to 0.7 m/s2.
+    assert np.percentile(decelerations[decelerations > 1], 99.5) == pytest.approx(4.5, abs=0.15)
+    assert decelerations.max() < 5.2
 
 
 def test_drivers_do_not_avoid_hazards_in_turns():
@@ -124,16 +131,27 @@ def test_jaywalkers_stop_walk_run_and_turn_back(recording):
         assert 18 <= stations_m[0] <= 36
         centres.append(np.round(track["x_m"][0] + 1j * track["y_m"][0] - points_m[0]))
         velocities = (get_velocities(track) / leg).imag
-        # Beyond the cycle lane and facing outwards, no vehicle is in the way.
-        is_free = abs(offsets_m) > 7.2
-        is_free &= (np.exp(1j * track["heading_rad"]) / leg).imag * offsets_m > 0
-        speeds.extend(abs(velocities[1:])[is_free[1:] & (abs(np.diff(velocities)) < 0.05)])
+        speeds.append(abs(velocities).max())
         is_in_road = abs(offsets_m[1:]) < 7
         turn_counts.append(np.sum(is_in_road & (velocities[1:] * velocities[:-1] < 0)))
         crossing_counts.append(np.sum(offsets_m[1:] * offsets_m[:-1] < 0))
     assert np.unique(centres, return_counts=True)[1].max() == 2
     assert len(centres) > 45
     assert max(speeds) == pytest.approx(2.8, abs=0.01)
-    shares = np.histogram(speeds, (0, 0.5, 2, 3))[0] / len(speeds)
-    assert shares == pytest.approx([0.35, 0.5, 0.15], abs=0.07)
     assert 0 < sum(turn_counts) < 2 * sum(crossing_counts)
+
+
+def test_jaywalkers_choose_a_gait_every_1_to_4_s():
+    @numba.njit
+    def record_states(states):
+        for step in range(1, len(states)):
+            states[step] = states[step - 1]
+            steer_jaywalker(states[step], states[:0], step)
+
+    states = np.zeros(100_000, AGENT_DTYPE)
+    states["desired_speed_m_s"], states["running_speed_m_s"] = 1.35, 2.8
+    record_states(states)
+    end_steps, indices = np.unique(states["activity_end_step"][1:], return_index=True)
+    counts = np.unique(states["gait_speed_m_s"][1:][indices], return_counts=True)[1]
+    assert np.percentile(np.diff(end_steps), (0, 50, 100)).tolist() == [10, 25, 40]
+    assert counts / len(indices) == pytest.approx([0.35, 0.5, 0.15], abs=0.02)

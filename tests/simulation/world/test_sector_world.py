@@ -202,3 +202,18 @@ def test_field_camera_tokens_carry_sizes():
     errors = measured - np.log(sizes_m[has_camera])
     assert errors.std(axis=0) == pytest.approx([0.15, 0.15], abs=0.01)
     assert standardize_fields(frame.sensors.candidates).std(axis=0) == pytest.approx(1, abs=0.25)
+
+
+def test_only_a_crowd_truncates_a_view(tmp_path):
+    path = tmp_path / "crowd.csv"
+    rows = [
+        f"{time_s},0,{index},pedestrian,{x_m},{y_m},0,0.6,0.6"
+        for time_s in (0, 5)
+        for index, (x_m, y_m) in enumerate(5 + 1.3 * np.transpose(np.divmod(range(150), 12)))
+    ]
+    header = "time_s,intersection,id,class,x_m,y_m,heading_rad,length_m,width_m"
+    path.write_text("\n".join([header, *rows]))
+    views = record_frames(1, traffic={"trajectories": str(path)})[0].list_views()
+    assert views[0].is_truncated
+    assert not any(view.is_truncated for view in views[4:])
+    assert np.mean([frame.is_truncated for frame in record_frames(50, intersections=25)]) < 0.002

@@ -11,7 +11,7 @@ from polefuse.pole.encoder import EncodedFrame, EncoderOutput
 from polefuse.simulation.recording.expectations import advance_recorded_world
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.world.objects import RecordArray
-from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame, mark_blind_views
+from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame, apply_view_flags
 
 _SLOT_COUNT = 24
 # The poles take a view before its capture, and read it until its frame closes.
@@ -30,6 +30,7 @@ class ViewRing:
                 ("salience", np.float32, (pole_count, TOKENS_PER_POLE)),
                 ("location_xy_m", np.float32, (pole_count, TOKENS_PER_POLE, 2)),
                 ("is_blind", np.bool_, (pole_count,)),
+                ("is_truncated", np.bool_, (pole_count,)),
             ],
             align=True,
         )
@@ -47,15 +48,16 @@ class ViewRing:
     def write_frame(self, frame: WorldFrame) -> None:
         """Copy frame into the ring, waiting for a free slot."""
         self._free_slots.acquire()
-        arrays = frame.tokens, frame.salience, frame.location_xy_m, frame.is_blind
-        self._slots[frame.step % _SLOT_COUNT] = arrays
+        arrays = frame.tokens, frame.salience, frame.location_xy_m
+        self._slots[frame.step % _SLOT_COUNT] = *arrays, frame.is_blind, frame.is_truncated
         self._filled_slots.release()
 
     def read_views(self) -> list[EncoderOutput]:
         """Return each pole's view of the next frame, waiting until it has been written."""
         self._filled_slots.acquire()
-        slot = self._read_count % _SLOT_COUNT
-        views = mark_blind_views(self._views[slot], self._slots["is_blind"][slot])
+        index = self._read_count % _SLOT_COUNT
+        slot = self._slots[index]
+        views = apply_view_flags(self._views[index], slot["is_blind"], slot["is_truncated"])
         self._read_count += 1
         # Sectors take turns, since their worlds would otherwise occupy every core at once.
         if (self._read_count + self._sector) % _BATCH_SLOT_COUNT == 0:

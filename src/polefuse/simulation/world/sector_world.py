@@ -16,6 +16,7 @@ from polefuse.simulation.world.sensors.model import SensorModel, build_sensor_mo
 from polefuse.simulation.world.sensors.sector_sensors import (
     SectorSensors,
     SensorFrame,
+    find_truncated_poles,
     repeat_views,
 )
 from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
@@ -32,12 +33,17 @@ _RANDOM_STREAM = 0x3071
 _LOCATION_RESOLUTION_M = np.float32(2)
 
 
-def mark_blind_views(
-    views: Iterable[EncodedFrame], is_blind: NDArray[np.bool_]
+def apply_view_flags(
+    views: Iterable[EncodedFrame], is_blind: NDArray[np.bool_], is_truncated: NDArray[np.bool_]
 ) -> list[EncoderOutput]:
-    """Return views with NoView.BLIND for the poles in the mask is_blind."""
-    pairs = zip(views, is_blind.tolist(), strict=True)
-    return [NoView.BLIND if is_pole_blind else view for view, is_pole_blind in pairs]
+    """Return views with the poles in the masks is_blind and is_truncated marked as such."""
+    outputs: list[EncoderOutput] = [
+        view._replace(is_truncated=True) if is_view_truncated else view
+        for view, is_view_truncated in zip(views, is_truncated.tolist(), strict=True)
+    ]
+    for row in np.flatnonzero(is_blind):
+        outputs[row] = NoView.BLIND
+    return outputs
 
 
 class WorldFrame(NamedTuple):
@@ -51,11 +57,12 @@ class WorldFrame(NamedTuple):
     truth_hazards: Columns
     sensors: SensorFrame  # for labels and diagnostics; true values are as old as the pole's view
     is_blind: NDArray[np.bool_]  # [pole]; all tokens of a blind pole are unused
+    is_truncated: NDArray[np.bool_]  # [pole]; nearby candidates alone outnumber the tokens
 
     def list_views(self) -> list[EncoderOutput]:
         """Return what each pole's encoder hands to its agent."""
         views = map(EncodedFrame, self.tokens, self.salience, self.location_xy_m)
-        return mark_blind_views(views, self.is_blind)
+        return apply_view_flags(views, self.is_blind, self.is_truncated)
 
 
 def _gather_by_token(sensors: SensorFrame, field: str) -> NDArray[np.float32]:
@@ -118,7 +125,8 @@ class SectorWorld:
         position_xy_m = np.stack([_gather_by_token(sensors, name) for name in ("x_m", "y_m")], -1)
         location_xy_m = np.round(position_xy_m / _LOCATION_RESOLUTION_M) * _LOCATION_RESOLUTION_M
         truth = build_truth(self.layout, objects)
-        return WorldFrame(step, tokens, salience, location_xy_m, *truth, sensors, is_blind)
+        flags = is_blind, find_truncated_poles(sensors)
+        return WorldFrame(step, tokens, salience, location_xy_m, *truth, sensors, *flags)
 
     def _capture_views(
         self, objects: RecordArray, degradations: RecordArray, step: int

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
-from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.constants import FRAMES_PER_SECOND, TOKENS_PER_POLE
 from polefuse.simulation.scenario import MAX_EXTRA_FALSE_CANDIDATES
 from polefuse.simulation.world.objects import RecordArray, concatenate_records, convert_field_types
 from polefuse.simulation.world.sensors.candidates import measure_candidates
@@ -23,6 +23,8 @@ from polefuse.simulation.world.sensors.token_indices import (
     create_tracks,
 )
 
+_NEARBY_RANGE_M = 40.0
+
 
 class SensorFrame(NamedTuple):
     """What the poles perceive in one frame, and what caused it."""
@@ -30,6 +32,14 @@ class SensorFrame(NamedTuple):
     sources: RecordArray  # SOURCE_DTYPE
     candidates: RecordArray  # CANDIDATE_DTYPE
     candidate_indices: NDArray[np.int64]  # [pole, token]; NO_CANDIDATE for an unused token
+
+
+def find_truncated_poles(frame: SensorFrame) -> NDArray[np.bool_]:
+    """Return a mask of the poles that have more candidates within _NEARBY_RANGE_M than tokens."""
+    candidates = frame.candidates
+    is_nearby = candidates["x_m"] ** 2 + candidates["y_m"] ** 2 <= _NEARBY_RANGE_M**2
+    counts = np.bincount(candidates["pole_row"][is_nearby], minlength=len(frame.candidate_indices))
+    return counts > TOKENS_PER_POLE
 
 
 def _merge_rows(

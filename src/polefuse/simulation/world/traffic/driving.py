@@ -133,18 +133,22 @@ def _compute_turn_speed(style: DrivingStyle, agent: Record, agents: RecordArray)
         return math.inf
     distance_m = max(0.0, TURN_START_STATIONS_M[movement] - agent.station_m)
     is_turning = distance_m < agent.speed_m_s * _TURN_PREVIEW_S
+    braked_speed_m_s = float(agent.speed_m_s - style.deceleration_m_s2 * FRAME_PERIOD_S)
     if style.is_defensive and is_turning and _will_point_at_other_agent(agent, agents):
-        braked_speed_m_s = float(agent.speed_m_s - style.deceleration_m_s2 * FRAME_PERIOD_S)
         return max(braked_speed_m_s, _MIN_TURN_SPEED_M_S)
     squared_speed = style.lateral_acceleration_m_s2 * TURN_RADII_M[movement]
     return math.sqrt(squared_speed + 2 * style.deceleration_m_s2 * distance_m)
 
 
 @internal_kernel
-def _compute_jaywalker_speed(style: DrivingStyle, agent: Record, jaywalker: Record) -> float:
-    """Return the speed that jaywalker allows. Braking exceeds style's only to avoid contact."""
-    gap_m = compute_jaywalker_gap(agent, jaywalker)
-    deceleration_m_s2 = max(style.deceleration_m_s2, agent.speed_m_s**2 / (2 * gap_m))
+def _compute_jaywalker_speed(style: DrivingStyle, agent: Record, agents: RecordArray) -> float:
+    """Return the speed that jaywalkers allow. Braking exceeds style's only to avoid contact."""
+    gap_m = math.inf
+    for other in agents:
+        if other.activity == JAYWALKING:
+            gap_m = min(gap_m, compute_jaywalker_gap(agent, other))
+    braking_m = max(gap_m - _PEDESTRIAN_CLEARANCE_M, gap_m / 2)
+    deceleration_m_s2 = max(style.deceleration_m_s2, agent.speed_m_s**2 / (2 * braking_m))
     braked_speed_m_s = float(agent.speed_m_s - deceleration_m_s2 * FRAME_PERIOD_S)
     return max(compute_safe_speed(style, gap_m, 0.0), braked_speed_m_s)
 
@@ -164,8 +168,6 @@ def _compute_following_speed(
                 lead_m = other.station_m - agent.station_m
             if lead_m > 0 and other.ticket == NO_TICKET:
                 leaders_hold_tickets = False
-        elif other.activity == JAYWALKING:
-            speed_m_s = min(speed_m_s, _compute_jaywalker_speed(style, agent, other))
         elif NO_TICKET < other.ticket < agent.ticket:
             gap_m = compute_yield_distance(zones, agent, other) + style.standstill_gap_m / 2
             speed_m_s = min(speed_m_s, compute_safe_speed(style, gap_m, 0.0))
@@ -259,4 +261,7 @@ def move_vehicles(
             if not has_room:
                 # Chains of through movements end at the sector's edge, which prevents gridlock.
                 agent.movement = 2 * get_lane(agent)
-        _advance_vehicle(agent, speed_m_s)
+        if not is_scripted:
+            max_speed_loss_m_s = agent.max_deceleration_m_s2 * FRAME_PERIOD_S
+            speed_m_s = max(speed_m_s, agent.speed_m_s - max_speed_loss_m_s)
+        _advance_vehicle(agent, min(speed_m_s, _compute_jaywalker_speed(style, agent, agents)))

@@ -7,7 +7,8 @@ class TrafficModel(NamedTuple):
     """The defaults are calm traffic. Fitting tools may vary any field."""
 
     length_variation: float = 0.0  # relative, beyond the size scale; width varies half as much
-    deceleration_m_s2: float = 2.5  # the limit of normal driving; at most 8
+    deceleration_m_s2: float = 2.5  # that a driver plans with
+    max_deceleration_m_s2: float = 8.0  # except in a script or to avoid a jaywalker
     has_defensive_turns: bool = True  # a driver slows down before a turn creates a hazard
     wander_m: float = 0.0  # amplitude within the lane
     lane_change_share: float = 0.0  # of the motor vehicles on each approach
@@ -21,6 +22,7 @@ TRAFFIC_BEHAVIOURS = {
     "rough": TrafficModel(
         length_variation=0.2,
         deceleration_m_s2=4.5,
+        max_deceleration_m_s2=4.5,
         has_defensive_turns=False,
         wander_m=0.25,
         lane_change_share=0.3,

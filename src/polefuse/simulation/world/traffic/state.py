@@ -60,6 +60,7 @@ AGENT_DTYPE = np.dtype(
         ("running_speed_m_s", np.float64),
         ("crossing_sign", np.float64),  # 1 if a jaywalker is bound to the left of direction, or -1
         ("deceleration_m_s2", np.float64),  # in normal driving
+        ("max_deceleration_m_s2", np.float64),
         ("odometer_m", np.float64),  # distance driven, from a random origin
         ("wander_amplitude_m", np.float64),
         ("wander_rad_per_m", np.float64),
@@ -126,6 +127,7 @@ _WANDER_WAVELENGTH_RANGE_M = (40.0, 80.0)
 @internal_kernel
 def _initialize_driver(agent: Record, key: int, model: TrafficModel) -> None:
     agent.deceleration_m_s2, agent.is_defensive = model.deceleration_m_s2, model.has_defensive_turns
+    agent.max_deceleration_m_s2 = max(model.deceleration_m_s2, model.max_deceleration_m_s2)
     wavelength_m = draw_between(key, 0, _WANDER_WAVELENGTH_RANGE_M)
     agent.odometer_m, agent.lane_change_end_m = draw_between(key, 1, (0.0, wavelength_m)), 0.0
     agent.wander_rad_per_m = 2 * math.pi / wavelength_m
