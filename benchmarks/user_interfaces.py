@@ -89,7 +89,7 @@ async def replay_history(client, first_frame, last_frame):
 
 
 async def measure_requests(directory, first_frame, last_frame):
-    urls = [node.get_api_url() for node in directory.load_nodes()]
+    urls = [node.get_api_url() for node in directory.load_header().nodes]
     token = directory.load_token("subscriber")
     connection = Connection(urls, token, directory.ca_path)
     replica_url, *_ = await connection.find_replicas(0)

@@ -20,6 +20,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full, failing or stalled"
+      - alert: PolefuseDiskFilling
+        expr: predict_linear(polefuse_disk_free_bytes[6h], 7 * 86400) < 0 or polefuse_disk_free_bytes < 0.1 * polefuse_disk_capacity_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is 90% full, or will be full within a week"
+      - alert: PolefuseConfigurationDiffers
+        expr: max(polefuse_configuration_checksum) != min(polefuse_configuration_checksum)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes do not all use the same site file and access list"
       - alert: PolefuseResultsLate
         expr: min by (sector) (increase(polefuse_publish_latency_seconds_count[5m]) - ignoring (le) increase(polefuse_publish_latency_seconds_bucket{le="0.25"}[5m])) > 0.5
         for: 0s

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from polefuse.config import site_edits
 from polefuse.config.configuration import validate_change
 from polefuse.config.files import load_client_tls, parse_token
-from polefuse.config.site_file import format_site, parse_nodes, parse_site
+from polefuse.config.site_file import format_site, parse_header, parse_site
 from polefuse.errors import InputError
 from tests.config.sites import build_nodes, build_test_site
 
@@ -34,9 +34,9 @@ def test_unusable_host_is_refused(host):
 
 def test_nodes_are_read_wherever_they_are_in_the_file():
     text = format_site(SITE)
-    assert parse_nodes(text + "not TOML") == SITE.nodes
+    assert parse_header(text + "not TOML").nodes == SITE.nodes
     text += '\n[[nodes]]\nid = 9\nname = "last"\nhost = "127.0.0.9"\n'
-    assert parse_nodes(text) == parse_site(text).nodes
+    assert parse_header(text).nodes == parse_site(text).nodes
 
 
 @pytest.mark.parametrize("content", ["", "clé"])

@@ -4,11 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.config import site_edits
-from polefuse.config.configuration import Configuration, validate_founders
+from polefuse.config.configuration import validate_founders
 from polefuse.config.site import Replica, Sector
-from polefuse.config.site_directory import write_site_directory
 from polefuse.errors import InputError
-from polefuse.server.data_directory import DataDirectory
 from polefuse.server.sector.settings import build_sector_settings
 from tests.config.sites import build_intersection, build_nodes, build_test_site
 from tests.config.test_placement import list_steps
@@ -43,19 +41,6 @@ def test_added_sector_and_changed_budget_stay_foundable():
     final = list_steps(SITE, site_edits.set_budget(target, "0", 5))[-1]
     assert is_foundable(final, 0)
     assert is_foundable(final, 1)
-
-
-@pytest.mark.parametrize("nodes", [OTHER_NODES, (FOUNDERS[0], *OTHER_NODES[:2])])
-def test_node_never_runs_a_hand_edit_that_could_found_the_sector(nodes, tmp_path):
-    access = write_site_directory(tmp_path / "site", SITE).load_access()
-
-    def start_node(site):
-        return DataDirectory(tmp_path, 0).restore_configuration(Configuration(site, access)).site
-
-    with pytest.raises(InputError, match=r"founders = .* differs from replicas"):
-        start_node(move_sector(SITE, nodes))
-    assert start_node(SITE) == start_node(move_sector(SITE, nodes)) == SITE
-    assert not is_foundable(start_node(move_sector(SITE, nodes, founders=())))
 
 
 def test_first_revision_without_founders_is_refused():

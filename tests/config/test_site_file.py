@@ -11,6 +11,7 @@ from polefuse.config.access import derive_pole_keys, hash_token
 from polefuse.config.configuration import Configuration, merge_configurations, validate_change
 from polefuse.config.geography import LocalProjection, build_layout
 from polefuse.config.pole_file import load_pole_file
+from polefuse.config.revisions import seal_revision
 from polefuse.config.site_builder import build_sectors
 from polefuse.config.site_directory import write_site_directory
 from polefuse.config.site_file import format_site, parse_site
@@ -112,13 +113,15 @@ def test_key_changes_affect_only_their_poles(tmp_path):
 
 def test_merge_keeps_the_higher_revisions_and_rejects_a_conflict(tmp_path):
     access = write_site_directory(tmp_path, SITE).load_access()
-    newer_site, newer_access = replace(SITE, revision=2), replace(access, revision=2)
+    newer_site, newer_access = seal_revision(SITE, SITE), seal_revision(access, access)
     merged = merge_configurations(
         Configuration(newer_site, access), Configuration(SITE, newer_access)
     )
     assert merged == Configuration(newer_site, newer_access)
     with pytest.raises(InputError, match="already has other content"):
-        merge_configurations(merged, Configuration(replace(newer_site, name="Other"), access))
+        merge_configurations(
+            merged, Configuration(seal_revision(replace(SITE, name="Other"), SITE), access)
+        )
 
 
 def test_running_site_accepts_appended_intersections_only():

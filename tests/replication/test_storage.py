@@ -1,6 +1,8 @@
 import fcntl
 import os
+import shutil
 import zlib
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -201,14 +203,15 @@ def test_only_wholly_expired_segments_are_deleted(file_system):
     assert read_entries(storage, FRAME, FRAME + 2) == build_entries(FRAME, FRAME + 2)
 
 
-def test_copy_does_not_duplicate_intact_entries(file_system):
+def test_copy_does_not_duplicate_intact_records(file_system):
     storage = Storage(file_system)
     storage.execute_requests([WriteHistory(build_entries(FRAME, FRAME + 5))])
     byte_count = count_bytes(file_system)
     assert (
         execute_request(storage, WriteHistory(build_entries(FRAME, FRAME + 5), True)).error is None
     )
-    assert count_bytes(file_system) == byte_count
+    index_row_bytes = 28
+    assert count_bytes(file_system) == byte_count + 5 * index_row_bytes
 
 
 def test_results_of_470_bytes_take_under_475_on_disk():
@@ -271,21 +274,67 @@ def test_frame_set_matches_a_python_set(operations):
         assert frames.find_absent(start) == min(set(range(start, 30)) - expected)
 
 
-def test_copy_is_written_again_after_a_failed_index_sync():
-    class FailingIndexDisk(MemoryDisk):
-        is_failing = True
+class FailingIndexDisk(MemoryDisk):
+    """As on Linux, the bytes of a failed sync stay readable, but no later sync writes them."""
 
-        def sync(self, name):
-            if self.is_failing and name.endswith(".index"):
-                raise OSError("sync failed")
-            super().sync(name)
+    lost_range = None
 
-    disk = FailingIndexDisk()
-    storage, request = Storage(disk), WriteHistory(build_entries(FRAME, FRAME + 1), is_copy=True)
+    def sync(self, name):
+        if self.lost_range is None and name.endswith(".index"):
+            self.lost_range = name, self.get_size(name)
+            raise OSError("sync failed")
+        super().sync(name)
+
+    def drop_cache(self):
+        name, size = self.lost_range
+        snapshot = self.take_snapshot()
+        self.restore_snapshot(snapshot | {name: bytes(size) + snapshot[name][size:]})
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_copy_is_durable_after_a_failed_index_sync(is_restarted):
+    disk, entries = FailingIndexDisk(), build_entries(FRAME, FRAME + 1)
+    storage, request = Storage(disk), WriteHistory(entries, is_copy=True)
     assert execute_request(storage, request).error == "sync failed"
-    disk.is_failing, byte_count = False, count_bytes(disk)
-    assert execute_request(storage, request).error is None
-    assert count_bytes(disk) == 2 * byte_count
+    assert execute_request(Storage(disk) if is_restarted else storage, request).error is None
+    disk.drop_cache()
+    assert read_entries(Storage(disk), FRAME, FRAME + 1) == entries
+
+
+def replace_with_copy(path):
+    shutil.copy(path, f"{path}.copy")
+    Path(f"{path}.copy").replace(path)
+
+
+@pytest.mark.parametrize(
+    "damage_file", [Path.unlink, replace_with_copy, lambda path: os.truncate(path, 0)]
+)
+@pytest.mark.parametrize("pattern", ["history-*.data", "history-*.index", "votes-*"])
+def test_write_to_a_file_that_was_removed_while_open_fails(tmp_path, pattern, damage_file):
+    storage = open_storage(LocalFileSystem(tmp_path))
+
+    def write_frames(start, stop):
+        requests = [WriteVotes([SealRecord(start)]), WriteHistory(build_entries(start, stop))]
+        return [item.error for item in storage.execute_requests(requests) if item.error]
+
+    assert write_frames(FRAME, FRAME + 3) == []
+    (path,) = tmp_path.glob(pattern)
+    damage_file(path)
+    assert write_frames(FRAME + 3, FRAME + 4) == [
+        f"{path.name} was deleted, replaced or truncated while open"
+    ]
+    execute_request(storage, WriteVotes([], is_checkpoint=True))
+    assert write_frames(FRAME + 3, FRAME + 4) == []
+    assert load_records(LocalFileSystem(tmp_path)) == [SealRecord(FRAME + 3)]
+    assert read_entries(storage, FRAME + 3, FRAME + 4) == build_entries(FRAME + 3, FRAME + 4)
+
+
+def test_history_leaves_headroom_for_the_vote_log(tmp_path, monkeypatch):
+    storage = open_storage(LocalFileSystem(tmp_path))
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: (10**12, 0, 200 << 20))
+    requests = [WriteHistory(build_entries(FRAME, FRAME + 1)), WriteVotes([], is_checkpoint=True)]
+    errors = [completion.error for completion in storage.execute_requests(requests)]
+    assert errors == ["No space left on device", None]
 
 
 @pytest.mark.parametrize("order", [1, -1])

@@ -119,6 +119,7 @@ class Cluster:
         completed = subprocess.run(
             [sys.executable, "-m", "polefuse", *map(str, arguments)],
             env=os.environ | {"POLEFUSE_SITE": str(self.directory.path)},
+            stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
         )

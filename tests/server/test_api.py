@@ -93,6 +93,7 @@ def test_responses_match_the_openapi_description(cluster, results):
     admin = {"Authorization": f"Bearer {cluster.directory.load_token('admin')}"}
     values = {"intersection": 0, "sector": 0, "frame": frame}
     query = f"?first_frame={frame}&last_frame={frame}&until={frame}"
+    assert list(document["paths"].pop("/v1/admin/proposal")) == ["put"]
     for template, operations in document["paths"].items():
         operation = operations["get"]
         cases = [
@@ -155,6 +156,9 @@ def test_malformed_or_conflicting_configuration_is_refused(cluster):
     original = cluster.fetch(url, path, admin)[1]
     assert cluster.fetch(url, path, admin, "PUT", original[:-9])[0] == 400
     assert cluster.fetch(url, path, admin, "PUT", original.replace(b"Zone 0", b"Other"))[0] == 409
+    assert cluster.fetch(url, path, admin | {"Content-Encoding": "gzip"}, "PUT", original)[0] == 400
+    edited = original.replace(b'"revision":1', b'"revision":2', 1)
+    assert cluster.fetch(url, path, admin, "PUT", edited)[0] == 409
     assert cluster.fetch(url, path, admin) == (200, original)
 
 

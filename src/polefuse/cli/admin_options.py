@@ -1,6 +1,7 @@
 """What `polefuse site` and `polefuse keys` share."""
 
 import contextlib
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated
@@ -20,6 +21,14 @@ SiteOption = Annotated[
 def report_progress(message: str) -> None:
     """Print message to standard error."""
     typer.echo(message, err=True)
+
+
+def require_confirmation(consequence: str, is_confirmed: bool) -> None:
+    """Print consequence, and end the command unless --yes or the user's answer confirms it."""
+    if is_confirmed:
+        report_progress(consequence)
+    elif not (sys.stdin.isatty() and typer.confirm(f"{consequence}. Continue?", err=True)):
+        raise InputError(f"{consequence}; nothing was changed, and --yes confirms it")
 
 
 @contextlib.contextmanager

@@ -72,7 +72,7 @@ def run_with_client(
 ) -> Value:
     """Run action with a client built from the options. Exit with status 1 if no node answers."""
     directory = SiteDirectory(site_directory)
-    node_urls = urls or [node.get_api_url() for node in directory.load_nodes()]
+    node_urls = urls or [node.get_api_url() for node in directory.load_header().nodes]
     if token_file:
         token = read_file(token_file, parse_token)
     else:

@@ -6,7 +6,12 @@ from typing import Annotated
 
 import typer
 
-from polefuse.cli.admin_options import SiteOption, connect_administrator, report_progress
+from polefuse.cli.admin_options import (
+    SiteOption,
+    connect_administrator,
+    report_progress,
+    require_confirmation,
+)
 from polefuse.config import site_edits
 from polefuse.config.site import DEFAULT_PORT, Site
 from polefuse.errors import InputError
@@ -128,6 +133,9 @@ def apply_site_file(
     force: Annotated[
         bool, typer.Option("--force", help="Apply a file that is older than the running site.")
     ] = False,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Do not ask before saved results are deleted.")
+    ] = False,
     site: SiteOption = Path(),
 ) -> None:
     """Move the running site to the state that an edited site.toml describes."""
@@ -145,6 +153,8 @@ def apply_site_file(
                     f"{problem}, and its retention_days = {target.retention_days:g} would delete "
                     "results; run `polefuse site pull` first"
                 )
+        if deletion := administrator.describe_deletion(target):
+            require_confirmation(deletion, is_confirmed)
         administrator.change_site(target)
         report_progress(f"The site is at revision {administrator.site.revision}.")
 

@@ -13,7 +13,16 @@ from polefuse.cli.admin_options import SiteOption
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.server.admin.site_status import SiteSummary, fetch_site_summary
 
-_NODE_HEADERS = ("Node", "Host", "State", "Primaries", "Replicas", "Lag (frames)", "Clock (ms)")
+_NODE_HEADERS = (
+    "Node",
+    "Host",
+    "State",
+    "Primaries",
+    "Replicas",
+    "Lag (frames)",
+    "Clock (ms)",
+    "Disk (%)",
+)
 _SECTOR_HEADERS = (
     "Sector",
     "Ready replicas",

@@ -25,13 +25,14 @@ class ApiToken(Record, frozen=True):
 
 
 class AccessList(Record, frozen=True):
-    """The valid credentials. Of two copies, nodes use the one with the higher revision."""
+    """The valid credentials. Of two copies, nodes use the higher decided revision."""
 
     tokens: tuple[ApiToken, ...] = ()
     # By pole ID; 0 if absent. Issuing a new key increments it, which invalidates the previous key.
     key_generations: dict[int, int] = msgspec.field(default_factory=dict)
     revoked_poles: frozenset[int] = frozenset()
     revision: int = 1
+    lineage: tuple[str, ...] = ()  # as in Site
     format_version: Literal[1] = 1
 
 

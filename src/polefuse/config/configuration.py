@@ -3,6 +3,14 @@
 import hmac
 
 from polefuse.config.access import AccessList
+from polefuse.config.revisions import (
+    choose_revision,
+    compute_checksum,
+    descends_from,
+    hash_content,
+    is_decided,
+    seal_revision,
+)
 from polefuse.config.site import Record, Sector, Site, validate_site
 from polefuse.errors import InputError
 
@@ -12,6 +20,25 @@ class Configuration(Record, frozen=True):
 
     site: Site
     access: AccessList
+
+    @property
+    def is_decided(self) -> bool:
+        return is_decided(self.site) and is_decided(self.access)
+
+    def compute_checksum(self) -> str:
+        """Return the checksum of both documents."""
+        return hash_content((compute_checksum(self.site) + compute_checksum(self.access)).encode())
+
+    def descends_from(self, other: "Configuration") -> bool:
+        """Return whether both documents are those of other, or follow them."""
+        return descends_from(self.site, other.site) and descends_from(self.access, other.access)
+
+    def seal_documents(self) -> "Configuration":
+        """Return this configuration, declared as decided."""
+        return Configuration(
+            self.site if is_decided(self.site) else seal_revision(self.site),
+            self.access if is_decided(self.access) else seal_revision(self.access),
+        )
 
 
 def derive_node_token(root_key: bytes) -> str:
@@ -26,17 +53,30 @@ def merge_configurations(current: Configuration, offered: Configuration) -> Conf
             f"created_at = {offered.site.created_at.isoformat()} belongs to another site; "
             f"this one has {current.site.created_at.isoformat()}"
         )
-    if offered.site.revision == current.site.revision and offered.site != current.site:
-        raise InputError(f"site revision {current.site.revision} already has other content")
-    if offered.access.revision == current.access.revision and offered.access != current.access:
-        raise InputError(f"access revision {current.access.revision} already has other content")
-    if offered.site.revision > current.site.revision:
-        validate_site(offered.site)
-        validate_founders(offered.site)
-    return Configuration(
-        max(current.site, offered.site, key=lambda site: site.revision),
-        max(current.access, offered.access, key=lambda access: access.revision),
-    )
+    site = choose_revision(current.site, offered.site)
+    if site is not current.site:
+        validate_site(site)
+    return Configuration(site, choose_revision(current.access, offered.access))
+
+
+def validate_successor(current: Configuration, successor: Configuration) -> None:
+    """Raise InputError unless successor is one valid change after current."""
+    site_step = successor.site.revision - current.site.revision
+    access_step = successor.access.revision - current.access.revision
+    if site_step + access_step != 1 or not (
+        current.is_decided and successor.is_decided and successor.descends_from(current)
+    ):
+        raise InputError(
+            f"expected the successor of site revision {current.site.revision} and access revision "
+            f"{current.access.revision}"
+        )
+    if not site_step:
+        return
+    validate_change(current.site, successor.site)
+    members = {sector.id: set(sector.node_ids) for sector in current.site.sectors}
+    for sector in successor.site.sectors:
+        if len(members.get(sector.id, set()) - set(sector.node_ids)) > 1:
+            raise InputError(f"sector {sector.id}: one revision may replace only one replica")
 
 
 def validate_founders(site: Site) -> None:

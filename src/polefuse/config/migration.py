@@ -4,6 +4,7 @@ from collections.abc import Container
 
 from msgspec.structs import replace
 
+from polefuse.config.revisions import seal_revision
 from polefuse.config.site import Replica, Sector, Site
 
 
@@ -31,8 +32,9 @@ def plan_next_step(current: Site, target: Site, migrating_ids: Container[int] = 
         sectors=sectors,
         removed_node_ids=removed_node_ids,
         revision=current.revision,
+        lineage=current.lineage,
     )
-    return None if step == current else replace(step, revision=current.revision + 1)
+    return None if step == current else seal_revision(step, current)
 
 
 def _plan_sector_step(

@@ -161,7 +161,7 @@ class Sector(Record, frozen=True):
 
 
 class Site(Record, frozen=True):
-    """A whole deployment. Of two copies, nodes use the one with the higher revision."""
+    """A whole deployment. Of two copies, nodes use the higher decided revision."""
 
     name: Name
     created_at: Annotated[datetime, Meta(tz=True)]
@@ -176,6 +176,8 @@ class Site(Record, frozen=True):
     # The removed nodes whose disks are declared lost for good; epochs do not wait for their votes.
     destroyed_node_ids: tuple[int, ...] = ()
     revision: Annotated[int, Meta(ge=1, le=MAX_ID)] = 1
+    # The checksums of the newest revisions, ending with this one; see polefuse.config.revisions.
+    lineage: tuple[str, ...] = ()
     format_version: Literal[1] = 1
 
     @property

@@ -25,7 +25,7 @@ from polefuse.config.files import (
 )
 from polefuse.config.pole_file import build_pole_file, format_pole_file
 from polefuse.config.site import Node, Site, validate_site
-from polefuse.config.site_file import format_site, parse_nodes, parse_site
+from polefuse.config.site_file import SiteHeader, format_site, parse_header, parse_site
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 
@@ -66,9 +66,9 @@ class SiteDirectory:
         """Read and validate site.toml."""
         return read_file(self.site_path, parse_site, _SITE_HINT)
 
-    def load_nodes(self) -> tuple[Node, ...]:
-        """Read only the nodes of site.toml, which suffice to reach the running site."""
-        return read_file(self.site_path, parse_nodes, _SITE_HINT)
+    def load_header(self) -> SiteHeader:
+        """Read only the nodes and the revision of site.toml."""
+        return read_file(self.site_path, parse_header, _SITE_HINT)
 
     def load_access(self) -> AccessList:
         """Read access.json."""

@@ -16,8 +16,9 @@ _HEADER = """\
 # polefuse site file. Change a running site with `polefuse site ...`, which rewrites this file.
 # After editing it by hand, run `polefuse site apply`.
 format_version = {site.format_version}
-# Incremented by every change. Nodes use the highest revision that they have seen.
+# Every change sets these two keys, by which nodes recognize an unedited file. Do not edit them.
 revision = {site.revision}
+lineage = [{lineage}]
 name = {name}
 # Frames before this time do not exist. Never change it.
 created_at = {created_at}
@@ -54,8 +55,11 @@ _SECTORS_COMMENT = """
 """
 
 
-class _NodeList(msgspec.Struct):
+class SiteHeader(msgspec.Struct):
+    """The part of a site file that suffices to reach the running site."""
+
     nodes: Annotated[tuple[Node, ...], msgspec.Meta(min_length=1)]
+    revision: int = 1
 
 
 def _parse_toml(text: str, document_type: type[Document]) -> Document:
@@ -73,10 +77,10 @@ def parse_site(text: str) -> Site:
     return site
 
 
-def parse_nodes(text: str) -> tuple[Node, ...]:
-    """Return the nodes of a site file without parsing the sectors after them, which are slow."""
+def parse_header(text: str) -> SiteHeader:
+    """Return the header of a site file without parsing the sectors after it, which is slow."""
     end_offset = text.find("\n[[sectors]]", text.rfind("[[nodes]]") + 1)
-    return _parse_toml(text if end_offset < 0 else text[:end_offset], _NodeList).nodes
+    return _parse_toml(text if end_offset < 0 else text[:end_offset], SiteHeader)
 
 
 def format_site(site: Site) -> str:
@@ -84,6 +88,7 @@ def format_site(site: Site) -> str:
     header = _HEADER.format(
         site=site,
         name=quote_toml_string(site.name),
+        lineage=", ".join(map(quote_toml_string, site.lineage)),
         created_at=site.created_at.isoformat(),
         bundle=quote_toml_string(site.bundle),
         removed_node_ids=list(site.removed_node_ids),

@@ -1,18 +1,30 @@
 """The file operations that Storage needs, and their implementation on a local directory."""
 
+import errno
 import os
+import shutil
 import weakref
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Protocol
+from typing import Final, Protocol
 
 from polefuse.durability import create_directory, sync_directory, sync_file
+
+_MAX_HEADROOM_BYTES: Final = 256 << 20
+_HEADROOM_SHARE: Final = 0.05
+
+
+def compute_headroom_bytes(capacity_bytes: int) -> int:
+    """Return the free space that history leaves for the vote logs and the configuration."""
+    return min(_MAX_HEADROOM_BYTES, int(_HEADROOM_SHARE * capacity_bytes))
 
 
 class FileSystem(Protocol):
     """A flat directory of files for one sector replica. Failures raise OSError.
 
     Several threads may call it at once, but only one of them writes any given file. A file is
-    written either with append or with overwrite, never with both.
+    written either with append or with overwrite, never with both. A write to a file that another
+    program has deleted, replaced or truncated fails before it counts as durable.
     """
 
     def list_files(self, prefix: str) -> list[str]:
@@ -43,16 +55,23 @@ class FileSystem(Protocol):
         """Remove name if it exists."""
 
 
+@dataclass(slots=True)
+class _OpenFile:
+    descriptor: int
+    inode: int
+    min_size: int  # what the successful writes have left
+
+
 class LocalFileSystem:
     """A FileSystem on directory, which is created if necessary."""
 
     def __init__(self, directory: Path) -> None:
         create_directory(directory)
         self._directory = directory.absolute()
-        self._descriptors: dict[str, int] = {}  # of the files being appended to
-        self._synchronous_descriptors: dict[str, int] = {}  # of the files being overwritten
-        weakref.finalize(self, _close_descriptors, self._descriptors)
-        weakref.finalize(self, _close_descriptors, self._synchronous_descriptors)
+        self._appended_files: dict[str, _OpenFile] = {}
+        self._overwritten_files: dict[str, _OpenFile] = {}
+        weakref.finalize(self, _close_files, self._appended_files)
+        weakref.finalize(self, _close_files, self._overwritten_files)
         self._linked_names: set[str] = set()
 
     def list_files(self, prefix: str) -> list[str]:
@@ -76,31 +95,32 @@ class LocalFileSystem:
             os.close(descriptor)
 
     def append(self, name: str, data: bytes) -> None:
-        descriptor, remaining = self._get_descriptor(name), memoryview(data)
+        total, _, free = shutil.disk_usage(self._directory)
+        if total and free - len(data) < compute_headroom_bytes(total):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        file, remaining = self._open_file(self._appended_files, name, os.O_APPEND), memoryview(data)
         while remaining:
-            remaining = remaining[os.write(descriptor, remaining) :]
+            remaining = remaining[os.write(file.descriptor, remaining) :]
+        file.min_size += len(data)
 
     def overwrite(self, name: str, offset: int, data: bytes) -> None:
-        if (descriptor := self._synchronous_descriptors.get(name)) is None:
-            flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
-            descriptor = os.open(self._get_path(name), flags, 0o600)
-            self._synchronous_descriptors[name] = descriptor
-        byte_count = os.pwrite(descriptor, data, offset)
+        file = self._open_file(self._overwritten_files, name, os.O_DSYNC)
+        byte_count = os.pwrite(file.descriptor, data, offset)
         while byte_count < len(data):
-            byte_count += os.pwrite(descriptor, data[byte_count:], offset + byte_count)
-        if name not in self._linked_names:
-            self._sync_entry(name)
+            byte_count += os.pwrite(file.descriptor, data[byte_count:], offset + byte_count)
+        file.min_size = max(file.min_size, offset + byte_count)
+        self._confirm_entry(name, file)
 
     def sync(self, name: str) -> None:
-        sync_file(self._get_descriptor(name))
-        if name not in self._linked_names:
-            self._sync_entry(name)
+        file = self._open_file(self._appended_files, name, os.O_APPEND)
+        sync_file(file.descriptor)
+        self._confirm_entry(name, file)
 
     def close(self, name: str) -> None:
         self._linked_names.discard(name)
-        for descriptors in (self._descriptors, self._synchronous_descriptors):
-            if (descriptor := descriptors.pop(name, None)) is not None:
-                os.close(descriptor)
+        for files in (self._appended_files, self._overwritten_files):
+            if (file := files.pop(name, None)) is not None:
+                os.close(file.descriptor)
 
     def delete(self, name: str) -> None:
         self.close(name)
@@ -110,17 +130,28 @@ class LocalFileSystem:
         # pathlib interns name, and that regularly rebuilds the 4 MB table of interned strings.
         return f"{self._directory}/{name}"
 
-    def _sync_entry(self, name: str) -> None:
-        sync_directory(self._directory)
-        self._linked_names.add(name)
+    def _confirm_entry(self, name: str, file: _OpenFile) -> None:
+        """Make the directory entry name durable, and raise OSError unless it leads to file."""
+        try:
+            status = os.stat(self._get_path(name))  # noqa: PTH116
+            is_intact = status.st_ino == file.inode and status.st_size >= file.min_size
+        except FileNotFoundError:
+            is_intact = False
+        if not is_intact:
+            self.close(name)
+            raise OSError(errno.ESTALE, f"{name} was deleted, replaced or truncated while open")
+        if name not in self._linked_names:
+            sync_directory(self._directory)
+            self._linked_names.add(name)
 
-    def _get_descriptor(self, name: str) -> int:
-        if name not in self._descriptors:
-            flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT
-            self._descriptors[name] = os.open(self._get_path(name), flags, 0o600)
-        return self._descriptors[name]
+    def _open_file(self, files: dict[str, _OpenFile], name: str, flag: int) -> _OpenFile:
+        if name not in files:
+            descriptor = os.open(self._get_path(name), os.O_WRONLY | os.O_CREAT | flag, 0o600)
+            status = os.fstat(descriptor)
+            files[name] = _OpenFile(descriptor, status.st_ino, status.st_size)
+        return files[name]
 
 
-def _close_descriptors(descriptors: dict[str, int]) -> None:
-    for descriptor in descriptors.values():
-        os.close(descriptor)
+def _close_files(files: dict[str, _OpenFile]) -> None:
+    for file in files.values():
+        os.close(file.descriptor)

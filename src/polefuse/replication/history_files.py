@@ -39,8 +39,6 @@ class HistoryFiles:
     def __init__(self, file_system: FileSystem) -> None:
         self._file_system = file_system
         self._open_segment = _OUTAGE_SEGMENT
-        # After a failed fsync, the page cache can return records that no later fsync will write.
-        self._failed_segments: set[str] = set()
 
     def write_entries(self, entries: list[HistoryEntry], skip_existing: bool = False) -> None:
         """Store entries durably. skip_existing keeps a lost manifest from doubling the files."""
@@ -50,13 +48,7 @@ class HistoryFiles:
             segment = _OUTAGE_SEGMENT if is_outage else _get_segment(entry.start)
             entries_by_segment[segment].append(entry)
         for segment, segment_entries in entries_by_segment.items():
-            if skip_existing and segment not in self._failed_segments:
-                segment_entries = self._list_absent_entries(segment, segment_entries)
-            try:
-                self._append_to_segment(segment, segment_entries)
-            except OSError:
-                self._failed_segments.add(segment)
-                raise
+            self._append_to_segment(segment, segment_entries, skip_existing)
 
     def read_entries(
         self, start: int, stop: int, max_bytes: int = MAX_READ_BYTES
@@ -96,11 +88,15 @@ class HistoryFiles:
             if name < first_retained_segment:
                 self._file_system.delete(name)
 
-    def _list_absent_entries(self, segment: str, entries: list[HistoryEntry]) -> list[HistoryEntry]:
-        stored_entries = set(self._iterate_entries(segment, entries[0].start, entries[-1].stop))
-        return [entry for entry in entries if entry not in stored_entries]
+    def _find_stored_rows(
+        self, segment: str, entries: list[HistoryEntry]
+    ) -> dict[HistoryEntry, _Row]:
+        rows = self._load_rows(segment, entries[0].start, entries[-1].stop)
+        return {entry: row for row in rows for entry in self._read_rows(segment, [row], 0)}
 
-    def _append_to_segment(self, segment: str, entries: list[HistoryEntry]) -> None:
+    def _append_to_segment(
+        self, segment: str, entries: list[HistoryEntry], skip_existing: bool
+    ) -> None:
         if segment != self._open_segment:
             self._file_system.close(f"{self._open_segment}.data")
             self._file_system.close(f"{self._open_segment}.index")
@@ -108,7 +104,13 @@ class HistoryFiles:
         data_name, index_name = f"{segment}.data", f"{segment}.index"
         offset = self._file_system.get_size(data_name)
         records, rows = [], []
+        stored_rows = self._find_stored_rows(segment, entries) if skip_existing else {}
         for entry in entries:
+            if stored_rows and entry in stored_rows:
+                # A row is appended after its record is durable, so the record needs no copy. The
+                # row does: after a failed fsync, also in an earlier process, it is only cached.
+                rows.append(stored_rows[entry])
+                continue
             record = encode_record(_ENTRY_HEADER.pack(entry.start, entry.stop) + entry.outcome)
             records.append(record)
             rows.append((entry.start, entry.stop, offset, len(record)))

@@ -12,6 +12,7 @@ from polefuse.replication.limits import (
     MAX_PENDING_DISK_READS,
     MAX_READ_BYTES,
     READ_TIMEOUT_NS,
+    SEGMENT_FRAMES,
 )
 from polefuse.replication.messages import HistoryReply, HistoryRequest
 from polefuse.replication.storage_requests import ReadHistory, StorageCompletion
@@ -61,9 +62,7 @@ class HistorySources:
         elif entries := self._read_cache(start, stop, max_bytes):
             callback(entries)
         elif self._is_on_disk(start) and len(self._disk_callbacks) < MAX_PENDING_DISK_READS:
-            self._disk_callbacks[read_id] = callback
-            request = ReadHistory(read_id, start, stop, max_bytes, is_deferrable)
-            group.effects.storage_requests.append(request)
+            self._read_disk(ReadHistory(read_id, start, stop, max_bytes, is_deferrable), callback)
         else:
             callback([])
 
@@ -72,8 +71,26 @@ class HistorySources:
         if not self._recovery_read_ids:
             read_id = next(self._read_ids)
             self._recovery_read_ids.add(read_id)
-            self._disk_callbacks[read_id] = callback
-            self._group.effects.storage_requests.append(ReadHistory(read_id, start, stop))
+            self._read_disk(ReadHistory(read_id, start, stop), callback)
+
+    def verify_segments(self, entries: list[HistoryEntry]) -> None:
+        """Read the first stored frame in each segment of entries, whose write has failed.
+
+        If the cause was a deleted file, its frames are then repaired without waiting for a scrub.
+        """
+        learner = self._learner
+        for segment in sorted({entry.start // SEGMENT_FRAMES for entry in entries}):
+            first_frame = max(segment * SEGMENT_FRAMES, learner.expiry_frame)
+            for start, stop in learner.stored.list_ranges():
+                frame = max(start, first_frame)
+                if frame < min(stop, (segment + 1) * SEGMENT_FRAMES):
+                    self._read_disk(
+                        ReadHistory(next(self._read_ids), frame, frame + 1), lambda _: None
+                    )
+
+    def _read_disk(self, request: ReadHistory, callback: EntriesCallback) -> None:
+        self._disk_callbacks[request.read_id] = callback
+        self._group.effects.storage_requests.append(request)
 
     def complete_read(self, request: ReadHistory, completion: StorageCompletion) -> None:
         """Pass on what the disk returned. A stored frame that it lacks is corrupt."""

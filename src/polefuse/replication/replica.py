@@ -123,6 +123,8 @@ class Replica:
                 self._run_periodic_work()
         elif isinstance(request, WriteHistory):
             self._learner.complete_write(request, completion.error)
+            if completion.error is not None:
+                self._sources.verify_segments(request.entries)
             self._acceptor.prune_votes()
             if request.is_copy:
                 self._copier.schedule_request()

@@ -11,7 +11,7 @@ import aiohttp
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.site import Node
 from polefuse.server.api.node_endpoints import format_configuration_tag
-from polefuse.server.control import SupervisorChannel
+from polefuse.server.control import RequestKind, SupervisorChannel
 from polefuse.server.logs import log_warning
 from polefuse.server.node_context import NodeContext
 from polefuse.server.worker_configuration import WorkerConfiguration
@@ -65,7 +65,9 @@ class ConfigurationSynchronizer:
         except (aiohttp.ClientError, OSError):
             return False
         if response.status != HTTPStatus.OK:
-            return response.status == HTTPStatus.NOT_MODIFIED
-        if error := (await self._supervisor.submit_configuration(content)).error:
+            is_decided = bool(self._get_configuration().checksum)
+            return response.status == HTTPStatus.NOT_MODIFIED and is_decided
+        reply = await self._supervisor.submit_request(RequestKind.CONFIGURATION, content)
+        if error := reply.error:
             log_warning("configuration_refused", peer=node.id, error=error)
         return not error

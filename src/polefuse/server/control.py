@@ -6,6 +6,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from enum import Enum
 from http import HTTPStatus
 from multiprocessing.connection import Connection
 from typing import NamedTuple
@@ -13,11 +14,19 @@ from typing import NamedTuple
 from polefuse.server.worker_configuration import WorkerConfiguration
 
 
+class RequestKind(Enum):
+    """What the JSON body of a request to the supervisor holds."""
+
+    CONFIGURATION = "configuration"  # decided; the supervisor saves and distributes it
+    PROPOSAL = "proposal"
+
+
 class ChangeReply(NamedTuple):
-    """The supervisor's answer to a submitted configuration."""
+    """The supervisor's answer to a request."""
 
     status: HTTPStatus
     error: str = ""
+    body: bytes = b""
 
 
 class SupervisorChannel:
@@ -33,11 +42,12 @@ class SupervisorChannel:
         self._sender = ThreadPoolExecutor(1, "control-send")
         threading.Thread(target=self._receive_messages, name="control", daemon=True).start()
 
-    async def submit_configuration(self, configuration_json: bytes) -> ChangeReply:
-        """Ask the supervisor to validate, save and distribute a configuration."""
+    async def submit_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
+        """Pass body to the supervisor unparsed, since it can be as large as the site."""
         reply = self._loop.create_future()
         self._replies.append(reply)
-        self._sender.submit(self._connection.send_bytes, configuration_json)
+        self._sender.submit(self._connection.send, kind)
+        self._sender.submit(self._connection.send_bytes, body)
         result: ChangeReply = await asyncio.shield(reply)
         return result
 

@@ -71,6 +71,7 @@ class SectorDriver:
         self._busy_ns = 0
         self._latency_counts = [0] * (len(LATENCY_BOUNDS_S) + 1)
         self._latency_sum_s = 0.0
+        self._outcome_bytes = 0
         identity = Owner(context.node.id, secrets.randbits(63))
         self._settings = build_sector_settings(site, sector)
         self._revision = site.revision
@@ -136,6 +137,7 @@ class SectorDriver:
             busy_seconds=self._busy_ns / SECOND_NS,
             latency_counts=list(self._latency_counts),
             latency_sum_seconds=self._latency_sum_s,
+            outcome_bytes=self._outcome_bytes,
         )
         status = self._replica.get_status(self._read_clocks())
         return HostedSectorStatus(self._sector.id, self._links.local.worker, status, serving)
@@ -208,3 +210,4 @@ class SectorDriver:
         latency_s = (time.monotonic_ns() + self._replica.clock_offset_ns - capture_ns) / SECOND_NS
         self._latency_counts[bisect.bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
         self._latency_sum_s += latency_s
+        self._outcome_bytes += len(decision.outcome)

@@ -25,6 +25,7 @@ class ServingStatus(msgspec.Struct, frozen=True):
     busy_seconds: float  # of the worker's event loop
     latency_counts: list[int]
     latency_sum_seconds: float
+    outcome_bytes: int  # the stored size of the frames in latency_counts
 
 
 class HostedSectorStatus(msgspec.Struct, frozen=True):
@@ -58,6 +59,17 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     peer_dropped_message_count: int
 
 
+class DiskUsage(msgspec.Struct, frozen=True):
+    """The file system of the data directory. free_bytes is what history may still take."""
+
+    capacity_bytes: int
+    free_bytes: int
+
+    @property
+    def used_percent(self) -> int:
+        return round(100 * (1 - self.free_bytes / max(1, self.capacity_bytes)))
+
+
 class NodeStatus(msgspec.Struct, frozen=True):
     """A whole node. The answering worker's part is current; the others are up to 1 s old.
 
@@ -69,6 +81,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     is_ready: bool
     site_revision: int
     access_revision: int
+    configuration_checksum: str  # empty while the node has only an edited site file
+    disk: DiskUsage
     model_hash: str
     uptime_seconds: float
     cpu_seconds: float

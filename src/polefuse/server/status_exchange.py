@@ -1,13 +1,23 @@
 """Assembly of a node's status from the reports of its processes."""
 
+import contextlib
 import resource
+import shutil
 import time
+from pathlib import Path
 from typing import Final
 
 import msgspec
 
 from polefuse.config.site import Node
-from polefuse.server.status import HostedSectorStatus, NodeStatus, ProcessUsage, WorkerStatus
+from polefuse.replication.file_system import compute_headroom_bytes
+from polefuse.server.status import (
+    DiskUsage,
+    HostedSectorStatus,
+    NodeStatus,
+    ProcessUsage,
+    WorkerStatus,
+)
 from polefuse.server.status_board import StatusBoard
 
 _MAXRSS_UNIT_BYTES: Final = 1024
@@ -18,6 +28,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
 
     site_revision: int
     access_revision: int
+    configuration_checksum: str
     worker: WorkerStatus
     sectors: list[HostedSectorStatus]
 
@@ -25,6 +36,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
 class _SupervisorReport(msgspec.Struct, frozen=True):
     usage: ProcessUsage
     worker_restart_count: int
+    disk: DiskUsage
 
 
 _decode_worker_report = msgspec.msgpack.Decoder(WorkerReport).decode
@@ -42,7 +54,9 @@ def measure_usage() -> ProcessUsage:
 class StatusExchange:
     """One slot per worker of node, and a last one for the supervisor, which creates it."""
 
-    def __init__(self, node: Node, model_hash: str) -> None:
+    def __init__(self, node: Node, model_hash: str, data_directory: Path) -> None:
+        self._data_directory = data_directory
+        self._disk = DiskUsage(0, 0)
         self._node = node
         self._model_hash = model_hash
         self._start_s = time.monotonic()
@@ -55,7 +69,10 @@ class StatusExchange:
 
     def publish_supervisor_usage(self) -> None:
         """Update the supervisor's report."""
-        report = _SupervisorReport(measure_usage(), self._worker_restart_count)
+        with contextlib.suppress(OSError):
+            total, _, free = shutil.disk_usage(self._data_directory)
+            self._disk = DiskUsage(total, max(0, free - compute_headroom_bytes(total)))
+        report = _SupervisorReport(measure_usage(), self._worker_restart_count, self._disk)
         self._board.write_slot(self._node.workers, msgspec.msgpack.encode(report))
 
     def record_worker_exit(self, index: int) -> None:
@@ -83,12 +100,15 @@ class StatusExchange:
         supervisor = _decode_supervisor_report(self._board.read_slot(self._node.workers))
         workers = [report.worker for report in reports]
         usages = [supervisor.usage, *(worker.usage for worker in workers)]
+        oldest = min(reports, key=lambda report: report.site_revision + report.access_revision)
         return NodeStatus(
             node=self._node.id,
             name=self._node.name,
             is_ready=sum(worker.is_ready for worker in workers) == self._node.workers,
-            site_revision=min(report.site_revision for report in reports),
-            access_revision=min(report.access_revision for report in reports),
+            site_revision=oldest.site_revision,
+            access_revision=oldest.access_revision,
+            configuration_checksum=oldest.configuration_checksum,
+            disk=supervisor.disk,
             model_hash=self._model_hash,
             uptime_seconds=time.monotonic() - self._start_s,
             cpu_seconds=sum(usage.cpu_seconds for usage in usages),

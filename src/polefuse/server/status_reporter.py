@@ -51,7 +51,8 @@ class StatusReporter:
                 )
             statuses[sector_id] = status
         self._statuses, sectors = statuses, list(statuses.values())
-        self._is_ready = all(
+        checksum = self.configuration.checksum
+        self._is_ready = bool(checksum) and all(
             item.id in statuses and statuses[item.id].replication.is_ready for item in site.sectors
         )
         worker = WorkerStatus(
@@ -62,7 +63,9 @@ class StatusReporter:
             peer_sent_bytes=self._links.sent_bytes,
             peer_dropped_message_count=self._links.dropped_message_count,
         )
-        self._exchange.publish_report(WorkerReport(site.revision, access.revision, worker, sectors))
+        self._exchange.publish_report(
+            WorkerReport(site.revision, access.revision, checksum, worker, sectors)
+        )
 
     def read_node_status(self) -> NodeStatus:
         """Return this worker's current status with the other workers' last reports."""

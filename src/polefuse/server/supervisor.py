@@ -21,10 +21,12 @@ from typing import Final
 import msgspec
 
 from polefuse.codec.bundle import load_bundle
-from polefuse.config.configuration import Configuration, merge_configurations
+from polefuse.config.configuration import Configuration, validate_founders
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.votes import Proposal
 from polefuse.errors import InputError
-from polefuse.server.control import ChangeReply
+from polefuse.server.configuration_store import ConfigurationStore
+from polefuse.server.control import ChangeReply, RequestKind
 from polefuse.server.cores import pin_process, select_cores
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.environment import NodeEnvironment
@@ -56,11 +58,11 @@ class _Supervisor:
     """Runs without threads, because it forks the workers from its own warmed-up memory."""
 
     def __init__(
-        self, context: NodeContext, configuration: Configuration, listeners: list[WorkerListeners]
+        self, context: NodeContext, store: ConfigurationStore, listeners: list[WorkerListeners]
     ) -> None:
         self._context = context
-        self._configuration = configuration
-        self._worker_configurations = build_worker_configurations(configuration, context.node)
+        self._store = store
+        self._worker_configurations = build_worker_configurations(store.configuration, context.node)
         self._listeners = listeners
         self._workers: dict[int, _WorkerProcess] = {}
         self._next_start_s = [-math.inf] * context.node.workers
@@ -72,6 +74,7 @@ class _Supervisor:
                 for index, start_s in enumerate(self._next_start_s):
                     if index not in self._workers and time.monotonic() >= start_s:
                         self._start_worker(index)
+                self._store.maintain_reserve()
                 self._context.status.publish_supervisor_usage()
                 self._handle_events()
         finally:
@@ -113,7 +116,8 @@ class _Supervisor:
             if worker.connection not in readable:
                 continue
             try:
-                worker.connection.send(self._change_configuration(worker.connection.recv_bytes()))
+                kind, body = worker.connection.recv(), worker.connection.recv_bytes()
+                worker.connection.send(self._handle_request(kind, body))
             except (EOFError, OSError):
                 self._remove_worker(index)
 
@@ -124,30 +128,31 @@ class _Supervisor:
         self._context.status.record_worker_exit(index)
         log_error("worker_exited", worker=index, exit_code=worker.process.exitcode)
 
-    def _change_configuration(self, configuration_json: bytes) -> ChangeReply:
+    def _handle_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
         try:
-            offered = msgspec.json.decode(configuration_json, type=Configuration)
-            merged = merge_configurations(self._configuration, offered)
-            if merged == self._configuration:
-                return ChangeReply(HTTPStatus.OK)
-            self._context.data_directory.save_configuration(merged)
+            if kind is RequestKind.PROPOSAL:
+                vote = self._store.record_vote(msgspec.json.decode(body, type=Proposal))
+                return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
+            if self._store.adopt_configuration(msgspec.json.decode(body, type=Configuration)):
+                self._distribute_configuration(self._store.configuration)
         except (msgspec.DecodeError, UnicodeError) as error:
             return ChangeReply(HTTPStatus.BAD_REQUEST, str(error))
         except InputError as error:
             return ChangeReply(HTTPStatus.CONFLICT, str(error))
         except OSError as error:
-            return ChangeReply(HTTPStatus.INSUFFICIENT_STORAGE, f"configuration not saved: {error}")
-        self._configuration = merged
-        self._worker_configurations = build_worker_configurations(merged, self._context.node)
+            return ChangeReply(HTTPStatus.INSUFFICIENT_STORAGE, f"{kind.value} not saved: {error}")
+        return ChangeReply(HTTPStatus.OK)
+
+    def _distribute_configuration(self, configuration: Configuration) -> None:
+        self._worker_configurations = build_worker_configurations(configuration, self._context.node)
         for index, worker in self._workers.items():
             with contextlib.suppress(OSError):
                 worker.connection.send(self._worker_configurations[index])
         log_info(
             "configuration_changed",
-            site_revision=merged.site.revision,
-            access_revision=merged.access.revision,
+            site_revision=configuration.site.revision,
+            access_revision=configuration.access.revision,
         )
-        return ChangeReply(HTTPStatus.OK)
 
 
 def run_node(
@@ -180,15 +185,18 @@ def run_node(
         root_key=directory.load_root_key(local_node),
         bundle=bundle,
         environment=environment or NodeEnvironment(),
-        status=StatusExchange(local_node, bundle.hash),
+        status=StatusExchange(local_node, bundle.hash, data_directory),
     )
     context.data_directory.acquire_lock()
-    configuration = context.data_directory.restore_configuration(installed)
+    store = ConfigurationStore(data_directory, local_node.id, installed)
+    configuration = store.configuration
+    if configuration.is_decided:
+        validate_founders(configuration.site)
     listeners = bind_listeners(context.listen_host, local_node)
     _check_pole_ports(context, configuration)
     log_info("node_starting", site_revision=configuration.site.revision, model=context.bundle.hash)
     compile_kernels(context.bundle, configuration.site.policy)
-    supervisor = _Supervisor(context, configuration, listeners)
+    supervisor = _Supervisor(context, store, listeners)
     # Keeps the collector from visiting, and thereby copying, the pages shared with the workers.
     gc.freeze()
     log_info("node_started", url=local_node.get_api_url(), workers=local_node.workers)

@@ -19,6 +19,7 @@ class WorkerConfiguration(NamedTuple):
 
     site: Site
     access: AccessList
+    checksum: str  # empty while the node has only an edited site file, and runs no sector
     configuration_json: bytes
     topology_json: bytes
     routes: dict[int, SectorRoute]  # by intersection ID, for the whole site
@@ -35,14 +36,19 @@ def build_worker_configurations(
         route = SectorRoute(sector.id, sector.phase_ms, sector.replicas)
         routes.update((intersection.id, route) for intersection in sector.intersections)
     documents = msgspec.json.encode(configuration), msgspec.json.encode(topology)
+    checksum = configuration.compute_checksum() if configuration.is_decided else ""
 
     def select_sectors(worker: Replica) -> Site:
         sectors = (item for item in site.sectors if worker in item.replicas + item.retiring)
-        return replace(site, sectors=tuple(sectors))
+        return replace(site, sectors=tuple(sectors) if checksum else ())
 
     return [
         WorkerConfiguration(
-            select_sectors(Replica(node.id, worker)), configuration.access, *documents, routes
+            select_sectors(Replica(node.id, worker)),
+            configuration.access,
+            checksum,
+            *documents,
+            routes,
         )
         for worker in range(node.workers)
     ]

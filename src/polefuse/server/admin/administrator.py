@@ -1,20 +1,26 @@
 """Application of configuration changes to a running site, one safe step at a time."""
 
+import contextlib
 import functools
 import statistics
 import time
+from collections import Counter
 from collections.abc import Callable, Hashable, Iterator
+from datetime import UTC, datetime
 from typing import Final
 
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
-from polefuse.config.configuration import Configuration, validate_change
+from polefuse.config.configuration import Configuration, merge_configurations, validate_change
 from polefuse.config.migration import plan_next_step
+from polefuse.config.revisions import choose_revision, compute_checksum, seal_revision
 from polefuse.config.site import Node, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+from polefuse.server.admin.disk_forecast import describe_deletion
+from polefuse.server.admin.proposer import ConfigurationProposer
 from polefuse.server.status import HostedSectorStatus, NodeStatus
 
 _POLL_INTERVAL_S: Final = 0.25
@@ -53,16 +59,40 @@ class Administrator:
         self.directory = directory
         self._report = report
         self._client = ClusterClient(directory, "admin")
-        view = _ClusterView(self._client.fetch_statuses(directory.load_nodes()))
+        view = _ClusterView(self._client.fetch_statuses(directory.load_header().nodes))
         if not view.statuses:
             raise ClusterError(f"no node answered: {next(iter(view.failures.values())).message}")
+        running = self._fetch_newest_configuration(view)
+        self.site, self.access = running.site, running.access
+        # A key stays revoked even if all nodes were started from earlier copies of their disks.
+        with contextlib.suppress(InputError):
+            self.access = choose_revision(running.access, directory.load_access())
+
+    def _fetch_newest_configuration(self, view: _ClusterView) -> Configuration:
+        checksums = {node: status.configuration_checksum for node, status in view.statuses.items()}
+        counts = Counter(checksums.values())
+        nodes = sorted(filter(checksums.get, checksums), key=lambda node: -counts[checksums[node]])
+        if not nodes:
+            return self._seal_installed_configuration(view)
         # The site and the access list have separate revisions, so each may be newest elsewhere.
         fetch_configuration = functools.cache(self._client.fetch_configuration)
-        site_node = max(view.statuses, key=lambda node: view.statuses[node].site_revision)
-        access_node = max(view.statuses, key=lambda node: view.statuses[node].access_revision)
-        self.site = fetch_configuration(site_node).site
-        access_lists = (fetch_configuration(access_node).access, directory.load_access())
-        self.access = max(access_lists, key=lambda item: item.revision)
+        site_node = max(nodes, key=lambda node: view.statuses[node].site_revision)
+        access_node = max(nodes, key=lambda node: view.statuses[node].access_revision)
+        return Configuration(
+            fetch_configuration(site_node).site, fetch_configuration(access_node).access
+        )
+
+    def _seal_installed_configuration(self, view: _ClusterView) -> Configuration:
+        """Start a site whose nodes all have empty disks and a site file without a checksum."""
+        if view.failures:
+            raise ClusterError(
+                "the nodes that answered have only an edited site file; start node "
+                f"{next(iter(view.failures)).name}, which may hold the configuration in use"
+            )
+        nodes = list(view.statuses)
+        configuration = self._client.fetch_configuration(nodes[0]).seal_documents()
+        self._client.push_configuration(nodes, configuration)
+        return configuration
 
     @functools.cached_property
     def local_site(self) -> Site:
@@ -74,7 +104,10 @@ class Administrator:
 
     def require_no_local_edits(self) -> None:
         """Raise InputError if rewriting the site file would discard an edit."""
-        if self.local_site.revision >= self.site.revision and self.local_site != self.site:
+        local, running = self.local_site, self.site
+        if local.revision >= running.revision and compute_checksum(local) != compute_checksum(
+            running
+        ):
             raise InputError(
                 f"{self.directory.site_path} has edits that are not in use; run `polefuse site "
                 "apply` to use them, or `polefuse site pull` to discard them"
@@ -105,8 +138,8 @@ class Administrator:
 
     def change_access(self, access: AccessList) -> None:
         """Make access the next revision of the access list."""
-        access = replace(access, revision=self.access.revision + 1)
-        self._push_configuration(Configuration(self.site, access), self._fetch_view(self.site))
+        access = seal_revision(access, self.access)
+        self._commit_configuration(Configuration(self.site, access), self._fetch_view(self.site))
         self._save_credentials(self.site)
 
     def change_site(self, target: Site) -> None:
@@ -114,9 +147,32 @@ class Administrator:
         validate_change(self.site, target)
         # After an interrupted command, the local files are older than the running site.
         initial = min(self.site, self.local_site, key=lambda site: site.revision)
+        initial_revision = self.site.revision
+        try:
+            self._apply_steps(target)
+        except ClusterError as error:
+            if self.site.revision == initial_revision:
+                raise
+            raise ClusterError(
+                f"revision {self.site.revision} is decided and takes effect by itself, but the "
+                f"command stopped after it: {error}"
+            ) from None
+        self._save_directory(initial)
+
+    def describe_deletion(self, target: Site) -> str | None:
+        """Return which saved results a change to target deletes at once, if any."""
+        statuses = self._fetch_view(self.site).statuses.values()
+        return describe_deletion(self.site, target, statuses, datetime.now(UTC))
+
+    def _apply_steps(self, target: Site) -> None:
         target_replicas = {sector.id: sector.replicas for sector in target.sectors}
         while True:
             view = self._fetch_view(self.site)
+            # Keys may be changed during a move, which can take hours.
+            if any(item.access_revision > self.access.revision for item in view.statuses.values()):
+                self.access = choose_revision(
+                    self.access, self._fetch_newest_configuration(view).access
+                )
             migrating = [
                 sector
                 for sector in self.site.sectors
@@ -134,25 +190,35 @@ class Administrator:
                 self._wait_for_sectors(awaited)
             else:
                 break
-        self._save_directory(initial)
 
     def _apply_step(self, step: Site) -> None:
         previous = {sector.id: sector for sector in self.site.sectors}
         changed = [sector for sector in step.sectors if sector != previous.get(sector.id)]
         if step.retention_days != self.site.retention_days:
             changed = list(step.sectors)  # Each sector decides it as a new epoch.
-        view = self._fetch_view(step)
+        # A node that step removes still votes on it.
+        nodes = {node.id: node for node in self.site.nodes + step.nodes}
+        view = _ClusterView(self._client.fetch_statuses(list(nodes.values())))
         for sector in changed:
             _check_move(step, previous.get(sector.id), sector, view)
-        self._push_configuration(Configuration(step, self.access), view)
+        self._commit_configuration(Configuration(step, self.access), view)
         self._report(f"Revision {step.revision}: {len(changed)} sector(s) change")
         complete = [sector for sector in changed if view.reaches_replicas(sector)]
         if deferred_count := len(changed) - len(complete):
             self._report(
                 f"{deferred_count} sector(s) will change once all their nodes are up; "
-                "only a lower budget applies at once"
+                "only a lower budget or retention period applies at once"
             )
         self._wait_for_sectors(complete)
+
+    def push_directory(self) -> None:
+        """Send the directory's decided revisions to nodes that were started from old copies."""
+        local = Configuration(self.local_site, self.directory.load_access())
+        newest = merge_configurations(Configuration(self.site, self.access), local)
+        nodes = list(self._fetch_view(newest.site).statuses)
+        for node, failure in self._client.push_configuration(nodes, newest).items():
+            raise ClusterError(f"node {node.name} refused the site directory: {failure.message}")
+        self.site, self.access = newest.site, newest.access
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
@@ -179,21 +245,25 @@ class Administrator:
             self.directory.write_pole_files(self.site, self.access, [pole for pole, _ in changed])
         self.directory.save_access(self.access)
 
-    def _push_configuration(self, configuration: Configuration, view: _ClusterView) -> None:
-        failures = self._client.push_configuration(list(view.statuses), configuration)
-        for node, failure in failures.items():
-            if failure.is_conflict:
-                raise ClusterError(
-                    f"node {node.name} has another administrator's change ({failure.message}); "
-                    "run `polefuse site pull`, and repeat whichever change is missing"
-                )
+    def _commit_configuration(self, proposed: Configuration, view: _ClusterView) -> None:
+        base = Configuration(self.site, self.access)
+        proposer = ConfigurationProposer(self._client, base, view.reachable_ids)
+        decided = proposer.decide_successor(proposed)
+        failures = self._client.push_configuration(list(view.statuses), decided)
+        if not decided.descends_from(proposed):
+            raise ClusterError(
+                "another administrator's change, or that of an interrupted command, came first; "
+                "this one was not applied, so run `polefuse site pull` and repeat it"
+            )
         if len(failures) == len(view.statuses):
-            failure = next(iter((failures or view.failures).values()))
-            raise ClusterError(f"no node accepted the change: {failure.message}")
+            raise ClusterError(
+                f"no node saved the decided change ({next(iter(failures.values())).message}); "
+                "it takes effect with the next command, so repeat this one"
+            )
         for node, failure in (view.failures | failures).items():
             if node in self.site.nodes:
                 self._report(f"Node {node.name} will fetch the change later ({failure.message})")
-        self.site, self.access = configuration.site, configuration.access
+        self.site, self.access = proposed.site, proposed.access
 
     def _wait_for_sectors(self, sectors: list[Sector]) -> None:
         previous_pending: list[str] = []

@@ -4,7 +4,6 @@ import urllib.error
 import urllib.request
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from http import HTTPStatus
 from http.client import HTTPException
 from typing import Final, NamedTuple, TypeVar
 
@@ -16,6 +15,7 @@ from polefuse.config.files import load_client_tls
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import Topology
+from polefuse.config.votes import Proposal, Vote
 from polefuse.server.status import NodeStatus
 
 Body = TypeVar("Body")
@@ -33,7 +33,6 @@ class Failure(NamedTuple):
     """Why a node gave no result."""
 
     message: str
-    is_conflict: bool = False  # it holds other content under the offered revision
 
 
 class ClusterClient:
@@ -68,10 +67,17 @@ class ClusterClient:
     def push_configuration(
         self, nodes: Sequence[Node], configuration: Configuration
     ) -> dict[Node, Failure]:
-        """Offer configuration to nodes, and return those that did not save it."""
+        """Send the decided configuration to nodes, and return those that did not save it."""
         content = msgspec.json.encode(configuration)
         bodies = self._request_all(nodes, _CONFIGURATION_PATH, dict, _DOCUMENT_TIMEOUT_S, content)
         return {node: body for node, body in bodies.items() if isinstance(body, Failure)}
+
+    def request_votes(
+        self, nodes: Sequence[Node], proposal: Proposal
+    ) -> dict[Node, Vote | Failure]:
+        """Return the answer of each of nodes to proposal."""
+        content = msgspec.json.encode(proposal)
+        return self._request_all(nodes, "/v1/admin/proposal", Vote, _DOCUMENT_TIMEOUT_S, content)
 
     def _request_all(
         self,
@@ -105,7 +111,7 @@ class ClusterClient:
                     return msgspec.json.decode(response.read(), type=body_type)
             except urllib.error.HTTPError as error:
                 text = " ".join(error.read(500).decode(errors="replace").split())
-                return Failure(f"HTTP {error.code} {text}", error.code == HTTPStatus.CONFLICT)
+                return Failure(f"HTTP {error.code} {text}")
         except (OSError, HTTPException) as error:
             return Failure(f"{url}: {getattr(error, 'reason', error)}")
         except (msgspec.DecodeError, UnicodeError) as error:

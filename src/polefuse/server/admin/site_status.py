@@ -1,6 +1,6 @@
 """The health of a whole site, combined from its nodes' statuses."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from urllib.parse import urlsplit
 
@@ -11,6 +11,7 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import NodeTopology, SectorTopology, Topology, build_topology
 from polefuse.constants import MILLISECOND_NS, REPLICA_COUNT
 from polefuse.server.admin.cluster_client import ClusterClient, Failure
+from polefuse.server.admin.disk_forecast import describe_disk_problem
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import MAX_CLOCK_OFFSET_MS, NodeStatus
 
@@ -25,6 +26,7 @@ class NodeSummary(msgspec.Struct):
     replica_count: int | None = None
     lag_frames: int | None = None
     clock_offset_ms: float | None = None
+    disk_use_percent: int | None = None
 
 
 class SectorSummary(msgspec.Struct):
@@ -44,7 +46,9 @@ class SiteSummary(msgspec.Struct):
     problems: list[str]
 
 
-def _add_node(summary: SiteSummary, node: Node, status: NodeStatus | Failure) -> None:
+def _add_node(
+    summary: SiteSummary, node: Node, status: NodeStatus | Failure, retention_days: float
+) -> None:
     if isinstance(status, Failure):
         summary.nodes.append(NodeSummary(node.name, node.host, "unreachable"))
         summary.problems.append(f"node {node.name} is unreachable: {status.message}")
@@ -61,13 +65,18 @@ def _add_node(summary: SiteSummary, node: Node, status: NodeStatus | Failure) ->
             replica_count=len(replicas),
             lag_frames=max((replica.missing_frame_count for replica in replicas), default=0),
             clock_offset_ms=offset_ms,
+            disk_use_percent=status.disk.used_percent,
         )
     )
     reasons = {replica.disk_error or replica.unready_reason or "" for replica in replicas} - {""}
+    if not status.configuration_checksum:
+        reasons.add("its site file was edited by hand, so it waits for the configuration in use")
     if not (status.is_ready or reasons):
         reasons.add("a worker is starting")
     if abs(offset_ms) > MAX_CLOCK_OFFSET_MS:
         reasons.add(f"the clock is off by {offset_ms:+g} ms")
+    if disk_problem := describe_disk_problem(status, retention_days):
+        reasons.add(disk_problem)
     summary.problems += [f"node {node.name}: {reason}" for reason in sorted(reasons)]
 
 
@@ -79,6 +88,24 @@ def check_clock_spread(summary: SiteSummary) -> None:
         summary.problems.append(
             f"the clocks of {slow_name} and {fast_name} are {highest_ms - lowest_ms:g} ms apart"
         )
+
+
+def _describe_configuration_problems(
+    statuses: Mapping[Node, NodeStatus | Failure],
+) -> Iterator[str]:
+    versions = {
+        node.name: (status.site_revision, status.access_revision, status.configuration_checksum)
+        for node, status in statuses.items()
+        if isinstance(status, NodeStatus) and status.configuration_checksum
+    }
+    counts = Counter(versions.values())
+    expected = max(counts, key=lambda version: (version[:2], counts[version]), default=(0, 0, ""))
+    for name, version in versions.items():
+        if version != expected:
+            yield (
+                f"node {name} uses another configuration: site revision {version[0]} and access "
+                f"revision {version[1]} with checksum {version[2]}, not {expected[2]}"
+            )
 
 
 def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> Iterator[str]:
@@ -129,7 +156,7 @@ def _fetch_newest_topology(
     revisions = {
         node: status.site_revision
         for node, status in statuses.items()
-        if isinstance(status, NodeStatus)
+        if isinstance(status, NodeStatus) and status.configuration_checksum
     }
     answers = map(client.fetch_topology, sorted(revisions, key=lambda node: -revisions[node]))
     return next((answer for answer in answers if isinstance(answer, Topology)), None)
@@ -140,24 +167,40 @@ def fetch_site_summary(directory: SiteDirectory) -> SiteSummary:
 
     The rows are those of the running site, because the site file in directory may be an old copy.
     """
-    known_nodes, client = directory.load_nodes(), ClusterClient(directory, "subscriber")
-    statuses = client.fetch_statuses(known_nodes)
+    header, client = directory.load_header(), ClusterClient(directory, "subscriber")
+    statuses = client.fetch_statuses(header.nodes)
     topology = _fetch_newest_topology(client, statuses) or build_topology(directory.load_site())
     nodes = [_build_node(node) for node in topology.nodes]
     statuses |= client.fetch_statuses([node for node in nodes if node not in statuses])
-    return _summarize_site(topology.sectors, {node: statuses[node] for node in nodes})
+    summary = _summarize_site(topology, {node: statuses[node] for node in nodes})
+    # A subscriber's copy of the directory has no access list.
+    access_revision = directory.load_access().revision if directory.access_path.exists() else 1
+    running = [status for status in statuses.values() if isinstance(status, NodeStatus)]
+    for name, local_revision, revisions in (
+        ("site.toml", header.revision, [status.site_revision for status in running]),
+        ("access.json", access_revision, [status.access_revision for status in running]),
+    ):
+        if revisions and max(revisions) < local_revision:
+            summary.problems.insert(
+                0,
+                f"the nodes are behind the site directory: they use revision {max(revisions)} of "
+                f"{name}, not {local_revision}; if they were started from earlier copies of their "
+                "disks, run `polefuse site restore`",
+            )
+    return summary
 
 
 def _summarize_site(
-    sectors: Sequence[SectorTopology], statuses: Mapping[Node, NodeStatus | Failure]
+    topology: Topology, statuses: Mapping[Node, NodeStatus | Failure]
 ) -> SiteSummary:
     summary = SiteSummary([], [], [])
     replicas_by_sector = defaultdict(list)
     for node, status in statuses.items():
-        _add_node(summary, node, status)
+        _add_node(summary, node, status, topology.retention_days)
         for hosted in [] if isinstance(status, Failure) else status.sectors:
             replicas_by_sector[hosted.id].append((node, hosted.state))
     check_clock_spread(summary)
-    for sector in sectors:
+    summary.problems += _describe_configuration_problems(statuses)
+    for sector in topology.sectors:
         _add_sector(summary, sector, replicas_by_sector[sector.id])
     return summary

@@ -35,6 +35,9 @@ async def _handle_errors(request: web.Request, handler: Handler) -> web.StreamRe
         if "Allow" in error.headers:
             response.headers["Allow"] = error.headers["Allow"]
         return response
+    except web.RequestPayloadError:
+        message = "the request body does not match its Content-Encoding or Content-Length"
+        return ApiError(HTTPStatus.BAD_REQUEST, message).build_response()
     except ConnectionError:
         # The client disconnected during a streamed response, so this one is never sent.
         return web.Response(status=HTTPStatus.REQUEST_TIMEOUT)
@@ -79,6 +82,7 @@ def build_application(
         "GET", authorizer.require_role({"admin", PEER_ROLE}, node.get_configuration)
     )
     configuration.add_route("PUT", authorizer.require_role({"admin"}, node.put_configuration))
+    router.add_put("/v1/admin/proposal", authorizer.require_role({"admin"}, node.put_proposal))
     router.add_get("/healthz", node.get_health)
     router.add_get("/readyz", node.get_readiness)
     router.add_route("GET", "/openapi.json", node.get_openapi)

@@ -25,6 +25,13 @@ _NODE_METRICS: Final[list[tuple[str, str, Callable[[NodeStatus], float]]]] = [
     ("node_uptime_seconds", "Time since the node started.", lambda node: node.uptime_seconds),
     ("site_revision", "Revision of the site file in use.", lambda node: node.site_revision),
     ("access_revision", "Revision of the access list in use.", lambda node: node.access_revision),
+    (
+        "configuration_checksum",
+        "Equal on all nodes that use the same site file and access list.",
+        lambda node: int(node.configuration_checksum or "0", 16),
+    ),
+    ("disk_capacity_bytes", "Size of the data disk.", lambda node: node.disk.capacity_bytes),
+    ("disk_free_bytes", "Space that history may still take.", lambda node: node.disk.free_bytes),
     ("worker_restarts_total", "Workers that exited.", lambda node: node.worker_restart_count),
 ]
 _WORKER_METRICS: Final[list[tuple[str, str, Callable[[WorkerStatus], float]]]] = [

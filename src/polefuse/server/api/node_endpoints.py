@@ -10,7 +10,7 @@ from polefuse.server.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from polefuse.server.api.openapi import Health, Revisions, build_openapi
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
-from polefuse.server.control import SupervisorChannel
+from polefuse.server.control import RequestKind, SupervisorChannel
 from polefuse.server.status_reporter import StatusReporter
 from polefuse.server.worker_configuration import WorkerConfiguration
 
@@ -20,7 +20,8 @@ _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
 
 def format_configuration_tag(configuration: WorkerConfiguration) -> str:
     """Return the entity tag of configuration."""
-    return f'"{configuration.site.revision}-{configuration.access.revision}"'
+    site, access = configuration.site, configuration.access
+    return f'"{site.revision}-{access.revision}-{configuration.checksum}"'
 
 
 class NodeEndpoints:
@@ -75,12 +76,21 @@ class NodeEndpoints:
         return await self._send_versioned_document(request, self.configuration.configuration_json)
 
     async def put_configuration(self, request: web.Request) -> web.Response:
-        """Adopt the parts of the request's configuration that have a higher revision."""
-        reply = await self._supervisor.submit_configuration(await request.read())
-        if reply.status != HTTPStatus.OK:
-            raise ApiError(reply.status, reply.error)
+        """Adopt the parts of the request's configuration that have a higher decided revision."""
+        await self._forward_request(RequestKind.CONFIGURATION, request)
         site, access = self.configuration.site, self.configuration.access
         return build_json_response(Revisions(site.revision, access.revision))
+
+    async def put_proposal(self, request: web.Request) -> web.StreamResponse:
+        """Answer with this node's vote on the next configuration."""
+        vote_json = await self._forward_request(RequestKind.PROPOSAL, request)
+        return await self._send_document(request, vote_json)
+
+    async def _forward_request(self, kind: RequestKind, request: web.Request) -> bytes:
+        reply = await self._supervisor.submit_request(kind, await request.read())
+        if reply.status != HTTPStatus.OK:
+            raise ApiError(reply.status, reply.error)
+        return reply.body
 
     async def _send_versioned_document(
         self, request: web.Request, document: bytes

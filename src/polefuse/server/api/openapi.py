@@ -7,6 +7,7 @@ import msgspec
 
 from polefuse.config.configuration import Configuration
 from polefuse.config.topology import ReplicaUrl, SectorRoute, Topology
+from polefuse.config.votes import Proposal, Vote
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import OUTCOME_STREAM_TYPE
 from polefuse.results.schema import Result
@@ -156,10 +157,18 @@ _OPERATIONS: Final = (
     _Operation(
         "putConfiguration",
         "/v1/admin/configuration",
-        "Adopt the parts that have a higher revision. Needs an admin token.",
+        "Adopt the parts that have a higher decided revision. Needs an admin token.",
         Revisions,
         (400, 401, 403, 409, 507),
         request_type=Configuration,
+    ),
+    _Operation(
+        "putProposal",
+        "/v1/admin/proposal",
+        "Vote on the next configuration. Needs an admin token.",
+        Vote,
+        (400, 401, 403, 409, 507),
+        request_type=Proposal,
     ),
     _Operation("getMetrics", "/metrics", "Prometheus metrics.", str, (401,), (), "text/plain"),
     _Operation("getHealth", "/healthz", "Whether this worker runs.", Health),
@@ -170,7 +179,8 @@ _OPERATIONS: Final = (
 
 def build_openapi() -> dict[str, Any]:
     """Return the OpenAPI 3.1 document."""
-    types = list(dict.fromkeys([Error, *(operation.response_type for operation in _OPERATIONS)]))
+    bodies = [body for item in _OPERATIONS for body in (item.response_type, item.request_type)]
+    types = list(dict.fromkeys([Error, *filter(None, bodies)]))
     references, components = msgspec.json.schema_components(
         types, ref_template="#/components/schemas/{name}"
     )

@@ -60,7 +60,7 @@ class FaultyFileSystem(LocalFileSystem):
             self._wait_for_stall()
         super().overwrite(name, offset, data)
         # data is durable only now, and only if the kernel confirms that the write was synchronous.
-        if fcntl.fcntl(self._synchronous_descriptors[name], fcntl.F_GETFL) & os.O_DSYNC:
+        if fcntl.fcntl(self._overwritten_files[name].descriptor, fcntl.F_GETFL) & os.O_DSYNC:
             os.pwrite(durable_copy.fileno(), data, offset)
 
     def sync(self, name: str) -> None:

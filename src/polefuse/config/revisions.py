@@ -1,0 +1,79 @@
+"""Checksums that tell a decided revision from an edited file, and from another line of changes."""
+
+import hashlib
+from typing import Final, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from polefuse.config.access import AccessList
+from polefuse.config.site import Site
+from polefuse.errors import InputError
+
+Document = TypeVar("Document", Site, AccessList)
+
+_MAX_LINEAGE_LENGTH: Final = 16
+# 48 bits, which a Prometheus gauge holds exactly.
+_CHECKSUM_DIGITS: Final = 12
+
+
+def hash_content(content: bytes) -> str:
+    """Return a short hexadecimal digest of content."""
+    return hashlib.sha256(content).hexdigest()[:_CHECKSUM_DIGITS]
+
+
+def compute_checksum(document: Site | AccessList) -> str:
+    """Return the checksum of all fields of document except lineage."""
+    fields = msgspec.structs.astuple(replace(document, lineage=()))
+    # msgspec sorts sets, but only those dictionaries whose keys are strings.
+    values = [sorted(item.items()) if isinstance(item, dict) else item for item in fields]
+    return hash_content(msgspec.json.encode(values, order="deterministic"))
+
+
+def _get_lineage(document: Site | AccessList) -> tuple[str, ...]:
+    return document.lineage or (compute_checksum(document),)
+
+
+def is_decided(document: Site | AccessList) -> bool:
+    """Return whether document is the first revision, or an unedited result of a change."""
+    if not document.lineage:
+        return document.revision == 1
+    return document.lineage[-1] == compute_checksum(document)
+
+
+def seal_revision(document: Document, predecessor: Document | None = None) -> Document:
+    """Return document with its checksum, and as the revision after predecessor if there is one."""
+    ancestors: tuple[str, ...] = ()
+    if predecessor is not None:
+        document = replace(document, revision=predecessor.revision + 1)
+        ancestors = _get_lineage(predecessor)[1 - _MAX_LINEAGE_LENGTH :]
+    # Decoding converts an int in a float field, as every reader of document will.
+    document = msgspec.json.decode(msgspec.json.encode(document), type=type(document))
+    return replace(document, lineage=(*ancestors, compute_checksum(document)))
+
+
+def descends_from(document: Document, ancestor: Document) -> bool:
+    """Return whether document is ancestor or follows it, as far as its lineage reaches."""
+    lineage, distance = _get_lineage(document), document.revision - ancestor.revision
+    if not 0 <= distance < len(lineage):
+        return distance > 0
+    return lineage[-1 - distance] == _get_lineage(ancestor)[-1]
+
+
+def choose_revision(current: Document, offered: Document) -> Document:
+    """Return the newer decided document. Raise InputError if offered conflicts with current."""
+    subject = f"{'site' if isinstance(offered, Site) else 'access'} revision {offered.revision}"
+    if offered == current:
+        return current
+    if not is_decided(current) and is_decided(offered):
+        return offered
+    if offered.revision < current.revision:
+        return current
+    if not is_decided(offered):
+        raise InputError(f"{subject} was edited by hand; use `polefuse site apply`")
+    # No checksum protects the first revision, so a node may hold an edited copy of it.
+    if descends_from(offered, current) or offered.revision > current.revision == 1:
+        return offered if offered.revision > current.revision else current
+    if offered.revision == current.revision:
+        raise InputError(f"{subject} already has other content")
+    raise InputError(f"{subject} does not follow from the revision in use, {current.revision}")

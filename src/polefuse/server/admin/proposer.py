@@ -1,0 +1,97 @@
+"""The proposer of the Paxos round that decides the successor of a configuration."""
+
+import random
+import secrets
+import time
+from collections.abc import Collection
+from typing import Final
+
+from polefuse.config.configuration import Configuration, merge_configurations
+from polefuse.config.site import Node
+from polefuse.config.votes import Proposal, Vote, list_voters
+from polefuse.errors import InputError
+from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+
+_MAX_ATTEMPT_COUNT: Final = 8
+# The longest pause between attempts, relative to the time that all earlier ones took.
+_BACKOFF_FACTOR: Final = 1.0
+
+
+class ConfigurationProposer:
+    """Proposes one successor of base to those of its voters that are in reachable_ids."""
+
+    def __init__(
+        self, client: ClusterClient, base: Configuration, reachable_ids: Collection[int]
+    ) -> None:
+        self._client = client
+        self._base = self._newest = base
+        self._base_checksum = base.compute_checksum()
+        voters = list_voters(base.site)
+        self._quorum = len(voters) // 2 + 1
+        self._voters = [node for node in voters if node.id in reachable_ids]
+        self._refusals = {node: "is down" for node in voters if node.id not in reachable_ids}
+        self._highest_number = 0
+        self._was_offered = False
+
+    def decide_successor(self, proposed: Configuration) -> Configuration:
+        """Return a decided configuration after the base, which may be another command's.
+
+        The message of a ClusterError says whether proposed can still take effect.
+        """
+        start_s = time.monotonic()
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            if len(self._voters) < self._quorum:
+                break
+            self._run_ballot(proposed)
+            if self._newest != self._base:
+                return self._newest
+            time.sleep(random.uniform(0, _BACKOFF_FACTOR * (time.monotonic() - start_s)))
+        reasons = [f"node {node.name} {text}" for node, text in self._refusals.items()]
+        consequence = "nothing was changed"
+        if self._was_offered:
+            consequence = "it may still take effect with the next command, so repeat this one"
+        raise ClusterError(
+            f"the change needs the votes of {self._quorum} nodes, but "
+            f"{', '.join(reasons[:3]) or 'other commands preempted it'}; {consequence}"
+        )
+
+    def _run_ballot(self, proposed: Configuration) -> None:
+        ballot = (self._highest_number + 1, secrets.randbits(52))
+        promises = self._collect_votes(Proposal(self._base_checksum, ballot))
+        if len(promises) < self._quorum or self._newest != self._base:
+            return
+        accepted = {vote.accepted.ballot: vote.accepted for vote in promises if vote.accepted}
+        successor = (accepted[max(accepted)].successor if accepted else None) or proposed
+        self._was_offered |= successor == proposed
+        votes = self._collect_votes(Proposal(self._base_checksum, ballot, successor))
+        if len(votes) >= self._quorum:
+            self._newest = merge_configurations(self._newest, successor)
+
+    def _collect_votes(self, proposal: Proposal) -> list[Vote]:
+        """Return the votes in favour of proposal."""
+        votes = []
+        for node, answer in self._client.request_votes(self._voters, proposal).items():
+            if isinstance(answer, Failure):
+                self._exclude_voter(node, answer.message)
+            elif answer.base_checksum != self._base_checksum:
+                self._reconcile_voter(node)
+            else:
+                self._highest_number = max(self._highest_number, answer.promised[0])
+                if answer.promised == proposal.ballot:
+                    votes.append(answer)
+        return votes
+
+    def _reconcile_voter(self, node: Node) -> None:
+        """Update node if it is behind the base, and learn its configuration if it is ahead."""
+        if failures := self._client.push_configuration([node], self._base):
+            self._exclude_voter(node, failures[node].message)
+            return
+        try:
+            configuration = self._client.fetch_configuration(node)
+            self._newest = merge_configurations(self._newest, configuration)
+        except (ClusterError, InputError) as error:
+            self._exclude_voter(node, str(error))
+
+    def _exclude_voter(self, node: Node, reason: str) -> None:
+        self._voters.remove(node)
+        self._refusals[node] = f"failed ({reason})"

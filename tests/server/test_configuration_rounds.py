@@ -1,0 +1,164 @@
+"""Each revision has one content, whatever happens to the commands that propose it."""
+
+import collections
+import contextlib
+import time
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from polefuse.config import site_edits
+from polefuse.config.access import AccessList
+from polefuse.config.configuration import Configuration, merge_configurations, validate_successor
+from polefuse.config.revisions import is_decided, seal_revision
+from polefuse.config.site import Replica
+from polefuse.config.site_file import format_site, parse_site
+from polefuse.errors import InputError
+from polefuse.server import configuration_store
+from polefuse.server.admin.cluster_client import ClusterError, Failure
+from polefuse.server.admin.proposer import ConfigurationProposer
+from polefuse.server.configuration_store import ConfigurationStore
+from polefuse.server.worker_configuration import build_worker_configurations
+from tests.config.sites import build_nodes, build_test_site
+
+SITE = build_test_site(1, 1, build_nodes(5, 1))
+INITIAL = Configuration(SITE, AccessList())
+MEMBERS = SITE.sectors[0].node_ids
+SPARES = tuple(node for node in range(5) if node not in MEMBERS)
+
+
+def change_budget(base, budget_mbit_s):
+    site = site_edits.set_budget(base.site, "0", budget_mbit_s)
+    return replace(base, site=seal_revision(site, base.site))
+
+
+def replace_two_members(site):
+    replicas = tuple(Replica(node, 0) for node in (MEMBERS[0], *SPARES))
+    return replace(site, sectors=(replace(site.sectors[0], replicas=replicas),))
+
+
+class LossyCluster:
+    """A ClusterClient that loses requests and replies, restarts nodes, and interleaves commands."""
+
+    def __init__(self, path, seed):
+        self.path, self.rng = path, Random(seed)
+        self.stores, self.decided, self.refused = {}, collections.defaultdict(set), set()
+        self.command_count = self.depth = 0
+        for node in MEMBERS:
+            (path / str(node)).mkdir(parents=True)
+            self.restart_node(node)
+
+    def restart_node(self, node):
+        self.stores[node] = ConfigurationStore(self.path / str(node), node, INITIAL)
+
+    def run_command(self):
+        self.command_count += 1
+        base = self.stores[self.rng.choice(MEMBERS)].configuration
+        proposed = change_budget(base, 20 + self.command_count)
+        try:
+            decided = ConfigurationProposer(self, base, MEMBERS).decide_successor(proposed)
+        except ClusterError as error:
+            if "nothing was changed" in str(error):
+                self.refused.add(proposed.site.lineage[-1])
+            return
+        for revision, checksum in enumerate(decided.site.lineage, 1):
+            self.decided[revision].add(checksum)
+        if not decided.descends_from(proposed):
+            self.refused.add(proposed.site.lineage[-1])
+        self.push_configuration(list(map(SITE.get_node, MEMBERS)), decided)
+
+    def call_node(self, node, method, argument):
+        if self.depth < 2 and self.command_count < 12 and self.rng.random() < 0.1:
+            self.depth += 1
+            self.run_command()
+            self.depth -= 1
+        if self.rng.random() < 0.1:
+            self.restart_node(node.id)
+            return Failure("request lost")
+        with contextlib.suppress(InputError):
+            answer = getattr(self.stores[node.id], method)(argument)
+            if self.rng.random() > 0.1:
+                return answer
+        return Failure("reply lost")
+
+    def request_votes(self, nodes, proposal):
+        return {node: self.call_node(node, "record_vote", proposal) for node in nodes}
+
+    def push_configuration(self, nodes, configuration):
+        answers = {n: self.call_node(n, "adopt_configuration", configuration) for n in nodes}
+        return {node: item for node, item in answers.items() if isinstance(item, Failure)}
+
+    def fetch_configuration(self, node):
+        return self.stores[node.id].configuration
+
+
+@pytest.fixture
+def count_violations(tmp_path, monkeypatch):
+    monkeypatch.setattr(time, "sleep", lambda _: None)
+    monkeypatch.setattr(
+        configuration_store, "replace_file", lambda path, text: path.write_text(text)
+    )
+
+    def run_schedules():
+        violation_count = revision_count = 0
+        for seed in range(100):
+            cluster = LossyCluster(tmp_path / str(seed), seed)
+            try:
+                while cluster.command_count < 12:
+                    cluster.run_command()
+            except InputError:
+                violation_count += 1
+            revision_count += len(cluster.decided)
+            for checksums in cluster.decided.values():
+                violation_count += len(checksums) > 1 or bool(checksums & cluster.refused)
+        assert revision_count > 300
+        return violation_count
+
+    return run_schedules
+
+
+def test_no_revision_has_two_contents_and_no_refused_change_applies(count_violations):
+    assert count_violations() == 0
+
+
+def test_schedules_find_acceptors_that_do_not_report_accepted_proposals(
+    count_violations, monkeypatch
+):
+    record_vote = ConfigurationStore.record_vote
+    monkeypatch.setattr(
+        ConfigurationStore,
+        "record_vote",
+        lambda *items: replace(record_vote(*items), accepted=None),
+    )
+    assert count_violations() > 0
+
+
+def test_written_site_file_is_decided_until_it_is_edited():
+    text = format_site(change_budget(INITIAL, 5).site)
+    assert is_decided(parse_site(text))
+    assert not is_decided(parse_site(text.replace("budget_mbit_s = 5", "budget_mbit_s = 6")))
+    assert not is_decided(parse_site(text.replace("revision = 2", "revision = 1")))
+
+
+def test_edited_file_runs_no_sector_and_yields_to_a_lower_decided_revision(tmp_path):
+    edited = replace(INITIAL, site=replace(replace_two_members(SITE), revision=9))
+    with pytest.raises(InputError, match="site revision 9 was edited by hand"):
+        merge_configurations(INITIAL, edited)
+    store = ConfigurationStore(tmp_path, SPARES[0], edited)
+    (worker,) = build_worker_configurations(store.configuration, SITE.get_node(SPARES[0]))
+    assert worker.site.sectors == ()
+    assert store.adopt_configuration(INITIAL)
+    assert ConfigurationStore(tmp_path, SPARES[0], edited).configuration == INITIAL
+
+
+def test_revision_from_another_line_of_changes_is_refused():
+    other = change_budget(change_budget(INITIAL, 6), 7)
+    with pytest.raises(InputError, match="does not follow from the revision in use, 2"):
+        merge_configurations(change_budget(INITIAL, 5), other)
+
+
+def test_acceptor_refuses_a_step_that_replaces_two_members():
+    successor = replace(INITIAL, site=seal_revision(replace_two_members(SITE), SITE))
+    with pytest.raises(InputError, match="only one replica"):
+        validate_successor(INITIAL, successor)
