@@ -17,6 +17,7 @@ from polefuse.config.site import Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.replica_directory import ReplicaLocation
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
     EpochsRecord,
@@ -47,8 +48,9 @@ def create_site(directory: SiteDirectory, sector_count: int, frame_count: int, p
     return site
 
 
-def write_history(path: Path, site: Site, sector: Sector, frame_count: int) -> None:
-    storage, outcome = Storage(LocalFileSystem(path)), Random(1).randbytes(FRAME_BYTES)
+def write_history(path: Path, site: Site, sector: Sector, node: int, frame_count: int) -> None:
+    location = ReplicaLocation(site.compute_identity(), sector.id, node)
+    storage, outcome = Storage(LocalFileSystem(path), location), Random(1).randbytes(FRAME_BYTES)
     start, stop = site.first_frame, site.first_frame + frame_count
     settings = build_sector_settings(site, sector)
     epoch = Epoch(start, settings.build_configuration(load_bundle(site.bundle).hash))
@@ -80,7 +82,7 @@ def measure_copy(sector_count: int = 4, frame_count: int = 15_000, port: int = 1
         for node in site.nodes[:-1]:
             for sector in site.sectors:
                 write_history(
-                    Path(name, node.name, f"sector-{sector.id}"), site, sector, frame_count
+                    Path(name, node.name, f"sector-{sector.id}"), site, sector, node.id, frame_count
                 )
         for node in site.nodes:
             options = ["--site", str(directory.path), "--data", f"{name}/{node.name}"]

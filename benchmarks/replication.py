@@ -14,7 +14,7 @@ import typer
 
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.replication.file_system import LocalFileSystem
-from polefuse.replication.interface import Instant
+from polefuse.replication.interface import Instant, Permit
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
@@ -33,7 +33,7 @@ from polefuse.simulation.schedules.trace import FIRST_FRAME, get_capture_ns
 RESULTS_PER_FRAME = 25
 RESULT_BYTES = 470
 PLAN_BYTES = 8000
-CONFIGURATION = Configuration(1, (0, 1, 2), 250_000, 10**9, b"outage", is_foundable=True)
+CONFIGURATION = Configuration(1, (0, 1, 2), 250_000, 10**9, b"outage")
 
 application = typer.Typer(add_completion=False)
 
@@ -129,6 +129,8 @@ class DirectGroup:
         self.replicas = [
             Replica(Owner(node, 1), 0, FIRST_FRAME, CONFIGURATION, self.now) for node in nodes
         ]
+        for replica in self.replicas:
+            replica.apply_permit(self.now, Permit(history_id=1))
         self.storages = [Storage(LocalFileSystem(directory / str(node))) for node in nodes]
         self.owned_frames: deque[tuple[int, Replica]] = deque()
         self.storage_cpu_s = 0.0

@@ -3,7 +3,7 @@
     python benchmarks/rereads.py DIRECTORY [CASE]...
 
 The first call records a short Bolinas run and repeats its outcomes to fill DIRECTORY with about
-5 GB of history, which the three replicas share by hard links. Each case evicts that history from
+5 GB of history for each of the three replicas. Each case evicts that history from
 the page cache and runs under full Bolinas load. Every hundredth reread is compared byte for byte.
 Requests for /healthz show how much of the latency is the client's and the event loop's.
 """
@@ -31,16 +31,19 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.limits import SEGMENT_FRAMES
+from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
     EpochsRecord,
     LoadVotes,
     ManifestRecord,
+    WriteHistory,
     WriteVotes,
 )
 from polefuse.replication.values import Epoch, HistoryEntry
 from polefuse.results.rendering import render_result
 from polefuse.server.admin.cluster_client import ClusterClient
+from polefuse.server.admin.histories import bootstrap_site
 from polefuse.server.sector.settings import build_sector_settings
 from polefuse.server.supervisor import raise_descriptor_limit
 
@@ -66,7 +69,6 @@ class Benchmark:
         options = ["--site", self.directory.path, "--servers", SERVERS]
         subprocess.run([*POLEFUSE, "simulate", "init", "bolinas", *options], check=True)
         site = self.directory.load_site()
-        # The linked segments must end before the first segment that a node appends to.
         age = timedelta(seconds=(STORED_FRAME_COUNT + 2 * SEGMENT_FRAMES) // 10)
         self.site = site = replace(site, created_at=site.created_at - age)
         self.directory.save_site(site)
@@ -78,25 +80,21 @@ class Benchmark:
     def fill_sector(self, sector):
         """Replace sector's files on all nodes, and return the outcomes that they repeat."""
         paths = [self.path / node.name / f"sector-{sector.id}" for node in self.site.nodes]
-        recorded, now = HistoryFiles(LocalFileSystem(paths[0])), int(time.time() * 10)
+        identity, now = self.site.compute_identity(), int(time.time() * 10)
+        locations = [ReplicaLocation(identity, sector.id, node.id) for node in self.site.nodes]
+        recorded = HistoryFiles(ReplicaDirectory(LocalFileSystem(paths[0]), locations[0]))
         entries = [item for f in range(now - 1200, now) for item in recorded.read_entries(f, f + 1)]
         outcomes = sorted((entry.outcome for entry in entries), key=len)[-SAMPLE_FRAME_COUNT:]
         start, stop = self.site.first_frame, self.site.first_frame + STORED_FRAME_COUNT
         settings = build_sector_settings(self.site, sector)
         epoch = Epoch(start, settings.build_configuration(load_bundle(self.site.bundle).hash))
         records = [ManifestRecord([start, stop], 0), EpochsRecord([epoch])]
-        for path in paths:
+        entries = [HistoryEntry(f, f + 1, outcomes[f % len(outcomes)]) for f in range(start, stop)]
+        for path, location in zip(paths, locations, strict=True):
             shutil.rmtree(path)
-            Storage(LocalFileSystem(path)).execute_requests(
-                [LoadVotes(), WriteVotes(records, True)]
+            Storage(LocalFileSystem(path), location).execute_requests(
+                [LoadVotes(), WriteVotes(records, True), WriteHistory(entries)]
             )
-        HistoryFiles(LocalFileSystem(paths[0])).write_entries(
-            [HistoryEntry(f, f + 1, outcomes[f % len(outcomes)]) for f in range(start, stop)]
-        )
-        last_segment = max(file.stem for file in paths[0].glob("history-*"))
-        for path in paths[1:]:
-            for file in paths[0].glob("history-*"):
-                (shutil.copy if file.stem == last_segment else os.link)(file, path / file.name)
         return outcomes
 
     @contextlib.contextmanager
@@ -108,6 +106,7 @@ class Benchmark:
                 log = stack.enter_context((self.path / f"{node.name}.log").open("w"))
                 command = [*POLEFUSE, "serve", "--node", node.name, *options]
                 stack.callback(stack.enter_context(subprocess.Popen(command, stderr=log)).terminate)
+            bootstrap_site(self.directory, timeout_s=300)
             statuses = [None]
             while not all(getattr(status, "is_ready", False) for status in statuses):
                 time.sleep(0.1)

@@ -20,6 +20,7 @@ from benchmarks.replication import (
     measure_writes,
 )
 from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.replica_directory import ReplicaDirectory
 from polefuse.replication.storage_requests import AcceptRecord
 from polefuse.replication.values import Ballot, Span, Value
 from polefuse.replication.vote_log import VoteLog
@@ -51,7 +52,10 @@ def compare_history(directory, frame_count):
 
 
 def compare_votes(directory):
-    database, log = open_database(directory / "lmdb"), VoteLog(LocalFileSystem(directory / "log"))
+    database, log = (
+        open_database(directory / "lmdb"),
+        VoteLog(ReplicaDirectory(LocalFileSystem(directory / "log"))),
+    )
 
     def write_to_lmdb(frame):
         with database.begin(write=True) as transaction:

@@ -116,9 +116,7 @@ def test_each_step_keeps_two_replicas_of_every_sector(seed):
         for sector, group in zip(site.sectors, groups, strict=True)
     )
     steps = list_steps(site, replace(site, sectors=sectors))
-    assert [replace(item, founders=()) for item in steps[-1].sectors] == [
-        replace(item, founders=()) for item in sectors
-    ]
+    assert list(steps[-1].sectors) == list(sectors)
     for before, after in itertools.pairwise(steps):
         for old, new in zip(before.sectors, after.sectors, strict=True):
             assert len(set(old.replicas) & set(new.replicas)) >= 2

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from polefuse.replication import proposer
 from polefuse.replication.acceptor import Acceptor
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group
 from polefuse.replication.group_clock import GroupClock
@@ -47,6 +48,7 @@ class PlantedFault(NamedTuple):
     new_text: str
     checker: str
     schedule: Schedule | None = None
+    detects_losses: bool = True  # False where that second safeguard would hide the fault
 
     def get_schedule(self, seed):
         if self.schedule is None:
@@ -56,6 +58,8 @@ class PlantedFault(NamedTuple):
     def apply(self, monkeypatch, keeps_assertions=False):
         if not keeps_assertions:  # They would stop the replica before a checker could fail.
             monkeypatch.setattr(fail_invariant, "__code__", (lambda _description: None).__code__)
+        if not self.detects_losses:
+            monkeypatch.setattr(DiskLosses, "is_uncertain", lambda *_: False)
         source = textwrap.dedent(inspect.getsource(self.function))
         assert source.count(self.old_text) == 1
         namespace = {}
@@ -105,13 +109,6 @@ PLANTED_FAULTS = {
         "check_agreement",
         build_split_during_change(isolation_s=2.5),
     ),
-    "founding by one replica": PlantedFault(
-        Reconfigurer.found_sector,
-        "not is_founded and agreeing_nodes.issuperset(group.target.members)",
-        "True",
-        "check_agreement",
-        generate_schedule(9300089),
-    ),
     "former members do not contact each other": PlantedFault(
         Group.list_contacts,
         "self.node not in members",
@@ -121,10 +118,11 @@ PLANTED_FAULTS = {
     ),
     "founding by later members": PlantedFault(
         Reconfigurer.found_sector,
-        "not group.target.is_foundable",
+        "self._permitted_history_id == NO_HISTORY",
         "False",
         "check_agreement",
         build_bulk_replacement((0, 3, 4)),
+        detects_losses=False,
     ),
     "outage fill without the later epochs": PlantedFault(
         Group.reaches_later_epochs,
@@ -132,16 +130,18 @@ PLANTED_FAULTS = {
         "False",
         "check_agreement",
         build_return_of_retired_members(split_s=12.3),
+        detects_losses=False,
     ),
     "a destroyed member votes without its successor": PlantedFault(
         Voters.is_quorum,
         " and weights.keys() >= set(self.successors)",
         "",
         "check_agreement",
+        detects_losses=False,
     ),
     "history is not synced": PlantedFault(
         HistoryFiles._append_to_segment,
-        "self._file_system.sync(data_name)",
+        "self._directory.sync(data_name)",
         "pass",
         "check_convergence",
     ),

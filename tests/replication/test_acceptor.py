@@ -13,7 +13,7 @@ from polefuse.constants import (
     PLAN_LEAD_FRAMES,
 )
 from polefuse.replication import messages
-from polefuse.replication.interface import Instant
+from polefuse.replication.interface import Instant, Permit
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, ROUND_TIMEOUT_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage import Storage
@@ -31,7 +31,7 @@ FRAME = 1000
 # The first frame whose plan belongs to an epoch that FRAME decides.
 FIRST_PLANNING_FRAME = FRAME + EPOCH_LEAD_FRAMES - PLAN_HORIZON_FRAMES
 IDENTITY = Owner(0, 77)
-CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage", is_foundable=True)
+CONFIGURATION = Configuration(1, (1, 2, 0), 250_000, 10**6, b"outage")
 
 
 class ScriptedGroup:
@@ -40,6 +40,7 @@ class ScriptedGroup:
     def __init__(self, target=CONFIGURATION):
         self.now_ns = FRAME * FRAME_PERIOD_NS
         self.replica = Replica(IDENTITY, 0, 0, target, self.now)
+        self.replica.apply_permit(self.now, Permit(history_id=0))
         self.storage = Storage(MemoryDisk())
         self.decisions = []
         self.storage_requests = []
@@ -244,6 +245,7 @@ def test_founding_takes_three_empty_founders_and_no_node_with_data(
 ):
     group = ScriptedGroup()
     group.replica = Replica(IDENTITY, 0, 0, CONFIGURATION, group.now)
+    group.replica.apply_permit(group.now, Permit(history_id=0))
     group.storage = Storage(MemoryDisk())
     group.collect_messages()
     for node in nodes_with_data:

@@ -62,7 +62,7 @@ def test_three_empty_members_wait_for_the_former_ones(members):
     trace = cluster.run_schedule()
     assert find_violations(trace) == {}
     assert set(trace.final_statuses) == set(members)
-    assert "not the sector's founders" in unready_reason
+    assert "waiting for a replica with data" in unready_reason
 
 
 @pytest.mark.parametrize("split_s", [12, 12.2, 12.3, 12.5, 13, 14])

@@ -12,9 +12,10 @@ from hypothesis import strategies as st
 from polefuse.errors import InputError
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.framing import RECORD_HEADER_BYTES, decode_record, encode_record
+from polefuse.replication.framing import RECORD_HEADER_BYTES, RecordFormat
 from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.limits import SEGMENT_FRAMES
+from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaDirectory
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
     DeleteHistory,
@@ -102,13 +103,18 @@ def test_vote_files_are_reused_without_their_stale_votes(file_system):
     assert count_bytes(file_system) == byte_count
 
 
+def find_checkpoint_end(data):
+    payload = ReplicaDirectory(MemoryDisk()).record_format.decode_record(data, FILE_HEADER_BYTES)
+    return FILE_HEADER_BYTES + RECORD_HEADER_BYTES + len(payload)
+
+
 def test_stale_votes_are_ignored_if_a_torn_write_lacks_its_end_marker():
     disk = MemoryDisk()
     storage = open_storage(disk)
     write_generations(storage, [5, 5])
     stale = disk.take_snapshot()["votes-0.data"]
     execute_request(storage, WriteVotes([SealRecord(9)], is_checkpoint=True))
-    offset = RECORD_HEADER_BYTES + len(decode_record(stale))
+    offset = find_checkpoint_end(stale)
     disk.overwrite("votes-0.data", offset, stale[offset:])
     assert load_records(disk) == [SealRecord(9)]
 
@@ -116,12 +122,12 @@ def test_stale_votes_are_ignored_if_a_torn_write_lacks_its_end_marker():
 def test_generation_that_corruption_repeats_does_not_revive_its_votes():
     disk = MemoryDisk()
     write_generations(open_storage(disk), [5])
-    disk.overwrite("votes-0.data", RECORD_HEADER_BYTES, b"x")
+    disk.overwrite("votes-0.data", FILE_HEADER_BYTES + RECORD_HEADER_BYTES, b"x")
     storage = Storage(disk)
     assert execute_request(storage, LoadVotes()).corrupt_record_count == 1
     write_generations(storage, [0])
     data = disk.take_snapshot()["votes-0.data"]
-    assert not any(data[RECORD_HEADER_BYTES + len(decode_record(data)) :])
+    assert not any(data[find_checkpoint_end(data) :])
 
 
 def test_overwrite_is_synchronous_and_completes_short_writes(tmp_path, monkeypatch):
@@ -183,7 +189,7 @@ def test_history_reads_across_segments_outages_and_write_order(file_system):
         HistoryEntry(FRAME + 50, FRAME + 52, b"out")
     ]
     assert read_entries(storage, FRAME - 4, FRAME) == []
-    assert count_bytes(file_system) < 500
+    assert count_bytes(file_system) < 500 + 6 * FILE_HEADER_BYTES
 
 
 def test_history_read_stops_once_it_holds_max_bytes(file_system):
@@ -241,19 +247,20 @@ def test_corrupt_history_is_never_returned_and_can_be_rewritten(seed):
 @seeded
 @given(st.binary(min_size=1, max_size=50), st.integers(0, 2**16), st.integers(1, 255))
 def test_changed_or_truncated_record_is_detected(payload, position, mask):
-    record = bytearray(encode_record(payload))
-    assert decode_record(bytes(record)) == payload
-    assert decode_record(bytes(record[: position % len(record)])) is None
+    record_format = RecordFormat(2, 12345)
+    record = bytearray(record_format.encode_record(payload))
+    assert record_format.decode_record(bytes(record)) == payload
+    assert record_format.decode_record(bytes(record[: position % len(record)])) is None
     record[position % len(record)] ^= mask
-    assert decode_record(bytes(record)) is None
+    assert record_format.decode_record(bytes(record)) is None
 
 
 def test_newer_storage_format_is_refused_and_kept():
     disk = MemoryDisk()
     disk.append(
-        "votes-1.data", b"\x02\x01\0\0\0" + zlib.crc32(b"x", 2).to_bytes(4, "little") + b"x"
+        "votes-1.data", b"\x03\x01\0\0\0" + zlib.crc32(b"x", 3).to_bytes(4, "little") + b"x"
     )
-    with pytest.raises(InputError, match="storage format 2"):
+    with pytest.raises(InputError, match="storage format 3"):
         load_records(disk)
     assert count_bytes(disk) == 10
 
@@ -339,7 +346,7 @@ def test_history_leaves_headroom_for_the_vote_log(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("order", [1, -1])
 def test_single_frames_are_found_in_any_index_order(file_system, order):
-    history = HistoryFiles(file_system)
+    history = HistoryFiles(ReplicaDirectory(file_system))
     entries = [HistoryEntry(frame, frame + 1, b"%d" % frame) for frame in range(FRAME, FRAME + 200)]
     history.write_entries(entries[::order])
     assert [history.read_entries(item.start, item.stop)[0] for item in entries] == entries

@@ -17,7 +17,7 @@ from polefuse.config.site_builder import build_sectors, build_site
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.encoder import EncodedFrame
-from polefuse.replication.interface import Instant
+from polefuse.replication.interface import Instant, Permit
 from polefuse.replication.storage import Storage
 from polefuse.replication.values import Owner
 from polefuse.replication.worker_load import WorkerLoad
@@ -115,6 +115,8 @@ class Cluster:
             identity, self.settings, bundle or self.bundle, self.keys, now, worker_load
         )
         self.replicas[node], self._storages[node] = replica, Storage(MemoryDisk())
+        if not self.outcomes:
+            replica.apply_permit(now, Permit(history_id=1))
         self._drive_replica(replica, SectorReplica.handle_timer)
 
     def build_pole_file(self, pole):

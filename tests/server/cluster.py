@@ -14,6 +14,7 @@ import time
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from polefuse.errors import InputError
+from polefuse.server.admin.histories import bootstrap_site
 from polefuse.server.sockets import bind_socket
 from tests.config.sites import build_test_site
 
@@ -82,6 +83,9 @@ class Cluster:
             self.wait_until_ready("/healthz")
             for node in self.site.nodes[1:]:
                 self.start_node(node.name)
+            if self.directory.get_bootstrap_path(0).exists():
+                self.wait_until_ready("/healthz")
+                bootstrap_site(self.directory)
             self.wait_until_ready()
             stack.pop_all()
         return self

@@ -32,13 +32,21 @@ def require_confirmation(consequence: str, is_confirmed: bool) -> None:
 
 
 @contextlib.contextmanager
-def connect_administrator(site_directory: Path) -> Iterator[Administrator]:
-    """Connect to the running site. A ClusterError ends the command with one line and status 1."""
+def exit_on_cluster_error() -> Iterator[None]:
+    """Let a ClusterError end the command with one line and status 1."""
     try:
-        yield Administrator(SiteDirectory(site_directory), report_progress)
+        yield
     except ClusterError as error:
         report_progress(f"error: {error}")
         raise typer.Exit(1) from None
+
+
+@contextlib.contextmanager
+def connect_administrator(site_directory: Path) -> Iterator[Administrator]:
+    """Connect to the running site, within exit_on_cluster_error."""
+    try:
+        with exit_on_cluster_error():
+            yield Administrator(SiteDirectory(site_directory), report_progress)
     except OSError as error:
         raise InputError(
             f"cannot write to {site_directory}: {error.strerror}; the running site has the change, "

@@ -79,4 +79,5 @@ def run_command(
         print(f"  {node.name} ({node.host}): {disk_bytes[node.id] / 1e9:,.1f} GB")
     print("Copy site.toml, access.json, ca.pem and nodes/NAME/ to each server, and run there:")
     print("  polefuse serve --node NAME --data DIRECTORY")
+    print(f"When all servers are up, run once: polefuse site bootstrap --site {site_directory}")
     print("Give each pole its poles/ID.toml, and subscribers ca.pem and subscriber.token.")

@@ -25,6 +25,7 @@ COMMAND_SUMMARIES = {
     "status": "Show nodes, replication lag, clock offsets, silent poles and budget use.",
     "keys": "Add and revoke pole keys and API tokens.",
     "site": "Change the nodes, intersections and budgets of a running site.",
+    "backup": "Copy the data directory of a running or stopped node.",
     "fit": "Fit a model bundle from tokens and labels.",
     "convert-sumo": "Convert a SUMO network and its FCD export to a trajectory file.",
     "ntcip": "Actuate a signal controller's detectors from an intersection's results.",

@@ -9,12 +9,15 @@ import typer
 from polefuse.cli.admin_options import (
     SiteOption,
     connect_administrator,
+    exit_on_cluster_error,
     report_progress,
     require_confirmation,
 )
 from polefuse.config import site_edits
 from polefuse.config.site import DEFAULT_PORT, Site
+from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
+from polefuse.server.admin.histories import DEFAULT_TIMEOUT_S, HistoryOperator, bootstrap_site
 
 command = typer.Typer(no_args_is_help=True)
 
@@ -30,6 +33,36 @@ def _change_site(site_directory: Path, edit: Callable[[Site], Site]) -> None:
         administrator.require_no_local_edits()
         administrator.change_site(edit(administrator.site))
         report_progress(f"The site is at revision {administrator.site.revision}.")
+
+
+@command.command("bootstrap")
+def bootstrap_history(
+    timeout_s: Annotated[
+        float, typer.Option(min=0, help="How long to wait for the nodes.")
+    ] = DEFAULT_TIMEOUT_S,
+    site: SiteOption = Path(),
+) -> None:
+    """Start a new site's history, once, after all its nodes are up."""
+    with exit_on_cluster_error():
+        count = bootstrap_site(SiteDirectory(site), timeout_s)
+    report_progress(f"Started {count} sector(s)." if count else "The site is already bootstrapped.")
+
+
+@command.command("restore")
+def restore_history(
+    without_data: Annotated[
+        bool, typer.Option("--without-data", help="Start sectors of which no node has a copy anew.")
+    ] = False,
+    yes: Annotated[bool, typer.Option("--yes", help="Confirm the loss.")] = False,
+    site: SiteOption = Path(),
+) -> None:
+    """Resume service on nodes that were started from copies of their data directories."""
+    with connect_administrator(site) as administrator:
+        require_confirmation("Results that no running node holds are declared lost for good", yes)
+        administrator.push_directory()
+        directory, running = administrator.directory, administrator.site
+        HistoryOperator(directory, running, running.sectors).restore_sectors(without_data)
+        report_progress(f"The site is restored, at revision {administrator.site.revision}.")
 
 
 @command.command()

@@ -48,11 +48,12 @@ def derive_node_token(root_key: bytes) -> str:
 
 def merge_configurations(current: Configuration, offered: Configuration) -> Configuration:
     """Return the newer site and the newer access list. Raise InputError if they conflict."""
-    if offered.site.created_at != current.site.created_at:
-        raise InputError(
-            f"created_at = {offered.site.created_at.isoformat()} belongs to another site; "
-            f"this one has {current.site.created_at.isoformat()}"
-        )
+    for key in ("created_at", "id"):
+        if (value := getattr(offered.site, key)) != getattr(current.site, key):
+            raise InputError(
+                f"{key} = {value} belongs to another site; "
+                f"this one has {getattr(current.site, key)}"
+            )
     site = choose_revision(current.site, offered.site)
     if site is not current.site:
         validate_site(site)
@@ -79,21 +80,10 @@ def validate_successor(current: Configuration, successor: Configuration) -> None
             raise InputError(f"sector {sector.id}: one revision may replace only one replica")
 
 
-def validate_founders(site: Site) -> None:
-    """Raise InputError if a sector could never be founded, or could later be founded again."""
-    for sector in site.sectors:
-        if not sector.is_foundable and (sector.founders or site.revision == 1):
-            raise InputError(
-                f"sector {sector.id}: founders = {list(sector.founders)} differs from replicas; "
-                f"set it to {list(sector.node_ids)} if the sector has never run, and otherwise "
-                "use `polefuse site apply`"
-            )
-
-
 def validate_change(current: Site, target: Site) -> None:
     """Raise InputError if a running site cannot move from current to target."""
     validate_site(target)
-    for key in ("created_at", "bundle", "policy"):
+    for key in ("created_at", "id", "bundle", "policy"):
         if getattr(current, key) != getattr(target, key):
             raise InputError(f"{key} cannot change while the site is running")
     _validate_node_changes(current, target)

@@ -41,16 +41,14 @@ def _plan_sector_step(
     current: Sector | None, target: Sector, is_migrating: bool, destroyed_ids: Container[int]
 ) -> Sector:
     if current is None:
-        return replace(target, retiring=(), founders=target.node_ids)
+        return replace(target, retiring=())
     if is_migrating and not any(node in destroyed_ids for node in current.node_ids):
         target = replace(target, replicas=current.replicas)
-    step = _move_replica(
-        current.replicas, replace(target, founders=current.founders), destroyed_ids
-    )
+    step = _move_replica(current.replicas, target, destroyed_ids)
     if is_migrating:
         retiring = (item for item in current.retiring if item.node not in step.node_ids)
         step = replace(step, retiring=(*retiring, *step.retiring))
-    return step if step.is_foundable else replace(step, founders=())
+    return step
 
 
 def _move_replica(

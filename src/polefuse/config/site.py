@@ -1,5 +1,6 @@
 """The contents of a site file: nodes, sectors, intersections and poles."""
 
+import hashlib
 import ipaddress
 import textwrap
 from collections import Counter
@@ -135,17 +136,16 @@ class Sector(Record, frozen=True):
     replicas: tuple[Replica, ...] = ()
     # Former replicas, which keep running until their successors hold the whole history.
     retiring: tuple[Replica, ...] = ()
-    # The IDs of the nodes that may start the sector's history; none once a replica has moved.
+    # Version 0.1.0 wrote this key. Its value is discarded.
     founders: tuple[int, ...] = ()
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "founders", ())
 
     @property
     def node_ids(self) -> tuple[int, ...]:
         """The nodes of replicas, in ascending order."""
         return tuple(sorted(replica.node for replica in self.replicas))
-
-    @property
-    def is_foundable(self) -> bool:
-        return self.node_ids == tuple(sorted(self.founders))
 
     @property
     def budget_bytes(self) -> int:
@@ -178,6 +178,7 @@ class Site(Record, frozen=True):
     revision: Annotated[int, Meta(ge=1, le=MAX_ID)] = 1
     # The checksums of the newest revisions, ending with this one; see polefuse.config.revisions.
     lineage: tuple[str, ...] = ()
+    id: str = ""  # random; empty in a site that version 0.1.0 created
     format_version: Literal[1] = 1
 
     @property
@@ -188,6 +189,10 @@ class Site(Record, frozen=True):
     @property
     def retention_frames(self) -> int:
         return round(self.retention_days * SECONDS_PER_DAY * FRAMES_PER_SECOND)
+
+    def compute_identity(self) -> int:
+        """Return the 64-bit number by which stored files name this site."""
+        return int.from_bytes(hashlib.sha256(f"{self.first_frame} {self.id}".encode()).digest()[:8])
 
     def get_node(self, name_or_id: str | int) -> Node:
         """Return the node with that name or, if there is none, with that ID."""

@@ -1,12 +1,12 @@
 """Creation of a placed site from sectors or from metric layouts."""
 
 import math
+import secrets
 from collections.abc import Sequence
 from datetime import UTC, datetime
 from typing import Final
 
 import numpy as np
-from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection, build_intersections
 from polefuse.config.layout import SectorLayout
@@ -35,9 +35,8 @@ def build_site(
         created_at=created_at or datetime.now(UTC).replace(microsecond=0),
         retention_days=retention_days,
         nodes=tuple(nodes),
-        sectors=tuple(
-            replace(item, founders=item.node_ids) for item in place_sectors(sectors, nodes)
-        ),
+        sectors=place_sectors(sectors, nodes),
+        id=secrets.token_hex(8),
         bundle=bundle,
         policy=policy,
         routing=routing,

@@ -5,10 +5,11 @@ nodes/NAME/                       secrets of that node
 poles/ID.toml                     secret of that pole
 subscriber.token                  for subscribers, with ca.pem
 admin/                            secrets that stay with the administrator
+admin/bootstrap/sector-ID         exists until that sector's history is started
 """
 
 import secrets
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -49,6 +50,16 @@ class SiteDirectory:
     def get_pole_path(self, pole: int) -> Path:
         """Return the key file of the pole with that ID."""
         return self.path / "poles" / f"{pole}.toml"
+
+    def get_bootstrap_path(self, sector: int) -> Path:
+        """Return the file that marks the sector with that ID as never started."""
+        return self.path / "admin" / "bootstrap" / f"sector-{sector}"
+
+    def mark_new_sectors(self, sectors: Iterable[int]) -> None:
+        """Allow `polefuse site bootstrap` to start each of sectors once."""
+        for path in map(self.get_bootstrap_path, sectors):
+            create_directory(path.parent)
+            replace_file(path, "", SECRET_MODE)
 
     def get_token_path(self, role: Role) -> Path:
         """Return the file with the initial bearer token of role."""
@@ -163,6 +174,7 @@ def write_site_directory(path: Path, site: Site) -> SiteDirectory:
             directory.create_node_secrets(node)
         poles = [pole.id for sector in site.sectors for pole in sector.poles]
         directory.write_pole_files(site, directory.load_access(), poles)
+        directory.mark_new_sectors(sector.id for sector in site.sectors)
         directory.save_site(site)
     except OSError as error:
         raise InputError(f"{error.filename or path}: {error.strerror}") from None

@@ -20,7 +20,8 @@ format_version = {site.format_version}
 revision = {site.revision}
 lineage = [{lineage}]
 name = {name}
-# Frames before this time do not exist. Never change it.
+# Stored files name the site by these two keys, so never change them. No frame is earlier.
+id = {id}
 created_at = {created_at}
 # Saved results are deleted after this many days.
 retention_days = {site.retention_days}
@@ -49,7 +50,6 @@ _SECTORS_COMMENT = """
 #   phase_ms       capture time within each 100 ms period; never change it
 #   hello_period   frames between a pole's keep-alive datagrams; never change it
 #   replicas       node ID and worker of the three replicas, in priority order
-#   founders       the nodes that may start the sector on empty disks; never change it after that
 # Positions are WGS 84 degrees. heading_deg is the compass bearing of a pole's x axis, clockwise
 # from north. Saved results refer to the IDs, so never reuse one.
 """
@@ -87,6 +87,7 @@ def format_site(site: Site) -> str:
     """Return site as commented TOML."""
     header = _HEADER.format(
         site=site,
+        id=quote_toml_string(site.id),
         name=quote_toml_string(site.name),
         lineage=", ".join(map(quote_toml_string, site.lineage)),
         created_at=site.created_at.isoformat(),
@@ -120,8 +121,6 @@ def _format_sector(sector: Sector) -> Iterator[str]:
     )
     yield _format_replicas("replicas", sector.replicas)
     yield _format_replicas("retiring", sector.retiring)
-    if sector.founders:
-        yield f"founders = {list(sector.founders)}\n"
     for item in sector.intersections:
         yield (
             f"\n[[sectors.intersections]]\nid = {item.id}\nname = {quote_toml_string(item.name)}\n"

@@ -1,27 +1,50 @@
 """Converts a replica's durable state to and from the records of its vote log."""
 
 from polefuse.replication.acceptor import Acceptor
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.epochs import EpochList
 from polefuse.replication.learner import Learner
-from polefuse.replication.storage_requests import EpochsRecord, LogRecord, ManifestRecord
+from polefuse.replication.storage_requests import (
+    EpochsRecord,
+    FingerprintRecord,
+    LogRecord,
+    LossRecord,
+    ManifestRecord,
+    StorageCompletion,
+)
 
 
-def build_checkpoint(epochs: EpochList, acceptor: Acceptor, learner: Learner) -> list[LogRecord]:
+def build_checkpoint(
+    epochs: EpochList, acceptor: Acceptor, learner: Learner, losses: DiskLosses
+) -> list[LogRecord]:
     """Return the records that replace the vote log. The last one is the manifest."""
     acceptor.prune_votes()
-    return [EpochsRecord(epochs.items), *acceptor.list_records(), learner.build_manifest()]
+    return [
+        EpochsRecord(epochs.items),
+        losses.build_record(),
+        *acceptor.list_records(),
+        learner.build_manifest(),
+    ]
 
 
 def restore_records(
-    records: list[LogRecord], epochs: EpochList, acceptor: Acceptor, learner: Learner
+    completion: StorageCompletion,
+    epochs: EpochList,
+    acceptor: Acceptor,
+    learner: Learner,
+    losses: DiskLosses,
 ) -> None:
     """Adopt a checkpoint and the records that follow it."""
-    for record in records:
+    for record in completion.records:
         if isinstance(record, EpochsRecord):
             # Each record lists all epochs. A merge would restore a dropped founding epoch.
             epochs.clear_epochs()
             epochs.merge_epochs(record.epochs)
         elif isinstance(record, ManifestRecord):
             learner.restore_manifest(record)
-        else:
+        elif isinstance(record, LossRecord):
+            losses.restore_record(record)
+        elif not isinstance(record, FingerprintRecord):
             acceptor.restore_record(record)
+    if completion.is_copy or not epochs.items:
+        losses.is_confirmed = False

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.invariants import fail_invariant
-from polefuse.replication.values import Epoch
+from polefuse.replication.values import NO_HISTORY, Epoch
 
 # Older epochs drop their application payload, which only live frames need.
 _PAYLOAD_EPOCH_COUNT: Final = 3
@@ -26,6 +26,7 @@ class EpochList:
     def __init__(self) -> None:
         self.items: list[Epoch] = []
         self.checksum = 0
+        self.history_id = NO_HISTORY
         self._newest_first: list[Epoch] = []
 
     def get_epoch(self, frame: int) -> Epoch | None:
@@ -48,6 +49,7 @@ class EpochList:
     def clear_epochs(self) -> None:
         """Drop a founding epoch that has decided nothing."""
         self.items, self.checksum, self._newest_first = [], 0, []
+        self.history_id = NO_HISTORY
 
     def merge_epochs(self, epochs: Iterable[Epoch]) -> bool:
         """Add the unknown ones of epochs, and return whether there were any."""
@@ -59,8 +61,9 @@ class EpochList:
         if keys == [_get_key(epoch) for epoch in self.items]:
             return False
         for index, epoch in enumerate(items[:-_PAYLOAD_EPOCH_COUNT]):
-            items[index] = Epoch(epoch.first_frame, replace(epoch.configuration, payload=b""))
-        self.items, self.checksum = items, compute_checksum(keys)
+            items[index] = replace(epoch, configuration=replace(epoch.configuration, payload=b""))
+        self.history_id = items[0].history_id
+        self.items, self.checksum = items, compute_checksum((self.history_id, keys))
         self._newest_first = items[::-1]
         return True
 

@@ -6,7 +6,7 @@ import shutil
 import weakref
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Final, Protocol
+from typing import Final, NamedTuple, Protocol
 
 from polefuse.durability import create_directory, sync_directory, sync_file
 
@@ -17,6 +17,13 @@ _HEADROOM_SHARE: Final = 0.05
 def compute_headroom_bytes(capacity_bytes: int) -> int:
     """Return the free space that history leaves for the vote logs and the configuration."""
     return min(_MAX_HEADROOM_BYTES, int(_HEADROOM_SHARE * capacity_bytes))
+
+
+class FileTimes(NamedTuple):
+    """The times at which a file's content, and its content or status, last changed."""
+
+    modified_ns: int
+    changed_ns: int
 
 
 class FileSystem(Protocol):
@@ -32,6 +39,9 @@ class FileSystem(Protocol):
 
     def get_size(self, name: str) -> int:
         """Return the size of name in bytes, or 0 if it does not exist."""
+
+    def get_times(self, name: str) -> FileTimes:
+        """Return the times of name, or zeros if it does not exist."""
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         """Return up to size bytes from offset, or no bytes if name does not exist."""
@@ -83,6 +93,13 @@ class LocalFileSystem:
             return os.stat(self._get_path(name)).st_size  # noqa: PTH116
         except FileNotFoundError:
             return 0
+
+    def get_times(self, name: str) -> FileTimes:
+        try:
+            status = os.stat(self._get_path(name))  # noqa: PTH116
+        except FileNotFoundError:
+            return FileTimes(0, 0)
+        return FileTimes(status.st_mtime_ns, status.st_ctime_ns)
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         try:

@@ -49,6 +49,7 @@ class Group:
         self.now = now
         self.worker_load = worker_load or WorkerLoad()
         self.last_message_ns: dict[int, int] = {}  # by node
+        self.foreign_nodes: set[int] = set()  # whose latest message was of another history
         self.clock = GroupClock(now)
         self.epochs = EpochList()
         self.peers: dict[int, Peer] = {}
@@ -81,7 +82,7 @@ class Group:
             if node == self.node:
                 self.local_messages.append(message)
             else:
-                payload = payload or encode_message(message)
+                payload = payload or encode_message(message, self.epochs.history_id)
                 self.effects.messages.append(PeerMessage(node, payload, is_bulk))
 
     def list_contacts(self) -> list[int]:

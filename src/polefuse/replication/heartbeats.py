@@ -1,10 +1,11 @@
 """Exchanges the summaries from which replicas derive clock, fence, epochs and owner."""
 
 from polefuse.replication.acceptor import Acceptor
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group, Peer
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import LIVE_FRAMES, NEVER_NS
+from polefuse.replication.limits import LIVE_FRAMES, MAX_FRAME, NEVER_NS
 from polefuse.replication.messages import Echo, Heartbeat, Summary
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.reconfiguration import Reconfigurer
@@ -21,6 +22,7 @@ class Heartbeats:
         acceptor: Acceptor,
         ownership: Ownership,
         reconfigurer: Reconfigurer,
+        losses: DiskLosses,
     ) -> None:
         self._group = group
         self._fence = fence
@@ -28,6 +30,7 @@ class Heartbeats:
         self._acceptor = acceptor
         self._ownership = ownership
         self._reconfigurer = reconfigurer
+        self._losses = losses
 
     @property
     def is_ready(self) -> bool:
@@ -57,12 +60,20 @@ class Heartbeats:
             self._reconfigurer.found_sector()
         elif summary.epoch_checksum != group.epochs.checksum:
             self._reconfigurer.send_epochs(node)
+        if group.epochs.items:  # Until then, node may hold another history.
+            self._losses.merge_summary(summary)
         if echo is not None and is_fresh:
             group.clock.add_sample(group.now, node, summary, echo)
             # Safeguard "unanimous first decision": without fences it takes three votes, so all
             # three disks hold the founding epoch, and the sector cannot be founded again.
             if summary.known_bounds or self._learner.known.bounds:
                 self._fence.add_report(node, summary)
+                if summary.is_confirmed and self._is_current_member(node, summary):
+                    self._losses.confirm_disk()
+
+    def _is_current_member(self, node: int, summary: Summary) -> bool:
+        epochs = self._group.epochs
+        return summary.epoch_checksum == epochs.checksum and node in epochs.get_members(MAX_FRAME)
 
     def _build_summary(self) -> Summary:
         group, now, clock = self._group, self._group.now, self._group.clock
@@ -80,6 +91,8 @@ class Heartbeats:
             manifest_bounds=self._learner.durable_manifest.stored_bounds,
             expiry_frame=self._learner.expiry_frame,
             health=self._ownership.build_health(group.get_current_frame(), self.is_ready),
+            is_confirmed=self._losses.is_confirmed,
+            loss_frames=self._losses.loss_frames,
             cpu_share=group.worker_load.cpu_share,
             held_back_ns=clock.get_held_back_ns(now),
             sealed_members=self._acceptor.get_sealed_members(),

@@ -12,9 +12,8 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.replication.file_system import FileSystem
-from polefuse.replication.framing import decode_record, encode_record
 from polefuse.replication.limits import MAX_READ_BYTES, MAX_READ_ENTRIES, SEGMENT_FRAMES
+from polefuse.replication.replica_directory import ReplicaDirectory
 from polefuse.replication.values import HistoryEntry
 
 _SEGMENT_PREFIX: Final = "history-"
@@ -36,8 +35,8 @@ _MAX_OFFSET: Final = 2**40
 class HistoryFiles:
     """Reads and writes the history of one sector replica. Reads may run during a write."""
 
-    def __init__(self, file_system: FileSystem) -> None:
-        self._file_system = file_system
+    def __init__(self, directory: ReplicaDirectory) -> None:
+        self._directory = directory
         self._open_segment = _OUTAGE_SEGMENT
 
     def write_entries(self, entries: list[HistoryEntry], skip_existing: bool = False) -> None:
@@ -77,6 +76,7 @@ class HistoryFiles:
         """Return the first intact frame after start, or the end of the segment of start."""
         stop = start - start % SEGMENT_FRAMES + SEGMENT_FRAMES
         for segment in (_get_segment(start), _OUTAGE_SEGMENT):
+            self._directory.verify_file(f"{segment}.data")  # A misplaced file is not damage.
             entries = self._iterate_entries(segment, start, stop)
             stop = next((entry.start for entry in entries if entry.start > start), stop)
         return stop
@@ -84,9 +84,9 @@ class HistoryFiles:
     def delete_segments(self, expiry_frame: int) -> None:
         """Delete the segments that lie entirely below expiry_frame."""
         first_retained_segment = _get_segment(expiry_frame)
-        for name in self._file_system.list_files(_SEGMENT_PREFIX):
+        for name in self._directory.list_files(_SEGMENT_PREFIX):
             if name < first_retained_segment:
-                self._file_system.delete(name)
+                self._directory.delete(name)
 
     def _find_stored_rows(
         self, segment: str, entries: list[HistoryEntry]
@@ -98,11 +98,12 @@ class HistoryFiles:
         self, segment: str, entries: list[HistoryEntry], skip_existing: bool
     ) -> None:
         if segment != self._open_segment:
-            self._file_system.close(f"{self._open_segment}.data")
-            self._file_system.close(f"{self._open_segment}.index")
+            self._directory.close(f"{self._open_segment}.data")
+            self._directory.close(f"{self._open_segment}.index")
             self._open_segment = segment
         data_name, index_name = f"{segment}.data", f"{segment}.index"
-        offset = self._file_system.get_size(data_name)
+        offset = self._directory.get_size(data_name)
+        record_format = self._directory.get_record_format(data_name)
         records, rows = [], []
         stored_rows = self._find_stored_rows(segment, entries) if skip_existing else {}
         for entry in entries:
@@ -111,23 +112,23 @@ class HistoryFiles:
                 # row does: after a failed fsync, also in an earlier process, it is only cached.
                 rows.append(stored_rows[entry])
                 continue
-            record = encode_record(_ENTRY_HEADER.pack(entry.start, entry.stop) + entry.outcome)
+            record = record_format.encode_record(
+                _ENTRY_HEADER.pack(entry.start, entry.stop) + entry.outcome
+            )
             records.append(record)
             rows.append((entry.start, entry.stop, offset, len(record)))
             offset += len(record)
-        torn_row_padding = bytes(-self._file_system.get_size(index_name) % _INDEX_ROW.itemsize)
-        self._file_system.append(data_name, b"".join(records))
-        self._file_system.sync(data_name)
-        self._file_system.append(
-            index_name, torn_row_padding + np.array(rows, _INDEX_ROW).tobytes()
-        )
-        self._file_system.sync(index_name)
+        torn_row_padding = bytes(-self._directory.get_size(index_name) % _INDEX_ROW.itemsize)
+        self._directory.append(data_name, b"".join(records))
+        self._directory.sync(data_name)
+        self._directory.append(index_name, torn_row_padding + np.array(rows, _INDEX_ROW).tobytes())
+        self._directory.sync(index_name)
 
     def _probe_entry(self, frame: int) -> HistoryEntry | None:
         """Return frame if its index row is near the expected position, which spares a scan."""
         segment, row_bytes = _get_segment(frame), _INDEX_ROW.itemsize
         offset = max(frame % SEGMENT_FRAMES - _PROBE_ROW_COUNT, 0) * row_bytes
-        data = self._file_system.read(f"{segment}.index", offset, 2 * _PROBE_ROW_COUNT * row_bytes)
+        data = self._directory.read(f"{segment}.index", offset, 2 * _PROBE_ROW_COUNT * row_bytes)
         position = data.find(_ENTRY_HEADER.pack(frame, frame + 1))
         if not 0 <= position <= len(data) - row_bytes:
             return None
@@ -137,7 +138,7 @@ class HistoryFiles:
     def _load_rows(self, segment: str, start: int, stop: int) -> list[_Row]:
         """Return the index rows of segment that overlap [start, stop), in frame order."""
         name = f"{segment}.index"
-        data = self._file_system.read(name, 0, self._file_system.get_size(name))
+        data = self._directory.read(name, 0, self._directory.get_size(name))
         index = np.frombuffer(data, _INDEX_ROW, len(data) // _INDEX_ROW.itemsize)
         return sorted(index[(index["start"] < stop) & (start < index["stop"])].tolist())
 
@@ -150,6 +151,9 @@ class HistoryFiles:
     def _read_rows(
         self, segment: str, rows: list[_Row], read_ahead_bytes: int
     ) -> Iterator[HistoryEntry]:
+        if not rows:
+            return
+        record_format = self._directory.get_record_format(f"{segment}.data")
         read_ahead_bytes = min(read_ahead_bytes, MAX_READ_BYTES, sum([row[-1] for row in rows]))
         data, data_offset = b"", 0
         for row_start, row_stop, offset, size in rows:
@@ -157,9 +161,9 @@ class HistoryFiles:
                 if size > _MAX_RECORD_BYTES or offset > _MAX_OFFSET:
                     continue
                 data_offset, byte_count = offset, max(size, read_ahead_bytes)
-                data = self._file_system.read(f"{segment}.data", offset, byte_count)
+                data = self._directory.read(f"{segment}.data", offset, byte_count)
             # A row is only a hint; its record is verified.
-            payload = decode_record(data, offset - data_offset)
+            payload = record_format.decode_record(data, offset - data_offset)
             if payload is not None and _ENTRY_HEADER.unpack_from(payload) == (row_start, row_stop):
                 yield HistoryEntry(row_start, row_stop, bytes(payload[_ENTRY_HEADER.size :]))
 

@@ -32,6 +32,7 @@ class HistorySources:
 
     def __init__(self, group: Group, fence: Fence, learner: Learner) -> None:
         self.corrupt_record_count = 0
+        self.misplaced_file_error: str | None = None
         self._group = group
         self._fence = fence
         self._learner = learner
@@ -94,6 +95,7 @@ class HistorySources:
 
     def complete_read(self, request: ReadHistory, completion: StorageCompletion) -> None:
         """Pass on what the disk returned. A stored frame that it lacks is corrupt."""
+        self.misplaced_file_error = completion.misplaced_file_error
         was_stored = request.read_id not in self._recovery_read_ids
         self._recovery_read_ids.discard(request.read_id)
         is_absent = not completion.entries and completion.error is None

@@ -1,7 +1,7 @@
 """The types that a Replica exchanges with the application and the runtime."""
 
 from enum import Enum
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -52,6 +52,15 @@ class Decision(msgspec.Struct, frozen=True, gc=False):
     author: Owner | None
 
 
+class Permit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """An administrator's permission for one run of a replica. It is never stored."""
+
+    # Three empty members with the same history_id may start that history.
+    history_id: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] | None = None
+    # The uncertain frames may be decided as lost. Without it, the sector has never run.
+    accepts_loss: bool = False
+
+
 class ReadStatus(Enum):
     """What a replica can tell about the first frame of a read."""
 
@@ -59,6 +68,7 @@ class ReadStatus(Enum):
     NOT_YET = "not_yet"  # not captured yet
     BEFORE_START = "before_start"  # before the sector's first frame
     EXPIRED = "expired"
+    LOST = "lost"  # with the disks that held it, before the site was restored
     UNKNOWN = "unknown"  # undecided, or no reachable replica holds it; the caller may retry
 
 
@@ -111,3 +121,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     disk_error: str | None  # set while writes fail or stall; the replica casts no votes
     takeover_count: int
     corrupt_record_count: int
+    history_id: str | None = None  # hexadecimal; None while the directory is empty
+    # The missing frames that cannot be decided, because two members' disks were replaced.
+    uncertain_frame_count: int = 0

@@ -138,6 +138,13 @@ class Learner:
             return FrameSet((start, stop)).subtract(self.known)
         return FrameSet()
 
+    def find_undecided_frames(self) -> FrameSet:
+        """Return the missing frames that no reachable peer knows either."""
+        frames = self.find_missing_frames()
+        for summary in self._group.get_current_summaries().values() if frames.bounds else ():
+            frames = frames.subtract(FrameSet(summary.known_bounds))
+        return frames
+
     def flush_history(self, fence_frame: int) -> None:
         """Write the unstored spans when a flush is due."""
         if len(self.cache) > MAX_UNSTORED_SPANS:

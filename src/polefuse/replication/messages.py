@@ -1,11 +1,12 @@
 """The messages between the replicas of one sector. A changed layout takes a new tag."""
 
+import struct
 from typing import Final
 
 import msgspec
 
 from polefuse.replication.storage_requests import AcceptRecord
-from polefuse.replication.values import Ballot, Epoch, HistoryEntry, Span
+from polefuse.replication.values import NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -149,6 +150,8 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     manifest_bounds: list[int]  # the stored frames that it would still know after a restart
     expiry_frame: int
     health: OwnerHealth
+    is_confirmed: bool  # as in DiskLosses
+    loss_frames: dict[int, int]
     cpu_share: float  # of its worker, which limits the rate at which history is copied from it
     held_back_ns: int | None  # wall_ns minus its anchored clock; None until it is anchored
     sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide
@@ -178,5 +181,23 @@ Message = (
     | Heartbeat
 )
 
-encode_message: Final = msgspec.msgpack.Encoder().encode
-decode_message: Final = msgspec.msgpack.Decoder(Message).decode
+_HISTORY_ID: Final = struct.Struct("<q")  # follows each message
+_encode_body: Final = msgspec.msgpack.Encoder().encode
+_decode_body: Final = msgspec.msgpack.Decoder(Message).decode
+
+
+def encode_message(message: Message, history_id: int = NO_HISTORY) -> bytes:
+    """Return the payload with which a replica of that history sends message."""
+    return _encode_body(message) + _HISTORY_ID.pack(history_id)
+
+
+def decode_message(payload: bytes) -> Message:
+    """Return the message in payload."""
+    message: Message = _decode_body(memoryview(payload)[: -_HISTORY_ID.size])
+    return message
+
+
+def decode_history_id(payload: bytes) -> int:
+    """Return the sender's history ID, from a payload that decode_message accepts."""
+    history_id: int = _HISTORY_ID.unpack_from(payload, -_HISTORY_ID.size)[0]
+    return history_id

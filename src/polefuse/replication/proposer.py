@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection
 import msgspec
 
 from polefuse.constants import PLAN_LEAD_FRAMES, REPLICA_COUNT
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
 from polefuse.replication.interface import ProposalRequest
@@ -29,7 +30,14 @@ from polefuse.replication.messages import (
     Reject,
 )
 from polefuse.replication.storage_requests import AcceptRecord
-from polefuse.replication.values import OWNER_BALLOT_NUMBER, Ballot, Epoch, Span, Value
+from polefuse.replication.values import (
+    LOST_OUTCOME,
+    OWNER_BALLOT_NUMBER,
+    Ballot,
+    Epoch,
+    Span,
+    Value,
+)
 from polefuse.replication.voters import Voters
 
 
@@ -58,6 +66,7 @@ class Proposer:
         self,
         group: Group,
         damaged: FrameSet,
+        losses: DiskLosses,
         learn_span: Callable[[Span], None],
         find_voters: Callable[[Epoch], Voters],
     ) -> None:
@@ -65,6 +74,7 @@ class Proposer:
         self.rounds: dict[int, _Round] = {}  # by start
         self._group = group
         self._damaged = damaged
+        self.losses = losses
         self._learn_span = learn_span
         self.find_voters = find_voters
         self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *group.identity)
@@ -82,7 +92,7 @@ class Proposer:
         if (round_ := self.rounds.get(frame)) is not None:
             if round_.request is None:
                 self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
-        elif is_owner and frame not in self._damaged and (epoch := group.epochs.get_epoch(frame)):
+        elif is_owner and self._is_writable(frame) and (epoch := group.epochs.get_epoch(frame)):
             self._start_owner_round(epoch, span)
 
     def start_prepare(self, start: int, stop: int, epoch: Epoch) -> None:
@@ -100,7 +110,11 @@ class Proposer:
     def receive_promise(self, node: int, message: Promise) -> None:
         """Count a promise, and start phase 2 on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
-        if round_ is not None and isinstance(round_.request, Prepare):
+        if (
+            round_ is not None
+            and isinstance(round_.request, Prepare)
+            and node not in round_.weights
+        ):
             round_.weights[node] = message.weight
             round_.accepted += message.accepted
             if round_.voters.is_quorum(round_.weights):
@@ -133,6 +147,10 @@ class Proposer:
                 self._retransmit_request(round_)
             deadline_ns = min(deadline_ns, round_.expiry_ns, round_.retransmit_ns)
         return deadline_ns
+
+    def _is_writable(self, frame: int) -> bool:
+        """Return whether frame may get a new value, because none can have been lost."""
+        return frame not in self._damaged and not self.losses.is_uncertain(frame)
 
     def _find_round(self, ballot: Ballot, start: int) -> _Round | None:
         round_ = self.rounds.get(start)
@@ -196,7 +214,11 @@ class Proposer:
     def _finish_prepare(self, round_: _Round) -> None:
         round_.request, round_.retransmit_ns = None, NEVER_NS
         group, outage_outcome = self._group, round_.epoch.configuration.outage_outcome
-        for start, stop, value in _select_values(round_.start, round_.stop, round_.accepted):
+        # Safeguard "uncertain frame": the promises may lack a value that was delivered.
+        if not self.losses.may_decide(round_.start, round_.stop):
+            return
+        is_uncertain = self.losses.is_uncertain(round_.start)
+        for start, stop, value in _select_values(round_, is_uncertain):
             if value is None and self._damaged.overlaps(start, stop):
                 continue  # The frames were decided, and no vote tells their value.
             if value is None and round_.stop - round_.start == 1:
@@ -231,15 +253,18 @@ class Proposer:
         group.send_message(uninformed_nodes, Decided(count, checksum, [span]))
 
 
-def _select_values(
-    start: int, stop: int, accepted: list[AcceptRecord]
-) -> list[tuple[int, int, Value | None]]:
-    """Safeguard "adopt highest ballot": split [start, stop) by the value each part must get."""
+def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, Value | None]]:
+    """Safeguard "adopt highest ballot": split the frames of round_ by the value each must get."""
+    start, stop, accepted = round_.start, round_.stop, round_.accepted
     edges = {edge for record in accepted for edge in (record.span.start, record.span.stop)}
     bounds = [start, *sorted(edge for edge in edges if start < edge < stop), stop]
     parts = []
     for part_start, part_stop in itertools.pairwise(bounds):
         records = (item for item in accepted if item.span.start <= part_start < item.span.stop)
         highest = max(records, key=lambda record: record.ballot, default=None)
-        parts.append((part_start, part_stop, highest.span.value if highest else None))
+        value = highest.span.value if highest else None
+        # Safeguard "lost outcome": lost votes may have overruled any value short of a majority.
+        if is_uncertain and sum(item == highest for item in accepted) <= REPLICA_COUNT // 2:
+            value = Value(LOST_OUTCOME)
+        parts.append((part_start, part_stop, value))
     return parts

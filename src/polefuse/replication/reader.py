@@ -1,15 +1,17 @@
 """Answers the application's reads from whichever replica holds the frames."""
 
 import functools
+import itertools
 from dataclasses import dataclass
 
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import MAX_READ_ENTRIES, NEVER_NS, READ_HEDGE_NS, READ_TIMEOUT_NS
-from polefuse.replication.values import HistoryEntry
+from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
 
 
 @dataclass(slots=True, eq=False)
@@ -26,11 +28,14 @@ class _Read:
 class Reader:
     """Asks the local disk first, then each peer after a failure or after READ_HEDGE_NS."""
 
-    def __init__(self, group: Group, learner: Learner, sources: HistorySources) -> None:
+    def __init__(
+        self, group: Group, learner: Learner, sources: HistorySources, losses: DiskLosses
+    ) -> None:
         self.deadline_ns = NEVER_NS
         self._group = group
         self._learner = learner
         self._sources = sources
+        self._losses = losses
         self._reads: dict[_Read, None] = {}  # an ordered set
 
     def start_read(self, request_id: int, first_frame: int, frame_count: int) -> None:
@@ -54,7 +59,8 @@ class Reader:
     def _classify_frame(self, frame: int) -> ReadStatus | None:
         """Return the answer for frame if it needs no look-up."""
         group = self._group
-        if not group.epochs.items:
+        # A copy's access list may predate a revocation, so it serves nothing until it is confirmed.
+        if not (group.epochs.items and self._losses.is_confirmed):
             return ReadStatus.UNKNOWN
         if frame < group.epochs.items[0].first_frame:
             return ReadStatus.BEFORE_START
@@ -92,10 +98,10 @@ class Reader:
         if entries:
             outcomes = [
                 entry.outcome
-                for entry in entries
+                for entry in itertools.takewhile(lambda item: item.outcome != LOST_OUTCOME, entries)
                 for _ in range(entry.start, min(entry.stop, read.stop))
             ]
-            self._answer_read(read, ReadStatus.FOUND, outcomes)
+            self._answer_read(read, ReadStatus.FOUND if outcomes else ReadStatus.LOST, outcomes)
         else:
             read.failure_count += 1
             self._continue_read(read)

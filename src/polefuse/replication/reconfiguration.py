@@ -1,14 +1,16 @@
 """Moves the group to its target configuration: founding, epoch changes and retirement."""
 
 from polefuse.constants import REPLICA_COUNT
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.epochs import compute_checksum
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group import Group
+from polefuse.replication.interface import Permit
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, MAX_FRAME, SEAL_RETRY_FRAMES
 from polefuse.replication.messages import Epochs, Seal, Sealed
-from polefuse.replication.values import NO_FRAME, Configuration, Epoch
+from polefuse.replication.values import NO_FRAME, NO_HISTORY, Configuration, Epoch
 
 
 class Reconfigurer:
@@ -18,10 +20,19 @@ class Reconfigurer:
     new epoch or does not vote in it. So later frames may be decided before all earlier ones.
     """
 
-    def __init__(self, group: Group, fence: Fence, learner: Learner, site_first_frame: int) -> None:
+    def __init__(
+        self,
+        group: Group,
+        fence: Fence,
+        learner: Learner,
+        losses: DiskLosses,
+        site_first_frame: int,
+    ) -> None:
         self._group = group
         self._fence = fence
         self._learner = learner
+        self._losses = losses
+        self._permitted_history_id = NO_HISTORY
         self._site_first_frame = site_first_frame
         self._sealing_frame = NO_FRAME
         self._sealing_target = group.target
@@ -35,13 +46,29 @@ class Reconfigurer:
                 f"members must be {REPLICA_COUNT} distinct nodes, got {target.members}"
             )
         self._group.target = target
-        self.target_checksum = compute_checksum(Epoch(self._site_first_frame, target))
+        self._configuration_checksum = compute_checksum(Epoch(self._site_first_frame, target))
+
+    @property
+    def target_checksum(self) -> int:
+        """Identifies the target, and the history that this replica holds or may start."""
+        epochs = self._group.epochs
+        history_id = epochs.history_id if epochs.items else self._permitted_history_id
+        return self._configuration_checksum ^ history_id
+
+    def apply_permit(self, permit: Permit) -> None:
+        """Allow this run what permit states."""
+        if permit.history_id is not None:
+            self._permitted_history_id = permit.history_id
+        if permit.accepts_loss:
+            self._losses.accept_losses()
+        elif permit.history_id is not None and not self._learner.known.bounds:
+            self._losses.confirm_new_disk()
 
     def found_sector(self) -> None:
         """Safeguard "unanimous founding": two empty replicas may be a lost disk and a new node."""
         group = self._group
-        # Safeguard "declared founding": new members cannot know that former ones have a history.
-        if not group.target.is_foundable:
+        # Safeguard "declared founding": empty disks do not prove that the sector has no history.
+        if self._permitted_history_id == NO_HISTORY:
             return
         agreeing_nodes = {group.node} | {
             node
@@ -50,7 +77,8 @@ class Reconfigurer:
         }
         is_founded = any(peer.summary.epoch_checksum for peer in group.peers.values())
         if not is_founded and agreeing_nodes.issuperset(group.target.members):
-            self._learner.learn_epochs([Epoch(self._site_first_frame, group.target)])
+            epoch = Epoch(self._site_first_frame, group.target, self._permitted_history_id)
+            self._learner.learn_epochs([epoch])
 
     def is_founding_pinned(self) -> bool:
         """Safeguard "pinned founding": return whether its epoch may have decided a frame."""

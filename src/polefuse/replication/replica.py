@@ -10,12 +10,13 @@ from polefuse.replication import messages
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.checkpoints import build_checkpoint, restore_records
 from polefuse.replication.commits import CommitReceiver
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.group import Group
 from polefuse.replication.heartbeats import Heartbeats
 from polefuse.replication.history_repair import HistoryCopier, Scrubber
 from polefuse.replication.history_sources import HistorySources
-from polefuse.replication.interface import Effects, Instant, ReplicaStatus
+from polefuse.replication.interface import Effects, Instant, Permit, ReplicaStatus
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     CHECKPOINT_SLACK_NS,
@@ -39,7 +40,15 @@ from polefuse.replication.storage_requests import (
     WriteVotes,
 )
 from polefuse.replication.takeover import TakeoverScheduler
-from polefuse.replication.values import Configuration, Epoch, Owner, Span, Value
+from polefuse.replication.values import (
+    LOST_OUTCOME,
+    NO_HISTORY,
+    Configuration,
+    Epoch,
+    Owner,
+    Span,
+    Value,
+)
 from polefuse.replication.vote_writer import VoteWriter
 from polefuse.replication.worker_load import WorkerLoad
 
@@ -48,7 +57,7 @@ class Replica:
     """After each input, the caller executes take_effects() and waits until get_deadline_ns().
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
-    site_first_frame, once all members run with the same foundable target and empty disks.
+    site_first_frame, once all members run with the same target, the same Permit and empty disks.
     The replicas of one worker share worker_load.
     """
 
@@ -65,23 +74,25 @@ class Replica:
         self._group = group = Group(identity, phase_ns, target, now, worker_load)
         self._fence = fence = Fence(group)
         self._writer = VoteWriter(group)
+        self._losses = losses = DiskLosses(group, self._writer)
         self._learner = learner = Learner(group, self._writer)
         self._acceptor = Acceptor(group, fence, learner, self._writer)
         self._proposer = Proposer(
-            group, learner.damaged, self._learn_span, self._acceptor.find_voters
+            group, learner.damaged, losses, self._learn_span, self._acceptor.find_voters
         )
         self._ownership = Ownership(group)
         self._takeovers = TakeoverScheduler(group, fence, learner, self._proposer, self._ownership)
-        self._reconfigurer = Reconfigurer(group, fence, learner, site_first_frame)
+        self._reconfigurer = Reconfigurer(group, fence, learner, losses, site_first_frame)
         self._heartbeats = Heartbeats(
-            group, fence, learner, self._acceptor, self._ownership, self._reconfigurer
+            group, fence, learner, self._acceptor, self._ownership, self._reconfigurer, losses
         )
         self._sources = sources = HistorySources(group, fence, learner)
-        self._reader = Reader(group, learner, sources)
+        self._reader = Reader(group, learner, sources, losses)
         self._copier = HistoryCopier(group, learner, sources)
         self._scrubber = Scrubber(group, learner, sources)
         self._commits = CommitReceiver(group, learner, self._learn_span)
         self._is_loaded = False
+        self._early_permit = Permit()
         # Periodic work runs with a vote or a decision from _early_tick_ns, or else at _tick_ns.
         self._early_tick_ns = self._tick_ns = self._deadline_ns = NEVER_NS
         self._handlers: dict[type, Callable[[int, Any], None]] = {
@@ -108,7 +119,12 @@ class Replica:
             message = messages.decode_message(payload)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return
-        if self._is_loaded:
+        history_ids = messages.decode_history_id(payload), self._group.epochs.history_id
+        # Safeguard "one history".
+        if history_ids[0] != history_ids[1] and NO_HISTORY not in history_ids:
+            self._group.foreign_nodes.add(node)
+        elif self._is_loaded:
+            self._group.foreign_nodes.discard(node)
             self._group.last_message_ns[node] = now.monotonic_ns
             self._handlers[type(message)](node, message)
             self._finish_input()
@@ -207,6 +223,14 @@ class Replica:
         """Request an epoch with configuration. Two members must make the same request."""
         self._reconfigurer.set_target(configuration)
 
+    def apply_permit(self, now: Instant, permit: Permit) -> None:
+        """Allow this run what permit states. Repeat it until get_status shows its effect."""
+        self._group.now = now
+        if self._is_loaded:
+            self._reconfigurer.apply_permit(permit)
+        else:
+            self._early_permit = permit
+
     def take_effects(self) -> Effects:
         """Return the effects since the previous call."""
         effects, self._group.effects = self._group.effects, Effects()
@@ -252,7 +276,13 @@ class Replica:
         """Return a snapshot for health checks and metrics."""
         self._group.now = now
         return build_status(
-            self._group, self._learner, self._writer, self._ownership, self._sources, self.is_ready
+            self._group,
+            self._learner,
+            self._writer,
+            self._ownership,
+            self._sources,
+            self._losses,
+            self.is_ready,
         )
 
     def _finish_input(self) -> None:
@@ -279,9 +309,11 @@ class Replica:
         if completion.error is not None:
             self._tick_ns = self._group.now.monotonic_ns + DISK_RETRY_INTERVAL_NS
             return
-        restore_records(completion.records, self._group.epochs, self._acceptor, self._learner)
+        restore_records(completion, self._group.epochs, self._acceptor, self._learner, self._losses)
         self._sources.corrupt_record_count += completion.corrupt_record_count
         self._is_loaded = True
+        self._write_checkpoint()
+        self._reconfigurer.apply_permit(self._early_permit)
         self._run_periodic_work()
 
     def _run_periodic_work(self) -> None:
@@ -314,7 +346,7 @@ class Replica:
         self._heartbeats.send_heartbeats()
 
     def _write_checkpoint(self) -> None:
-        records = build_checkpoint(self._group.epochs, self._acceptor, self._learner)
+        records = build_checkpoint(self._group.epochs, self._acceptor, self._learner, self._losses)
         self._writer.write_checkpoint(records)
 
     def _receive_heartbeat(self, node: int, message: messages.Heartbeat) -> None:
@@ -344,6 +376,8 @@ class Replica:
 
     def _stream_decisions(self) -> None:
         for decision in self._learner.advance_stream():
+            if decision.outcome == LOST_OUTCOME:
+                continue
             self._group.effects.decisions.append(decision)
             self._ownership.observe_decision(decision)
             if decision.next_owner == self.identity:

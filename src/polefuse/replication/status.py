@@ -3,6 +3,7 @@
 from datetime import UTC, datetime
 
 from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.group import Group
 from polefuse.replication.group_clock import MAX_STEP_NS
 from polefuse.replication.history_sources import HistorySources
@@ -20,6 +21,7 @@ def build_status(
     writer: VoteWriter,
     ownership: Ownership,
     sources: HistorySources,
+    losses: DiskLosses,
     is_ready: bool,
 ) -> ReplicaStatus:
     """Return the status at group.now."""
@@ -27,7 +29,9 @@ def build_status(
     revision = epoch.configuration.revision if epoch else 0
     first_frames = [item.first_frame for item in group.epochs.items[:1]]
     is_stalled = writer.is_stalled or learner.is_backlogged
-    unready_reason = _describe_clock_fault(group) or (None if is_ready else _describe_wait(group))
+    wait_reason = None if is_ready else _describe_wait(group, losses)
+    unready_reason = _describe_clock_fault(group) or wait_reason
+    disk_error = writer.error or learner.error or sources.misplaced_file_error
     return ReplicaStatus(
         is_ready=unready_reason is None,
         unready_reason=unready_reason,
@@ -44,9 +48,11 @@ def build_status(
             PeerStatus(node, group.is_reachable(node), group.clock.get_peer_offset_ns(node))
             for node in group.list_contacts()
         ),
-        disk_error=writer.error or learner.error or ("stalled" if is_stalled else None),
+        disk_error=disk_error or ("stalled" if is_stalled else None),
         takeover_count=ownership.takeover_count,
         corrupt_record_count=sources.corrupt_record_count,
+        history_id=f"{group.epochs.history_id:016x}" if group.epochs.items else None,
+        uncertain_frame_count=losses.count_uncertain_frames(learner.find_undecided_frames()),
     )
 
 
@@ -69,16 +75,23 @@ def _describe_clock_fault(group: Group) -> str | None:
     return None
 
 
-def _describe_wait(group: Group) -> str:
+def _describe_wait(group: Group, losses: DiskLosses) -> str:
     members = group.epochs.get_members(MAX_FRAME) or group.target.members
     silent_nodes = [node for node in members if not group.is_reachable(node)]
     if not group.epochs.items:
-        founding = f"or for nodes {list(members)} to run with the same site file"
-        if not group.target.is_foundable:
-            founding = f"since nodes {list(members)} are not the sector's founders"
         return (
-            f"the data directory is empty; waiting for a replica with data, {founding} "
-            f"(unreachable: {silent_nodes})"
+            f"the data directory is empty; waiting for a replica with data (unreachable: "
+            f"{silent_nodes}) or, if the sector is new, for `polefuse site bootstrap`"
+        )
+    if group.foreign_nodes:
+        return (
+            f"nodes {sorted(group.foreign_nodes)} hold another history than this node's, "
+            f"{group.epochs.history_id:016x}; give each node its right data directory"
+        )
+    if not losses.is_confirmed:
+        return (
+            "the data directory is a copy or was empty; waiting for a replica with its original "
+            f"one (unreachable: {silent_nodes}), or for `polefuse site restore`"
         )
     return (
         f"nodes {silent_nodes} are unreachable" if silent_nodes else "no current frame is decided"

@@ -1,28 +1,50 @@
 """Executes a Replica's storage requests on a FileSystem."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
+from polefuse.replication.copy_detection import RESTORED_MARKER_NAME, detect_copy, read_fingerprint
 from polefuse.replication.file_system import FileSystem
 from polefuse.replication.history_files import HistoryFiles
+from polefuse.replication.replica_directory import (
+    MisplacedFileError,
+    ReplicaDirectory,
+    ReplicaLocation,
+)
 from polefuse.replication.storage_requests import (
     DeleteHistory,
+    EpochsRecord,
+    FingerprintRecord,
     LoadVotes,
+    LogRecord,
     ReadHistory,
     StorageCompletion,
     StorageRequest,
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.vote_log import VoteLog
+from polefuse.replication.values import NO_HISTORY, Epoch
+from polefuse.replication.vote_log import VOTE_FILE_PREFIX, VoteLog
 
 
 class Storage:
-    """The files of one run of a sector replica. Create a new Storage for each new Replica."""
+    """The files of one run of a sector replica. Create a new Storage for each new Replica.
 
-    def __init__(self, file_system: FileSystem) -> None:
-        self._vote_log = VoteLog(file_system)
-        self._history_files = HistoryFiles(file_system)
+    Files of storage format 1 do not name their location, so owns_epochs judges them instead.
+    """
+
+    def __init__(
+        self,
+        file_system: FileSystem,
+        location: ReplicaLocation | None = None,
+        owns_epochs: Callable[[list[Epoch]], bool] = lambda _: False,
+    ) -> None:
+        self._file_system = file_system
+        self._owns_epochs = owns_epochs
+        self._directory = ReplicaDirectory(file_system, location)
+        self._vote_log = VoteLog(self._directory)
+        self._history_files = HistoryFiles(self._directory)
+        self._is_copy = False
 
     def execute_requests(self, requests: Sequence[StorageRequest]) -> list[StorageCompletion]:
         """Execute requests in order, blocking, and return one completion for each.
@@ -47,23 +69,70 @@ class Storage:
         try:
             match request:
                 case WriteVotes() if not request.is_checkpoint:
+                    self._update_history_id(request.records)
                     self._vote_log.append_records(request.records)
                 case WriteVotes(records):
-                    self._vote_log.write_checkpoint(records)
+                    self._write_checkpoint(records)
                 case WriteHistory(entries, is_copy):
                     self._history_files.write_entries(entries, skip_existing=is_copy)
-                case ReadHistory(_, start, stop, max_bytes):
-                    entries = self._history_files.read_entries(start, stop, max_bytes)
-                    damage_stop = 0 if entries else self._history_files.find_damage_stop(start)
-                    return StorageCompletion(request, entries=entries, damage_stop=damage_stop)
+                case ReadHistory():
+                    return self._read_history(request)
                 case DeleteHistory(expiry_frame):
                     self._history_files.delete_segments(expiry_frame)
                 case LoadVotes():
-                    records, count = self._vote_log.load_records()
-                    return StorageCompletion(request, records=records, corrupt_record_count=count)
+                    return self._load_votes(request)
+        except MisplacedFileError as error:
+            return StorageCompletion(request, str(error), misplaced_file_error=str(error))
         except OSError as error:
             return StorageCompletion(request, error.strerror or str(error))
         return StorageCompletion(request)
+
+    def _read_history(self, request: ReadHistory) -> StorageCompletion:
+        entries = self._history_files.read_entries(request.start, request.stop, request.max_bytes)
+        return StorageCompletion(
+            request,
+            entries=entries,
+            damage_stop=0 if entries else self._history_files.find_damage_stop(request.start),
+            misplaced_file_error=self._directory.describe_misplaced_file(),
+        )
+
+    def _load_votes(self, request: LoadVotes) -> StorageCompletion:
+        directory = self._directory
+        directory.history_id = NO_HISTORY  # An earlier attempt may have read a misplaced file.
+        if not (has_identity := directory.load_identity()):
+            directory.adopt_headerless_files(VOTE_FILE_PREFIX)
+        self._vote_log = VoteLog(directory)
+        records, damaged_file_count = self._vote_log.load_records()
+        epochs = self._update_history_id(records)
+        for name in directory.list_files(VOTE_FILE_PREFIX):
+            if not directory.verify_file(name) and epochs and not self._owns_epochs(epochs):
+                raise MisplacedFileError(name, "it belongs to another site or sector")
+        if not has_identity and directory.history_id == 0:
+            directory.adopt_headerless_files("")
+        self._is_copy = detect_copy(self._file_system, records)
+        return StorageCompletion(
+            request,
+            records=[record for record in records if not isinstance(record, FingerprintRecord)],
+            corrupt_record_count=damaged_file_count,
+            is_copy=self._is_copy,
+        )
+
+    def _write_checkpoint(self, records: list[LogRecord]) -> None:
+        self._directory.save_identity()
+        self._update_history_id(records)
+        self._vote_log.write_checkpoint([read_fingerprint(self._file_system), *records])
+        if self._is_copy:
+            # records now say that the directory is a copy.
+            self._file_system.delete(RESTORED_MARKER_NAME)
+            self._is_copy = False
+
+    def _update_history_id(self, records: list[LogRecord]) -> list[Epoch]:
+        """Let new files name the history of the newest epochs in records, and return those."""
+        for record in reversed(records):
+            if isinstance(record, EpochsRecord) and record.epochs:
+                self._directory.history_id = record.epochs[0].history_id
+                return record.epochs
+        return []
 
 
 def _is_vote_append(request: StorageRequest) -> bool:

@@ -53,7 +53,28 @@ class ManifestRecord(_Record, frozen=True, tag=5):
     served_bounds: list[int] | None = None  # of the ServiceRecord; None in storage format 1
 
 
-LogRecord = PromiseRecord | AcceptRecord | SealRecord | EpochsRecord | ManifestRecord
+class LossRecord(_Record, frozen=True, tag=6):
+    """The state of DiskLosses."""
+
+    is_confirmed: bool
+    loss_frames: dict[int, int]
+
+
+class FingerprintRecord(_Record, frozen=True, tag=7):
+    """The status change time of the identity file. Storage adds and removes this record."""
+
+    changed_ns: int
+
+
+LogRecord = (
+    LossRecord
+    | FingerprintRecord
+    | PromiseRecord
+    | AcceptRecord
+    | SealRecord
+    | EpochsRecord
+    | ManifestRecord
+)
 
 
 class Lane(IntEnum):
@@ -120,3 +141,5 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     entries: list[HistoryEntry] = msgspec.field(default_factory=list)
     corrupt_record_count: int = 0
     damage_stop: int = 0  # of a ReadHistory without entries: the end of the unreadable frames
+    is_copy: bool = False  # of a LoadVotes: the files are a copy of the replica's directory
+    misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file

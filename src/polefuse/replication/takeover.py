@@ -98,14 +98,12 @@ class TakeoverScheduler:
     def fill_outages(self, sealed_frame: int | None) -> None:
         """Start rounds for the past frames that no reachable replica has stored."""
         group = self._group
-        undecided = self._learner.find_missing_frames()
+        undecided = self._learner.find_undecided_frames()
         if undecided.bounds:
             # A slow round may still decide the younger frames.
             undecided.remove_range(
                 group.get_current_frame() - ROUND_TIMEOUT_NS // FRAME_PERIOD_NS, MAX_FRAME
             )
-            for summary in group.get_current_summaries().values():
-                undecided = undecided.subtract(FrameSet(summary.known_bounds))
         if not undecided.bounds:
             self._outage_progress_ns = group.now.monotonic_ns
             return
@@ -261,7 +259,7 @@ class TakeoverScheduler:
         """Split frames wherever the voters or their weights change, and after a sealed frame."""
         edges = {epoch.first_frame for epoch in self._group.epochs.items}
         edges.update(frame + 1 for frame in self._get_fence_frames().values())
-        edges.update(self._learner.damaged.bounds)
+        edges.update(self._learner.damaged.bounds, self._proposer.losses.list_edges())
         seals = [summary.sealed_frame for summary in self._group.get_current_summaries().values()]
         edges.update(frame + 1 for frame in (sealed_frame, *seals) if frame is not None)
         ranges: list[tuple[int, int]] = []
@@ -271,6 +269,8 @@ class TakeoverScheduler:
         return ranges
 
     def _has_quorum(self, frame: int) -> bool:
+        if not self._proposer.losses.may_decide(frame, frame + 1):
+            return False
         epoch, fence_frames = self._group.epochs.get_epoch(frame), self._get_fence_frames()
         weights = {node: compute_vote_weight(frame, item) for node, item in fence_frames.items()}
         return epoch is not None and self._proposer.find_voters(epoch).is_quorum(weights)

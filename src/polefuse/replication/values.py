@@ -24,6 +24,10 @@ class Ballot(NamedTuple):
 OWNER_BALLOT_NUMBER: Final = 0
 NO_BALLOT: Final = Ballot(-1, 0, 0)
 NO_FRAME: Final = -1
+# The history ID of a replica without epochs. A real one is a random 63-bit number.
+NO_HISTORY: Final = -1
+# Decided for a frame whose outcome, if it had one, was lost with the disks that held it.
+LOST_OUTCOME: Final = b""
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True):
@@ -36,7 +40,6 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     outage_outcome: bytes  # decided for frames that nobody proposed in time
     payload: bytes = b""  # opaque application settings, such as the sector's layout
     destroyed_nodes: tuple[int, ...] = ()  # declared lost for good, with their disks
-    is_foundable: bool = False  # the sector has never had other members
 
 
 class Epoch(msgspec.Struct, frozen=True, array_like=True):
@@ -44,6 +47,7 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True):
 
     first_frame: int
     configuration: Configuration
+    history_id: int = 0  # set in the first epoch; 0 if that dates from storage format 1
 
 
 class Value(msgspec.Struct, frozen=True, array_like=True, gc=False):

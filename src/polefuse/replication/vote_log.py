@@ -9,11 +9,12 @@ from typing import Final
 
 import msgspec
 
-from polefuse.replication.file_system import FileSystem
-from polefuse.replication.framing import RECORD_HEADER_BYTES, decode_record, encode_record
+from polefuse.replication.framing import RECORD_HEADER_BYTES, RecordFormat
+from polefuse.replication.replica_directory import ReplicaDirectory
 from polefuse.replication.storage_requests import LogRecord
 
-_FILE_NAMES: Final = ("votes-0.data", "votes-1.data")
+VOTE_FILE_PREFIX: Final = "votes-"
+_FILE_NAMES: Final = (f"{VOTE_FILE_PREFIX}0.data", f"{VOTE_FILE_PREFIX}1.data")
 _encode_batch: Final = msgspec.msgpack.Encoder().encode
 _decode_batch: Final = msgspec.msgpack.Decoder(tuple[int, list[LogRecord]]).decode
 # Follows the last batch. A file whose batches end without it is torn or corrupt.
@@ -26,8 +27,8 @@ _MAX_PREALLOCATED_BYTES: Final = 1 << 20
 class VoteLog:
     """Reads and writes the vote log of one sector replica."""
 
-    def __init__(self, file_system: FileSystem) -> None:
-        self._file_system = file_system
+    def __init__(self, directory: ReplicaDirectory) -> None:
+        self._directory = directory
         self._generation = 0
         self._offset = 0  # of the end marker in the newest file
         self._sizes: dict[str, int] = {}  # of the files that may be reused
@@ -40,8 +41,10 @@ class VoteLog:
         newest_records: list[LogRecord] = []
         damaged_file_count = 0
         for name in _FILE_NAMES:
-            data = self._file_system.read(name, 0, self._file_system.get_size(name))
-            generation, records, offset = _decode_file(data)
+            data = self._directory.read(name, 0, self._directory.get_size(name))
+            generation, records, offset = _decode_file(
+                data, self._directory.get_record_format(name)
+            )
             damaged_file_count += bool(data) and not data.startswith(_END_MARKER, offset)
             if generation > self._generation:
                 self._generation, newest_records = generation, records
@@ -58,25 +61,25 @@ class VoteLog:
         """Replace the log with records, atomically and durably."""
         generation = self._generation + 1
         name, previous_name = _FILE_NAMES[generation % 2], _FILE_NAMES[self._generation % 2]
-        if self._append_error is not None and self._file_system.get_size(previous_name):
+        if self._append_error is not None and self._directory.get_size(previous_name):
             # After a process crash, the loaded file may exist only in the page cache.
-            self._file_system.sync(previous_name)
+            self._directory.sync(previous_name)
         if name not in self._sizes:
             # Corruption rolls the generation back, so an old file may hold batches of this one.
-            self._file_system.delete(name)
+            self._directory.delete(name)
         self._write_batch(generation, 0, records)
         self._generation, self._append_error = generation, None
 
     def _write_batch(self, generation: int, offset: int, records: list[LogRecord]) -> None:
         name = _FILE_NAMES[generation % 2]
-        batch = encode_record(_encode_batch((generation, records)))
+        batch = self._directory.record_format.encode_record(_encode_batch((generation, records)))
         end_offset = offset + len(batch)
         padding = _END_MARKER
         if end_offset + RECORD_HEADER_BYTES > self._sizes.get(name, 0):
             padding = bytes(min(_PREALLOCATED_BATCH_COUNT * len(batch), _MAX_PREALLOCATED_BYTES))
             self._sizes[name] = end_offset + len(padding)
         try:
-            self._file_system.overwrite(name, offset, batch + padding)
+            self._directory.overwrite(name, offset, batch + padding)
         except OSError as error:
             self._append_error = error
             self._sizes.clear()  # The state of the file's cached pages is unknown.
@@ -84,10 +87,10 @@ class VoteLog:
         self._offset = end_offset
 
 
-def _decode_file(data: bytes) -> tuple[int, list[LogRecord], int]:
+def _decode_file(data: bytes, record_format: RecordFormat) -> tuple[int, list[LogRecord], int]:
     """Return the generation of the first batch, its records, and the offset at which they end."""
     file_generation, offset, records = 0, 0, []
-    while (payload := decode_record(data, offset)) is not None:
+    while (payload := record_format.decode_record(data, offset)) is not None:
         generation, batch = _decode_batch(payload)
         if offset and generation != file_generation:
             break

@@ -89,10 +89,13 @@ class ConfigurationStore:
         if (stored := _load_optional_file(self._path, _StoredConfiguration)) is None:
             return None
         site = stored.configuration.site
-        if (stored.node, site.created_at) != (self._node, installed.site.created_at):
+        if (
+            stored.node != self._node
+            or site.compute_identity() != installed.site.compute_identity()
+        ):
             raise InputError(
                 f"data directory {self._path.parent} belongs to node {stored.node} of site "
-                f"{site.name!r}, created at {site.created_at.isoformat()}"
+                f"{site.name!r}, created at {site.created_at.isoformat()} with id = {site.id!r}"
             )
         # Version 0.1.0 stored no checksums.
         return stored.configuration.seal_documents()

@@ -6,8 +6,9 @@ import time
 from pathlib import Path
 from typing import Final
 
-from polefuse.durability import create_directory
+from polefuse.durability import create_directory, sync_directory
 from polefuse.errors import InputError
+from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
 
 # The workers of a killed predecessor hold the lock until they have exited.
 _LOCK_TIMEOUT_S: Final = 3.0
@@ -15,15 +16,28 @@ _LOCK_RETRY_INTERVAL_S: Final = 0.01
 
 
 class DataDirectory:
-    """The data directory of the node with ID node."""
+    """The data directory of one node."""
 
-    def __init__(self, path: Path, node: int) -> None:
+    def __init__(self, path: Path) -> None:
         self.path = path
-        self._node = node
 
     def get_sector_path(self, sector: int) -> Path:
         """Return the directory of sector's replica."""
         return self.path / f"sector-{sector}"
+
+    def distribute_restored_marker(self) -> None:
+        """Move the marker with which an operator declares a copy into each replica's directory."""
+        marker_path = self.path / RESTORED_MARKER_NAME
+        if marker_path.exists():
+            for path in self.list_sector_paths():
+                (path / RESTORED_MARKER_NAME).touch()
+                sync_directory(path)
+            marker_path.unlink()
+            sync_directory(self.path)
+
+    def list_sector_paths(self) -> list[Path]:
+        """Return the existing directories of replicas."""
+        return sorted(path for path in self.path.glob("sector-*") if path.is_dir())
 
     def acquire_lock(self) -> None:
         """Create the directory and lock it until this process and its children have exited."""

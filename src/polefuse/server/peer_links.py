@@ -16,7 +16,7 @@ from polefuse.config.site import Node, Replica
 from polefuse.server.logs import log_info, log_warning
 from polefuse.server.tls import TlsContexts
 
-_PROTOCOL_VERSION: Final = 1
+_PROTOCOL_VERSION: Final = 2
 # Protocol version, node ID, worker, bulk flag; the first bytes from the connecting side.
 _GREETING: Final = struct.Struct("<HHH?")
 # Payload size, sector ID. An empty payload is a heartbeat.

@@ -12,8 +12,16 @@ from polefuse.config.access import AccessList, derive_pole_keys
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.file_system import FileSystem
-from polefuse.replication.interface import Decision, Effects, Instant, ReadAnswer, ReadStatus
+from polefuse.replication.interface import (
+    Decision,
+    Effects,
+    Instant,
+    Permit,
+    ReadAnswer,
+    ReadStatus,
+)
 from polefuse.replication.limits import NEVER_NS
+from polefuse.replication.replica_directory import ReplicaLocation
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
@@ -59,9 +67,10 @@ class SectorDriver:
         self._pole_socket = pole_socket
         self._sector = sector
         self._loop = asyncio.get_running_loop()
-        self._disk = DiskThreads(
-            Storage(file_system), self._complete_storage, scheduler.finish_inputs
-        )
+        self._settings = build_sector_settings(site, sector)
+        location = ReplicaLocation(site.compute_identity(), sector.id, context.node.id)
+        storage = Storage(file_system, location, self._settings.owns_epochs)
+        self._disk = DiskThreads(storage, self._complete_storage, scheduler.finish_inputs)
         self._peers: dict[int, Replica] = {}  # by node ID
         self._pole_keys: dict[int, bytes] = {}
         self._reads: dict[int, asyncio.Future[ReadAnswer | None]] = {}
@@ -73,7 +82,6 @@ class SectorDriver:
         self._latency_sum_s = 0.0
         self._outcome_bytes = 0
         identity = Owner(context.node.id, secrets.randbits(63))
-        self._settings = build_sector_settings(site, sector)
         self._revision = site.revision
         self._replica = SectorReplica(
             identity, self._settings, context.bundle, {}, self._read_clocks(), worker_load
@@ -113,6 +121,11 @@ class SectorDriver:
             self._peers[node] = Replica(node, worker)
         self._disk.deliver_completions()
         self._run_step(self._replica.receive_message, node, payload)
+
+    def apply_permit(self, permit: Permit) -> None:
+        """Pass an administrator's permit to the replica."""
+        self._run_step(self._replica.apply_permit, permit)
+        self._scheduler.finish_inputs()
 
     async def read_outcomes(self, first_frame: int, frame_count: int) -> ReadAnswer:
         """Return up to frame_count decided outcomes from first_frame, or why there are none."""

@@ -21,7 +21,7 @@ from typing import Final
 import msgspec
 
 from polefuse.codec.bundle import load_bundle
-from polefuse.config.configuration import Configuration, validate_founders
+from polefuse.config.configuration import Configuration
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
 from polefuse.errors import InputError
@@ -180,7 +180,7 @@ def run_node(
         node=local_node,
         listen_host=get_listen_host(local_node, listen_host),
         cores=select_cores(local_node, cores),
-        data_directory=DataDirectory(data_directory, local_node.id),
+        data_directory=DataDirectory(data_directory),
         tls=load_tls_contexts(directory, local_node),
         root_key=directory.load_root_key(local_node),
         bundle=bundle,
@@ -188,10 +188,9 @@ def run_node(
         status=StatusExchange(local_node, bundle.hash, data_directory),
     )
     context.data_directory.acquire_lock()
+    context.data_directory.distribute_restored_marker()
     store = ConfigurationStore(data_directory, local_node.id, installed)
     configuration = store.configuration
-    if configuration.is_decided:
-        validate_founders(configuration.site)
     listeners = bind_listeners(context.listen_host, local_node)
     _check_pole_ports(context, configuration)
     log_info("node_starting", site_revision=configuration.site.revision, model=context.bundle.hash)

@@ -4,6 +4,8 @@ import errno
 import os
 from random import Random
 
+from polefuse.replication.file_system import FileTimes
+
 DiskSnapshot = dict[str, bytes]
 
 
@@ -12,6 +14,7 @@ class MemoryDisk:
 
     def __init__(self) -> None:
         self.is_full = False
+        self._copy_count = 0
         self._files: dict[str, bytearray] = {}
         self._synced_sizes: dict[str, int] = {}
         # The offsets and the previous bytes of each file's unsynced overwrites, newest first.
@@ -22,6 +25,9 @@ class MemoryDisk:
 
     def get_size(self, name: str) -> int:
         return len(self._files.get(name, b""))
+
+    def get_times(self, name: str) -> FileTimes:
+        return FileTimes(self._copy_count, self._copy_count)
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         return bytes(self._files.get(name, b"")[offset : offset + size])
@@ -65,7 +71,7 @@ class MemoryDisk:
                 content[offset + start : offset + stop] = previous[start:stop]
             synced_size = self._synced_sizes.get(name, 0)
             del content[rng.choice((synced_size, rng.randint(synced_size, len(content)))) :]
-        self.restore_snapshot({name: bytes(data) for name, data in self._files.items() if data})
+        self.roll_back_volume({name: bytes(data) for name, data in self._files.items() if data})
 
     def take_snapshot(self) -> DiskSnapshot:
         """Return a copy of the synced content."""
@@ -78,7 +84,12 @@ class MemoryDisk:
         return snapshot
 
     def restore_snapshot(self, snapshot: DiskSnapshot) -> None:
-        """Replace the content with snapshot. An empty snapshot gives an empty disk."""
+        """Replace the files with copies from snapshot. An empty snapshot gives an empty disk."""
+        self._copy_count += 1
+        self.roll_back_volume(snapshot)
+
+    def roll_back_volume(self, snapshot: DiskSnapshot) -> None:
+        """Return to snapshot at the block level, which no file time reveals."""
         self._files = {name: bytearray(content) for name, content in snapshot.items()}
         self._synced_sizes = {name: len(content) for name, content in snapshot.items()}
         self._undo_logs = {}

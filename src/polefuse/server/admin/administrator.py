@@ -20,6 +20,7 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
 from polefuse.server.admin.disk_forecast import describe_deletion
+from polefuse.server.admin.histories import HistoryOperator
 from polefuse.server.admin.proposer import ConfigurationProposer
 from polefuse.server.status import HostedSectorStatus, NodeStatus
 
@@ -203,6 +204,9 @@ class Administrator:
             _check_move(step, previous.get(sector.id), sector, view)
         self._commit_configuration(Configuration(step, self.access), view)
         self._report(f"Revision {step.revision}: {len(changed)} sector(s) change")
+        if added := [sector for sector in changed if sector.id not in previous]:
+            self.directory.mark_new_sectors(sector.id for sector in added)
+            HistoryOperator(self.directory, step, added).bootstrap_sectors()
         complete = [sector for sector in changed if view.reaches_replicas(sector)]
         if deferred_count := len(changed) - len(complete):
             self._report(

@@ -2,7 +2,7 @@
 
 import urllib.error
 import urllib.request
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from typing import Final, NamedTuple, TypeVar
@@ -16,6 +16,7 @@ from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import Topology
 from polefuse.config.votes import Proposal, Vote
+from polefuse.replication.interface import Permit
 from polefuse.server.status import NodeStatus
 
 Body = TypeVar("Body")
@@ -79,6 +80,11 @@ class ClusterClient:
         content = msgspec.json.encode(proposal)
         return self._request_all(nodes, "/v1/admin/proposal", Vote, _DOCUMENT_TIMEOUT_S, content)
 
+    def send_permits(self, node: Node, worker: int, permits: Mapping[int, Permit]) -> None:
+        """Send permits, by sector ID, to one worker. Only its status shows whether they arrived."""
+        content = msgspec.json.encode(permits)
+        self._send_request(node, "/v1/admin/permits", dict, _STATUS_TIMEOUT_S, content, worker)
+
     def _request_all(
         self,
         nodes: Sequence[Node],
@@ -100,8 +106,9 @@ class ClusterClient:
         body_type: type[Body],
         timeout_s: float,
         content: bytes | None = None,
+        worker: int = 0,
     ) -> Body | Failure:
-        url = node.get_api_url()
+        url = node.get_api_url(worker)
         request = urllib.request.Request(
             url + path, content, self._headers, method="PUT" if content else "GET"
         )

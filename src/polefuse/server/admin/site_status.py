@@ -133,6 +133,11 @@ def _add_sector(
     ready_replicas = [(node, state) for node, state in replicas if state.replica.is_ready]
     row = SectorSummary(sector.name, len(ready_replicas))
     summary.sectors.append(row)
+    if frame_count := min((item.replica.uncertain_frame_count for _, item in replicas), default=0):
+        summary.problems.append(
+            f"sector {sector.name}: {frame_count} frames may exist only on data directories that "
+            "were replaced; bring those back, or run `polefuse site restore`"
+        )
     if len(ready_replicas) <= REPLICA_COUNT // 2:
         summary.problems.append(f"sector {sector.name} is unavailable: it has no quorum")
     elif owner := next((item for item in ready_replicas if item[1].is_owner), None):

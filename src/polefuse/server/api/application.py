@@ -83,6 +83,7 @@ def build_application(
     )
     configuration.add_route("PUT", authorizer.require_role({"admin"}, node.put_configuration))
     router.add_put("/v1/admin/proposal", authorizer.require_role({"admin"}, node.put_proposal))
+    router.add_put("/v1/admin/permits", authorizer.require_role({"admin"}, results.put_permits))
     router.add_get("/healthz", node.get_health)
     router.add_get("/readyz", node.get_readiness)
     router.add_route("GET", "/openapi.json", node.get_openapi)

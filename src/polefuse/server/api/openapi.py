@@ -8,6 +8,7 @@ import msgspec
 from polefuse.config.configuration import Configuration
 from polefuse.config.topology import ReplicaUrl, SectorRoute, Topology
 from polefuse.config.votes import Proposal, Vote
+from polefuse.replication.interface import Permit
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import OUTCOME_STREAM_TYPE
 from polefuse.results.schema import Result
@@ -169,6 +170,14 @@ _OPERATIONS: Final = (
         Vote,
         (400, 401, 403, 409, 507),
         request_type=Proposal,
+    ),
+    _Operation(
+        "putPermits",
+        "/v1/admin/permits",
+        "Used by `polefuse site bootstrap` and `restore`. Needs an admin token.",
+        dict[int, Permit],
+        (400, 401, 403),
+        request_type=dict[int, Permit],
     ),
     _Operation("getMetrics", "/metrics", "Prometheus metrics.", str, (401,), (), "text/plain"),
     _Operation("getHealth", "/healthz", "Whether this worker runs.", Health),

@@ -6,10 +6,11 @@ from collections.abc import Mapping
 from http import HTTPStatus
 from typing import Final
 
+import msgspec
 from aiohttp import HttpVersion11, web
 
 from polefuse.config.topology import SectorRoute
-from polefuse.replication.interface import ReadAnswer, ReadStatus
+from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.results.rendering import format_result_event, render_result, render_results
 from polefuse.results.row_records import ROW_STREAM_TYPE
@@ -31,10 +32,12 @@ _READ_BATCH_FRAMES: Final = 64
 _REPLAY_RETRY_INTERVAL_S: Final = 1.0
 # Keeps clients and proxies from timing out while a replay waits.
 _KEEPALIVE_COMMENT: Final = b":\n\n"
+_GONE_STATUSES: Final = (ReadStatus.EXPIRED, ReadStatus.LOST)
 READ_ERRORS: Final = {
     ReadStatus.NOT_YET: (HTTPStatus.NOT_FOUND, "is in the future"),
     ReadStatus.BEFORE_START: (HTTPStatus.NOT_FOUND, "is before the start of service"),
     ReadStatus.EXPIRED: (HTTPStatus.GONE, "has expired"),
+    ReadStatus.LOST: (HTTPStatus.GONE, "was lost before the site was restored"),
     ReadStatus.UNKNOWN: (HTTPStatus.SERVICE_UNAVAILABLE, "is not known to this replica yet"),
 }
 
@@ -75,6 +78,17 @@ class ResultEndpoints:
             message = f"sector {route.sector} is not served at this address"
             raise ApiError(HTTPStatus.MISDIRECTED_REQUEST, message, replicas=route.replicas)
         return driver
+
+    async def put_permits(self, request: web.Request) -> web.Response:
+        """Pass each permit, by sector ID, to this worker's replica. Answer with those passed."""
+        try:
+            permits = msgspec.json.decode(await request.read(), type=dict[int, Permit])
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise ApiError(HTTPStatus.BAD_REQUEST, str(error)) from None
+        permits = {sector: item for sector, item in permits.items() if sector in self._drivers}
+        for sector, permit in permits.items():
+            self._drivers[sector].apply_permit(permit)
+        return build_json_response(permits)
 
     async def get_route(self, request: web.Request) -> web.Response:
         """Answer with the sector and the replicas of an intersection."""
@@ -179,8 +193,8 @@ class ResultEndpoints:
             # A Server-Sent Events client reconnects after every stream that had status 200.
             return web.Response(status=HTTPStatus.NO_CONTENT)
         frame = max(frame, driver.first_frame)
-        if (await self._read_outcomes(driver, frame, frame)).status == ReadStatus.EXPIRED:
-            raise _build_read_error(ReadStatus.EXPIRED, frame)
+        if (status := (await self._read_outcomes(driver, frame, frame)).status) in _GONE_STATUSES:
+            raise _build_read_error(status, frame)
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
         await response.prepare(request)
         feed = driver.feed
@@ -193,7 +207,7 @@ class ResultEndpoints:
                 frame += 1
             else:
                 answer = await self._read_outcomes(driver, frame, last_frame)
-                if answer.status in (ReadStatus.EXPIRED, ReadStatus.BEFORE_START):
+                if answer.status in (*_GONE_STATUSES, ReadStatus.BEFORE_START):
                     break
                 await self._replay_answer(response, driver, intersection, answer)
                 frame += len(answer.outcomes)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
-from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage
+from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage, Permit
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage_requests import StorageCompletion
@@ -125,6 +125,11 @@ class SectorReplica:
         """Request settings, which take effect from a future frame that the members agree on."""
         self._proposer.set_target(settings)
         self._replica.set_target(settings.build_configuration(self._bundle.hash))
+
+    def apply_permit(self, now: Instant, permit: Permit) -> None:
+        """Allow this run what permit states. Repeat it until get_status shows its effect."""
+        self._replica.apply_permit(now, permit)
+        self._collect_effects(now)
 
     def set_pole_keys(self, pole_keys: Mapping[int, bytes]) -> None:
         """Replace the valid keys, by pole ID, with immediate effect."""

@@ -9,7 +9,7 @@ from polefuse.config.geography import build_layout
 from polefuse.config.layout import SectorLayout
 from polefuse.config.pole_file import ReplicaAddress, list_replica_addresses
 from polefuse.config.site import Sector, Site
-from polefuse.replication.values import Configuration
+from polefuse.replication.values import Configuration, Epoch
 from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.hello import compute_hello_bytes
@@ -71,6 +71,11 @@ class SectorSettings:
             self, sector=msgspec.structs.replace(self.sector, budget_mbit_s=budget_mbit_s)
         )
 
+    def owns_epochs(self, epochs: list[Epoch]) -> bool:
+        """Return whether the non-empty epochs are those of this site and sector."""
+        sector = decode_settings(epochs[-1].configuration).sector
+        return (epochs[0].first_frame, sector.id) == (self.site_first_frame, self.sector.id)
+
     def build_configuration(self, model_hash: str) -> Configuration:
         """Return the configuration from whose payload decode_settings restores these settings."""
         outage_outcome = pack_abstain(
@@ -84,7 +89,6 @@ class SectorSettings:
             outage_outcome=outage_outcome,
             payload=msgspec.msgpack.encode(self),
             destroyed_nodes=self.destroyed_nodes,
-            is_foundable=self.sector.is_foundable,
         )
 
 

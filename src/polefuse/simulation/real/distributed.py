@@ -14,6 +14,8 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordWriter
+from polefuse.server.admin.cluster_client import ClusterError
+from polefuse.server.admin.histories import HistoryOperator
 from polefuse.server.supervisor import raise_descriptor_limit
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.faults import list_node_faults
@@ -54,6 +56,7 @@ def run_load(
     pole_keys = site_directory.load_pole_keys(range(scenario.pole_count))
     worlds = [create_world(scenario, sector) for sector in sectors]
     progress.show_stage("Waiting for the nodes")
+    _bootstrap_new_sectors(site_directory, site, sectors)
     for sector in sectors:
         _wait_for_replica(api, site.get_replica_urls(site.sectors[sector]))
     clock_offsets_ns = _measure_group_clocks(api, site, sectors)
@@ -102,6 +105,16 @@ def check_scenario(scenario: Scenario, site: Site) -> None:
         raise InputError("site: the site directory was created with other [site] keys")
     if scenario.model.bundle != site.bundle:
         raise InputError(f"model.bundle = {scenario.model.bundle!r}: the site uses {site.bundle!r}")
+
+
+def _bootstrap_new_sectors(directory: SiteDirectory, site: Site, sectors: range) -> None:
+    if new := [
+        site.sectors[item] for item in sectors if directory.get_bootstrap_path(item).exists()
+    ]:
+        try:
+            HistoryOperator(directory, site, new, _READY_TIMEOUT_S).bootstrap_sectors()
+        except ClusterError as error:
+            raise InvalidRunError(str(error)) from None
 
 
 def _wait_for_replica(api: NodeApi, urls: list[str]) -> None:

@@ -1,5 +1,6 @@
 """Disk faults on a node's real data directory, without privileges."""
 
+import contextlib
 import errno
 import fcntl
 import os
@@ -14,6 +15,8 @@ import numpy as np
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
+from polefuse.replication.vote_log import VOTE_FILE_PREFIX
 from polefuse.simulation.faults import NodeFaults
 
 # While a file has unsynced bytes, this subdirectory holds a symbolic link of the same name whose
@@ -22,7 +25,7 @@ _MARKER_DIRECTORY_NAME = ".unsynced"
 # This subdirectory holds the durable content of each file that is being overwritten.
 _DURABLE_DIRECTORY_NAME = ".durable"
 _STALL_POLL_INTERVAL_S = 0.002
-_OVERWRITTEN_PREFIX = "votes-"
+_OVERWRITTEN_PREFIXES = (VOTE_FILE_PREFIX, IDENTITY_FILE_NAME)
 
 
 class FaultyFileSystem(LocalFileSystem):
@@ -137,8 +140,8 @@ def corrupt_files(data_directory: Path, random: Random) -> None:
 class DirectorySnapshot:
     """An earlier state of a data directory. Taking it causes no disk load.
 
-    Vote files are held in memory. The others are only appended to or replaced, so hard links and
-    sizes are enough to restore them.
+    Overwritten files are held in memory. The others are only appended to or replaced, so hard
+    links and sizes are enough to restore them.
     """
 
     def __init__(self, data_directory: Path, snapshot_directory: Path) -> None:
@@ -154,14 +157,13 @@ class DirectorySnapshot:
                     self._link_file(relative_parent / name)
 
     def _link_file(self, relative_path: Path) -> None:
-        link = self._snapshot_directory / relative_path
-        try:
-            link.hardlink_to(self._data_directory / relative_path)
-        except FileNotFoundError:
-            return
-        self._sizes[relative_path] = link.stat().st_size
-        if link.name.startswith(_OVERWRITTEN_PREFIX):
-            self._contents[relative_path] = link.read_bytes()
+        path, link = self._data_directory / relative_path, self._snapshot_directory / relative_path
+        with contextlib.suppress(FileNotFoundError):
+            if path.name.startswith(_OVERWRITTEN_PREFIXES):
+                self._contents[relative_path] = path.read_bytes()
+            else:
+                link.hardlink_to(path)
+                self._sizes[relative_path] = link.stat().st_size
 
     def restore_files(self) -> None:
         shutil.rmtree(self._data_directory, ignore_errors=True)
@@ -171,4 +173,6 @@ class DirectorySnapshot:
             shutil.copy(self._snapshot_directory / relative_path, path)
             os.truncate(path, min(size, path.stat().st_size))
         for relative_path, content in self._contents.items():
-            (self._data_directory / relative_path).write_bytes(content)
+            path = self._data_directory / relative_path
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)

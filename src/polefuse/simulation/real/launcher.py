@@ -60,7 +60,7 @@ def run_real(
         cluster.start_nodes()
         worlds = [create_world(scenario, sector) for sector in range(scenario.sector_count)]
         pole_keys = site_directory.load_pole_keys(range(scenario.pole_count))
-        cluster.wait_until_ready()
+        cluster.bootstrap_site()
 
         contexts = build_contexts(
             scenario,

@@ -6,11 +6,15 @@ import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.server.admin.cluster_client import ClusterError
+from polefuse.server.admin.histories import bootstrap_site
+from polefuse.server.status import NodeStatus
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.faults import NodeFaults, list_node_faults
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
@@ -71,10 +75,21 @@ class LocalCluster:
             self._start_node(node.id)
         self._start_spare_processes()
 
-    def wait_until_ready(self) -> None:
+    def bootstrap_site(self) -> None:
+        """Start the site's history once all nodes answer, and wait until all are ready."""
+        self._wait_for_nodes(lambda _: True)
+        try:
+            bootstrap_site(SiteDirectory(self._directory.site_path), _READY_TIMEOUT_S)
+        except ClusterError as error:
+            raise InvalidRunError(str(error)) from None
+        self._wait_for_nodes(lambda status: status.is_ready)
+
+    def _wait_for_nodes(self, is_expected: Callable[[NodeStatus], bool]) -> None:
         deadline_s = time.monotonic() + _READY_TIMEOUT_S
         for node in self._site.nodes:
-            while not ((status := self._api.fetch_status(node.get_api_url())) and status.is_ready):
+            while not (
+                (status := self._api.fetch_status(node.get_api_url())) and is_expected(status)
+            ):
                 if failures := self.collect_exited_nodes():
                     raise InvalidRunError(failures[0])
                 if time.monotonic() > deadline_s:

@@ -7,7 +7,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.interface import ReadAnswer, ReplicaStatus
+from polefuse.replication.interface import Permit, ReadAnswer, ReplicaStatus
 from polefuse.replication.limits import MAX_READ_ENTRIES
 from polefuse.replication.messages import decode_message
 from polefuse.replication.values import Configuration
@@ -26,6 +26,7 @@ from polefuse.simulation.schedules.schedule import (
 from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, Trace, get_frame
 
 CONVERGENCE_TIMEOUT_NS: Final = 30 * SECOND_NS
+HISTORY_ID: Final = 1
 _POLL_INTERVAL_NS: Final = SECOND_NS // 2
 # A disk counts as lost until its node has been caught up for this many consecutive polls.
 _RECOVERY_POLL_COUNT: Final = 6
@@ -38,9 +39,7 @@ class Cluster:
         self.environment = environment = Environment(schedule, log)
         self.disks = [ObservedDisk(environment, node) for node in range(schedule.node_count)]
         self.processes: dict[int, NodeProcess] = {}
-        self._site = Configuration(
-            1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME, is_foundable=True
-        )
+        self._site = Configuration(1, INITIAL_MEMBERS, 1, schedule.retention_frames, OUTAGE_OUTCOME)
         self._founder_sets = [set(INITIAL_MEMBERS)]
         self._targets = dict.fromkeys(INITIAL_MEMBERS, self._site)  # of the nodes that should run
         self._installed_sites = dict(self._targets)
@@ -120,6 +119,9 @@ class Cluster:
             self.processes[node] = NodeProcess(
                 self.environment, node, self.disks[node], self._targets[node], self._send_message
             )
+            if not self.environment.trace.deliveries:  # As `polefuse site bootstrap` does.
+                process = self.processes[node]
+                process.deliver_input(process.replica.apply_permit, Permit(HISTORY_ID))
 
     def _stop_node(self, node: int) -> None:
         if process := self.processes.pop(node, None):
@@ -215,19 +217,16 @@ class Cluster:
 
     def _publish_change(self, change: Change) -> None:
         environment, members = self.environment, set(change.members)
-        is_foundable = self._site.is_foundable and members == set(self._site.members)
         if not environment.trace.deliveries:
             # Before the sector has run, the operator may name other founders, one at most.
             if any(len(members - founders) > 1 for founders in self._founder_sets):
                 return
             self._founder_sets.append(members)
-            is_foundable = True
         self._site = replace(
             self._site,
             revision=self._site.revision + 1,
             members=change.members,
             destroyed_nodes=() if self._destroyed_node is None else (self._destroyed_node,),
-            is_foundable=is_foundable,
         )
         self._log_event(f"revision {self._site.revision}: {change}")
         for node in range(len(self.disks)):

@@ -6,7 +6,7 @@ from random import Random
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.encoder import EncoderOutput
-from polefuse.replication.interface import Effects, PeerMessage
+from polefuse.replication.interface import Effects, PeerMessage, Permit
 from polefuse.server.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.memory_disk import DiskSnapshot
@@ -28,6 +28,7 @@ _FOUNDING_NS = 2 * SECOND_NS
 # The servers' network: a round trip of 3 ms on average, at 1 Gbit/s.
 _MIN_ONE_WAY_NS, _MAX_ONE_WAY_NS = 1_200_000, 1_800_000
 _BYTE_NS = 8
+_HISTORY_ID = 1
 # A started process has no peer connections for this long.
 _CONNECT_NS = 100 * MILLISECOND_NS
 _RECORD_INTERVAL_NS = SECOND_NS
@@ -52,6 +53,7 @@ class SectorSimulation:
         self._datagram_recorder = DatagramRecorder(context, records)
         self._subscribers = VirtualSubscribers(context, scheduler, records, self.processes)
         self._world = world
+        self._has_decision = False
         self._fleet = PoleFleet(context, scheduler, self._read_views, self._send_uplink)
         self._record_datagrams()
         self._apply_site()
@@ -122,6 +124,9 @@ class SectorSimulation:
             self._random,
             self._send_output,
         )
+        if not self._has_decision:  # As `polefuse site bootstrap` does.
+            process = self.processes[node]
+            process.submit_input(process.replica.apply_permit, Permit(_HISTORY_ID))
 
     def _read_views(self) -> list[EncoderOutput]:
         return advance_recorded_world(self._world, self.context, self.records).list_views()
@@ -142,6 +147,7 @@ class SectorSimulation:
 
     def _send_output(self, source: ReplicaProcess, effects: Effects, datagrams: Datagrams) -> None:
         now_ns, call_at = self.scheduler.now_ns, self.scheduler.call_at
+        self._has_decision |= bool(effects.decisions)
         for message in effects.messages:
             self._send_message(source, message)
         for payload, row in datagrams:

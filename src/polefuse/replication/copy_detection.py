@@ -1,0 +1,33 @@
+"""Tells a replica's own directory from a copy of it, which may lack the later votes.
+
+No program can set a file's status change time, so a copy has another one than the original. A
+volume snapshot keeps it, and is recognized only by the marker file that an operator adds.
+"""
+
+from typing import Final
+
+from polefuse.constants import SECOND_NS
+from polefuse.replication.file_system import FileSystem
+from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
+from polefuse.replication.storage_requests import FingerprintRecord, LogRecord
+from polefuse.replication.vote_log import VOTE_FILE_PREFIX
+
+RESTORED_MARKER_NAME: Final = "restored"
+
+
+def read_fingerprint(file_system: FileSystem) -> FingerprintRecord:
+    """Return the record with which a checkpoint names this instance of the directory."""
+    return FingerprintRecord(file_system.get_times(IDENTITY_FILE_NAME).changed_ns)
+
+
+def detect_copy(file_system: FileSystem, records: list[LogRecord]) -> bool:
+    """Return whether the directory, whose vote log holds records, is a copy."""
+    if file_system.list_files(RESTORED_MARKER_NAME):
+        return True
+    fingerprints = [record for record in records if isinstance(record, FingerprintRecord)]
+    if not fingerprints:
+        return False  # storage format 1
+    # A tool that skips the unchanged identity file also sets the modification time of the others.
+    vote_times = map(file_system.get_times, file_system.list_files(VOTE_FILE_PREFIX))
+    is_backdated = all(times.modified_ns + SECOND_NS < times.changed_ns for times in vote_times)
+    return is_backdated or fingerprints[-1] != read_fingerprint(file_system)

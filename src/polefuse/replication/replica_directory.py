@@ -1,0 +1,176 @@
+"""The files of one replica, each of which proves that it belongs where it is.
+
+A file starts with a header that names its site, sector, node and history, and the checksum of each
+record covers the first three. The files of storage format 1 have no header. They are listed in the
+identity file when a directory of that format is first opened, and no other is accepted later.
+"""
+
+import struct
+import zlib
+from typing import Final, NamedTuple
+
+import msgspec
+
+from polefuse.replication.file_system import FileSystem
+from polefuse.replication.framing import (
+    HEADERLESS_FORMAT,
+    RECORD_HEADER_BYTES,
+    STORAGE_FORMAT_VERSION,
+    RecordFormat,
+    reject_unknown_format,
+)
+from polefuse.replication.values import NO_HISTORY
+
+IDENTITY_FILE_NAME: Final = "identity"
+_FILE_HEADER: Final = struct.Struct("<QIHq")  # site, sector, node, history
+FILE_HEADER_BYTES: Final = RECORD_HEADER_BYTES + _FILE_HEADER.size
+# Every release can verify this record, and so can tell another format from corruption.
+_HEADER_FORMAT: Final = RecordFormat(STORAGE_FORMAT_VERSION, STORAGE_FORMAT_VERSION)
+
+
+class ReplicaLocation(NamedTuple):
+    """The IDs that tell a replica from those of other sites, sectors and nodes."""
+
+    site: int = 0
+    sector: int = 0
+    node: int = 0
+
+    def __str__(self) -> str:
+        return f"sector {self.sector} on node {self.node} of site {self.site:016x}"
+
+
+class MisplacedFileError(OSError):
+    """A file belongs to another replica. It is not served, changed or deleted."""
+
+    def __init__(self, name: str, cause: str) -> None:
+        super().__init__(f"file {name} is misplaced: {cause}; move it out of the data directory")
+
+
+class ReplicaDirectory:
+    """Offers the operations of FileSystem on the bytes after each file's header.
+
+    Operations on another replica's file raise MisplacedFileError. A damaged header does not, since
+    the checksums of the file's records still tell.
+    """
+
+    def __init__(self, file_system: FileSystem, location: ReplicaLocation | None = None) -> None:
+        self.history_id = NO_HISTORY
+        self.list_files = file_system.list_files
+        self.sync = file_system.sync
+        self.close = file_system.close
+        self._file_system = file_system
+        self._location = location or ReplicaLocation()
+        seed = zlib.crc32(_FILE_HEADER.pack(*self._location, 0))
+        self.record_format = RecordFormat(STORAGE_FORMAT_VERSION, seed)  # of new files
+        self._headerless_prefixes: dict[str, bytes] = {}  # the first bytes, by file name
+        self._verified_names: set[str] = set()
+        self._misplaced_names: set[str] = set()
+        self._has_identity = False
+
+    def load_identity(self) -> bool:
+        """Read the identity file, and return whether it is intact."""
+        data = self.read(IDENTITY_FILE_NAME, 0, self.get_size(IDENTITY_FILE_NAME))
+        if (payload := self.record_format.decode_record(data)) is not None:
+            self._headerless_prefixes = msgspec.msgpack.decode(payload, type=dict[str, bytes])
+        self._has_identity = payload is not None
+        return self._has_identity
+
+    def adopt_headerless_files(self, prefix: str) -> None:
+        """Accept only the present files of storage format 1 whose names start with prefix."""
+        self._headerless_prefixes = {}
+        for name in self.list_files(prefix):
+            data = self._file_system.read(name, 0, FILE_HEADER_BYTES)
+            # The first byte of an index is part of a frame number, not a format version.
+            has_header = data[:1] == bytes([STORAGE_FORMAT_VERSION]) and (
+                name.endswith(".data") or _HEADER_FORMAT.decode_record(data) is not None
+            )
+            if data and not has_header:
+                self._headerless_prefixes[name] = data
+
+    def save_identity(self) -> None:
+        """Write the identity file durably, unless it is intact."""
+        if not self._has_identity:
+            payload = msgspec.msgpack.encode(self._headerless_prefixes)
+            self.overwrite(IDENTITY_FILE_NAME, 0, self.record_format.encode_record(payload))
+            self.close(IDENTITY_FILE_NAME)
+            self._has_identity = True
+
+    def describe_misplaced_file(self) -> str | None:
+        """Return the error of a file that was found to be misplaced and still is."""
+        for name in sorted(self._misplaced_names):
+            try:
+                self.verify_file(name)
+            except OSError as error:
+                return str(error)
+        return None
+
+    def get_record_format(self, name: str) -> RecordFormat:
+        """Return the format of the records in name."""
+        return self.record_format if self._get_header_bytes(name) else HEADERLESS_FORMAT
+
+    def get_size(self, name: str) -> int:
+        return max(self._file_system.get_size(name) - self.verify_file(name), 0)
+
+    def read(self, name: str, offset: int, size: int) -> bytes:
+        return self._file_system.read(name, self._get_header_bytes(name) + offset, size)
+
+    def append(self, name: str, data: bytes) -> None:
+        if self.verify_file(name):
+            data = self._encode_header()[self._file_system.get_size(name) :] + data
+        self._file_system.append(name, data)
+
+    def overwrite(self, name: str, offset: int, data: bytes) -> None:
+        """Write data durably. The first write of a run to name must have offset 0."""
+        if offset:
+            self._file_system.overwrite(name, FILE_HEADER_BYTES + offset, data)
+        else:
+            self.verify_file(name)
+            self._file_system.overwrite(name, 0, self._encode_header() + data)
+
+    def delete(self, name: str) -> None:
+        """Remove name, unless it is misplaced."""
+        try:
+            self.verify_file(name)
+        except MisplacedFileError:
+            return
+        self._verified_names.discard(name)
+        self._file_system.delete(name)
+
+    def _encode_header(self) -> bytes:
+        return _HEADER_FORMAT.encode_record(_FILE_HEADER.pack(*self._location, self.history_id))
+
+    def _get_header_bytes(self, name: str) -> int:
+        return FILE_HEADER_BYTES if name in self._verified_names else self.verify_file(name)
+
+    def verify_file(self, name: str) -> int:
+        """Return the size of the header of name, or raise MisplacedFileError."""
+        self._verified_names.discard(name)
+        data = self._file_system.read(name, 0, FILE_HEADER_BYTES)
+        header_bytes, cause = FILE_HEADER_BYTES, None
+        if (payload := _HEADER_FORMAT.decode_record(data)) is not None:
+            if (cause := self._compare_header(payload)) is None:
+                self._verified_names.add(name)
+        elif data:
+            reject_unknown_format(data)
+            prefix = self._headerless_prefixes.get(name)
+            if prefix is not None:
+                header_bytes = 0
+            if not (prefix and data.startswith(prefix)) and self._has_headerless_record(name, data):
+                cause = "another replica wrote it in storage format 1"
+        if cause is not None:
+            self._misplaced_names.add(name)
+            raise MisplacedFileError(name, cause)
+        self._misplaced_names.discard(name)
+        return header_bytes
+
+    def _compare_header(self, payload: memoryview) -> str | None:
+        *location_ids, history_id = _FILE_HEADER.unpack(payload)
+        if (location := ReplicaLocation(*location_ids)) != self._location:
+            return f"it belongs to {location}, not to {self._location}"
+        if history_id != self.history_id and NO_HISTORY not in (history_id, self.history_id):
+            return f"it belongs to history {history_id:016x}, not to {self.history_id:016x}"
+        return None
+
+    def _has_headerless_record(self, name: str, data: bytes) -> bool:
+        size = min(HEADERLESS_FORMAT.get_record_bytes(data), self._file_system.get_size(name))
+        return HEADERLESS_FORMAT.decode_record(self._file_system.read(name, 0, size)) is not None

@@ -1,0 +1,160 @@
+"""The two acts that only an administrator may perform on a history: starting and restoring it."""
+
+import secrets
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Final
+
+from polefuse.config.site import Sector, Site
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.durability import sync_directory
+from polefuse.replication.interface import Permit, ReplicaStatus
+from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+
+DEFAULT_TIMEOUT_S: Final = 30.0
+_POLL_INTERVAL_S: Final = 0.1
+
+# The statuses of each sector's replicas, by sector ID and node name.
+_Statuses = dict[int, dict[str, ReplicaStatus]]
+
+
+class HistoryOperator:
+    """Acts on sectors of the running site. Each wait fails with ClusterError after timeout_s."""
+
+    def __init__(
+        self,
+        directory: SiteDirectory,
+        site: Site,
+        sectors: Sequence[Sector],
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        self._directory = directory
+        self._client = ClusterClient(directory, "admin")
+        self._site = site
+        self._sectors = sectors
+        self._timeout_s = timeout_s
+
+    def bootstrap_sectors(self) -> int:
+        """Start the sectors that have never been started, and return how many those were."""
+        statuses = self._wait_for_replicas(_list_disk_errors)
+        empty_ids = _list_empty_sectors(statuses)
+        paths = {sector: self._directory.get_bootstrap_path(sector) for sector in statuses}
+        if started_ids := [sector for sector in empty_ids if not paths[sector].exists()]:
+            raise ClusterError(
+                f"sector {started_ids[0]} was already bootstrapped, but all its data directories "
+                "are empty; mount the data volumes and restart the nodes or, if the data is lost "
+                "for good, run `polefuse site restore --without-data`"
+            )
+        self._mark_as_started()
+        permits = {sector: Permit(secrets.randbits(63)) for sector in empty_ids}
+
+        def send_permits(statuses: _Statuses) -> Iterator[str]:
+            for sector, replicas in statuses.items():
+                if any(item.newest_decided_frame is not None for item in replicas.values()):
+                    permits.pop(sector, None)
+            self._send_permits(permits)
+            return _list_unready_replicas({sector: statuses[sector] for sector in empty_ids})
+
+        self._wait_for_replicas(send_permits)
+        return len(empty_ids)
+
+    def restore_sectors(self, allows_empty: bool) -> None:
+        """Resume service from copies. With allows_empty, a sector without one starts anew."""
+        statuses = self._wait_for_replicas(_list_disk_errors)
+        for sector, replicas in statuses.items():
+            histories = {
+                name: item.history_id for name, item in replicas.items() if item.history_id
+            }
+            if len(set(histories.values())) > 1:
+                raise ClusterError(f"the copies of sector {sector} differ in history: {histories}")
+        if (empty_ids := _list_empty_sectors(statuses)) and not allows_empty:
+            raise ClusterError(
+                f"no node has a copy of sectors {empty_ids}; install one, or pass --without-data "
+                "to declare all their results lost"
+            )
+        self._mark_as_started()
+        permits = {
+            sector: Permit(secrets.randbits(63) if sector in empty_ids else None, accepts_loss=True)
+            for sector in statuses
+        }
+
+        def send_permits(statuses: _Statuses) -> Iterator[str]:
+            self._send_permits(permits)
+            return _list_unready_replicas(statuses)
+
+        self._wait_for_replicas(send_permits)
+
+    def _mark_as_started(self) -> None:
+        """Precedes every permit, so that an interrupted command cannot start a sector twice."""
+        paths = [self._directory.get_bootstrap_path(sector.id) for sector in self._sectors]
+        if paths := [path for path in paths if path.exists()]:
+            for path in paths:
+                try:
+                    path.unlink()
+                except OSError as error:
+                    raise ClusterError(f"cannot delete {path}: {error.strerror}") from None
+            sync_directory(paths[0].parent)
+
+    def _send_permits(self, permits: Mapping[int, Permit]) -> None:
+        sectors = [sector for sector in self._sectors if sector.id in permits]
+        for replica in {replica for sector in sectors for replica in sector.replicas}:
+            self._client.send_permits(self._site.get_node(replica.node), replica.worker, permits)
+
+    def _wait_for_replicas(self, list_pending: Callable[[_Statuses], Iterator[str]]) -> _Statuses:
+        """Return the statuses once all replicas run and list_pending yields nothing for them."""
+        deadline_s = time.monotonic() + self._timeout_s
+        while True:
+            statuses = self._fetch_statuses()
+            if isinstance(statuses, Failure):
+                pending = statuses.message
+            elif not (pending := next(list_pending(statuses), "")):
+                return statuses
+            if time.monotonic() > deadline_s:
+                raise ClusterError(f"after {self._timeout_s:g} s, {pending}")
+            time.sleep(_POLL_INTERVAL_S)
+
+    def _fetch_statuses(self) -> _Statuses | Failure:
+        node_ids = {node for sector in self._sectors for node in sector.node_ids}
+        nodes = [node for node in self._site.nodes if node.id in node_ids]
+        statuses: _Statuses = {sector.id: {} for sector in self._sectors}
+        checksums = set()
+        for node, answer in self._client.fetch_statuses(nodes).items():
+            if isinstance(answer, Failure):
+                return Failure(f"node {node.name} is unreachable: {answer.message}")
+            checksums.add(answer.configuration_checksum)
+            hosted = {item.id: item.replication for item in answer.sectors}
+            for sector in (sector.id for sector in self._sectors if node.id in sector.node_ids):
+                if sector not in hosted:
+                    return Failure(f"sector {sector} has not started on node {node.name}")
+                statuses[sector][node.name] = hosted[sector]
+        return Failure("the nodes have different site files") if len(checksums) > 1 else statuses
+
+
+def bootstrap_site(directory: SiteDirectory, timeout_s: float = DEFAULT_TIMEOUT_S) -> int:
+    """Start the sectors of directory that have never been started, and return their count."""
+    site = directory.load_site()
+    return HistoryOperator(directory, site, site.sectors, timeout_s).bootstrap_sectors()
+
+
+def _list_empty_sectors(statuses: _Statuses) -> list[int]:
+    return [
+        sector
+        for sector, replicas in statuses.items()
+        if all(replica.history_id is None for replica in replicas.values())
+    ]
+
+
+def _list_disk_errors(statuses: _Statuses) -> Iterator[str]:
+    for sector, replicas in statuses.items():
+        for name, replica in replicas.items():
+            if replica.disk_error:
+                yield f"sector {sector} on node {name} has a disk error: {replica.disk_error}"
+
+
+def _list_unready_replicas(statuses: _Statuses) -> Iterator[str]:
+    for sector, replicas in statuses.items():
+        for name, replica in replicas.items():
+            if not replica.is_ready:
+                yield f"sector {sector} on node {name} is not ready: {replica.unready_reason}"
+            elif frame_count := replica.uncertain_frame_count:
+                yield f"sector {sector} on node {name} still has {frame_count} uncertain frames"

@@ -1,0 +1,151 @@
+"""Files of another replica are refused, and copies of a directory are recognized."""
+
+import itertools
+import json
+import os
+import shutil
+import tarfile
+import time
+
+import pytest
+
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.limits import MAX_FRAME, SEGMENT_FRAMES
+from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaLocation
+from polefuse.replication.storage import Storage
+from polefuse.replication.storage_requests import (
+    DeleteHistory,
+    EpochsRecord,
+    LoadVotes,
+    ReadHistory,
+    WriteHistory,
+    WriteVotes,
+)
+from polefuse.replication.values import Configuration, Epoch, HistoryEntry
+from polefuse.server.data_directory import DataDirectory
+from polefuse.server.sector.settings import build_sector_settings
+from tests.compatibility.test_released_site import ARCHIVE_PATH
+
+LOCATION = ReplicaLocation(site=7, sector=1, node=2)
+HISTORY_ID = 99
+SEGMENT = "history-00000000000000"
+OTHER_OWNERS = {
+    "site": (LOCATION._replace(site=8), HISTORY_ID),
+    "sector": (LOCATION._replace(sector=0), HISTORY_ID),
+    "node": (LOCATION._replace(node=0), HISTORY_ID),
+    "history": (LOCATION, HISTORY_ID + 1),
+}
+
+
+def execute_requests(path, *requests, location=LOCATION, **options):
+    storage = Storage(LocalFileSystem(path), location, **options)
+    return storage.execute_requests([LoadVotes(), *requests])
+
+
+def build_checkpoint(history_id=HISTORY_ID):
+    epoch = Epoch(0, Configuration(1, (0, 1, 2), 1, 1, b"outage"), history_id)
+    return WriteVotes([EpochsRecord([epoch])], is_checkpoint=True)
+
+
+def write_replica(path, location=LOCATION, history_id=HISTORY_ID):
+    history = WriteHistory([HistoryEntry(5, 6, path.name.encode())])
+    execute_requests(path, *[build_checkpoint(history_id)] * 2, history, location=location)
+    return path
+
+
+def assert_history_file_is_refused(path, frame, **options):
+    expected = path.read_bytes()
+    requests = (
+        ReadHistory(0, frame, frame + 1),
+        WriteHistory([HistoryEntry(frame, frame + 1, b"x")]),
+    )
+    _, read, write, _ = execute_requests(
+        path.parent, *requests, DeleteHistory(MAX_FRAME), **options
+    )
+    assert read.entries == []
+    assert f"file {path.name} is misplaced" in read.misplaced_file_error
+    assert write.error == read.error == read.misplaced_file_error
+    assert path.read_bytes() == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "difference"),
+    [("identity", "site"), *itertools.product(["votes-0.data", "votes-1.data"], OTHER_OWNERS)],
+)
+def test_misplaced_state_file_keeps_the_replica_from_starting(tmp_path, name, difference):
+    own, other = (
+        write_replica(tmp_path / "a"),
+        write_replica(tmp_path / "b", *OTHER_OWNERS[difference]),
+    )
+    shutil.copy(other / name, own)
+    [completion] = execute_requests(own)
+    assert "is misplaced" in completion.error
+    assert completion.records == []
+
+
+@pytest.mark.parametrize("difference", OTHER_OWNERS)
+@pytest.mark.parametrize("name", [f"{SEGMENT}.data", f"{SEGMENT}.index"])
+def test_misplaced_history_file_is_not_served_changed_or_deleted(tmp_path, name, difference):
+    own, other = (
+        write_replica(tmp_path / "a"),
+        write_replica(tmp_path / "b", *OTHER_OWNERS[difference]),
+    )
+    shutil.copy(other / name, own)
+    assert_history_file_is_refused(own / name, 5)
+
+
+@pytest.mark.parametrize(("source", "expected"), [("a", [HistoryEntry(5, 6, b"a")]), ("b", [])])
+def test_records_prove_their_owner_when_the_file_header_is_damaged(tmp_path, source, expected):
+    own = write_replica(tmp_path / "a")
+    write_replica(tmp_path / "b", *OTHER_OWNERS["site"])
+    records = (tmp_path / source / f"{SEGMENT}.data").read_bytes()[FILE_HEADER_BYTES:]
+    (own / f"{SEGMENT}.data").write_bytes(bytes(FILE_HEADER_BYTES) + records)
+    assert execute_requests(own, ReadHistory(0, 5, 6))[1].entries == expected
+
+
+def test_files_of_storage_format_1_are_accepted_only_where_they_were_written(tmp_path):
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    site = SiteDirectory(tmp_path / "site").load_site()
+    options = {"owns_epochs": build_sector_settings(site, site.sectors[0]).owns_epochs}
+    own, other = DataDirectory(tmp_path / "node-0").list_sector_paths()
+    assert "another site or sector" in execute_requests(other, **options)[0].error
+    [loaded] = execute_requests(own, **options)
+    assert not loaded.is_copy
+    execute_requests(own, WriteVotes(loaded.records, is_checkpoint=True), **options)
+    frame = json.loads((tmp_path / "expected.jsonl").read_bytes().splitlines()[-50])["frame"]
+    assert execute_requests(own, ReadHistory(0, frame, frame + 1), **options)[1].entries
+    for path in other.glob("history-*"):
+        shutil.copy(path, own)
+    assert_history_file_is_refused(
+        own / f"history-{frame - frame % SEGMENT_FRAMES:014d}.data", frame, **options
+    )
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
+@pytest.mark.parametrize("is_in_place", [False, True])
+def test_restored_copy_is_recognized(tmp_path, copy_file, is_in_place):
+    own = write_replica(tmp_path / "a")
+    backup = shutil.copytree(own, tmp_path / "backup")
+    assert not execute_requests(own.rename(tmp_path / "moved").rename(own))[0].is_copy
+    time.sleep(0.02)  # File times advance once per kernel tick.
+    if not is_in_place:
+        shutil.rmtree(own)
+    shutil.copytree(backup, own, copy_function=copy_file, dirs_exist_ok=True)
+    assert execute_requests(own)[0].is_copy
+
+
+def test_restore_of_only_the_changed_files_is_recognized(tmp_path):
+    own = write_replica(tmp_path / "a")
+    for path in own.glob("votes-*"):
+        os.utime(path, (time.time() - 2,) * 2)
+    assert execute_requests(own)[0].is_copy
+
+
+def test_marker_declares_a_volume_snapshot_until_the_next_checkpoint(tmp_path):
+    own = write_replica(tmp_path / "sector-1")
+    (tmp_path / "restored").touch()
+    for expected in (True, False):
+        DataDirectory(tmp_path).distribute_restored_marker()
+        assert execute_requests(own, build_checkpoint())[0].is_copy == expected

@@ -1,0 +1,137 @@
+"""Accidents with the data directories of real nodes never change a delivered result."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from tests.server.cluster import Cluster, wait_until
+
+pytestmark = pytest.mark.processes
+
+NAMES = ("n0", "n1", "n2")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, 2, 1) as running:
+        yield running
+
+
+@contextlib.contextmanager
+def restart_nodes(cluster, names=NAMES, site_path=None):
+    for name in names:
+        cluster.kill_node(name)
+    for name in names:
+        wait_until(lambda name=name: not is_listening(cluster, name))
+    yield
+    for name in names:
+        cluster.start_node(name, site_path)
+    cluster.wait_until_ready("/healthz")
+
+
+def is_listening(cluster, name):
+    try:
+        return cluster.fetch_status(name)
+    except ConnectionRefusedError:
+        return False
+
+
+def reread_statuses(cluster, results, names=NAMES):
+    """Return the HTTP statuses of rereading results, none of which may differ."""
+    statuses = set()
+    for name in names:
+        for frame, expected in results.items():
+            url = cluster.site.get_node(name).get_api_url()
+            status, body = cluster.fetch(url, f"/v1/intersections/0/results/{frame}")
+            assert status != 200 or body == expected
+            statuses.add(status)
+    return statuses
+
+
+def wait_for_problem(cluster, text):
+    wait_until(lambda: text in cluster.run_command("status", expected_status=1).stdout)
+
+
+def test_unmounted_volumes_start_no_second_history(cluster):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    assert "already bootstrapped" in cluster.run_command("site", "bootstrap").stderr
+    with restart_nodes(cluster):
+        for name in NAMES:
+            (cluster.path / name).rename(cluster.path / f"{name}-volume")
+    refusal = cluster.run_command("site", "bootstrap", expected_status=1).stderr
+    assert "mount the data volumes" in refusal
+    refusal = cluster.run_command("site", "restore", "--yes", expected_status=1).stderr
+    assert "no node has a copy" in refusal
+    wait_for_problem(cluster, "the data directory is empty")
+    assert reread_statuses(cluster, results) == {503}
+    for name in NAMES:
+        with restart_nodes(cluster, [name]):
+            shutil.rmtree(cluster.path / name)
+            (cluster.path / f"{name}-volume").rename(cluster.path / name)
+        cluster.wait_until_ready()
+        results |= cluster.receive_results(cluster.get_urls()[0], 0, 25)
+        assert reread_statuses(cluster, results) <= {200, 503}
+    wait_until(lambda: reread_statuses(cluster, results) == {200})
+
+
+def test_site_whose_data_is_lost_starts_anew_with_lost_results(cluster):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 3)
+    with restart_nodes(cluster):
+        for name in NAMES:
+            shutil.rmtree(cluster.path / name)
+    cluster.run_command("site", "restore", "--without-data", "--yes")
+    wait_until(lambda: reread_statuses(cluster, results) == {410})
+    assert cluster.receive_results(cluster.get_urls()[0], 0, 1)
+
+
+@pytest.mark.parametrize("uses_backup_command", [True, False])
+def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_command):
+    early_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    token = cluster.run_command("keys", "add-token", "cabinet").stdout.strip()
+    installed_path = shutil.copytree(cluster.directory.path, cluster.path / "installed")
+    for name in NAMES:
+        data_path, backup_path = cluster.path / name, cluster.path / f"{name}-backup"
+        if uses_backup_command:
+            cluster.run_command("backup", "--data", data_path, "--output", backup_path)
+        else:
+            shutil.copytree(data_path, backup_path)
+    cluster.run_command("keys", "revoke-token", "cabinet")
+    late_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+
+    def fetch_with_revoked_token():
+        path = f"/v1/intersections/0/results/{min(early_results)}"
+        headers = {"Authorization": f"Bearer {token}"}
+        return {cluster.fetch(url, path, headers)[0] for url in cluster.get_urls()}
+
+    with restart_nodes(cluster, site_path=installed_path):
+        for name in NAMES:
+            shutil.rmtree(cluster.path / name)
+            shutil.copytree(cluster.path / f"{name}-backup", cluster.path / name)
+    wait_for_problem(cluster, "the data directory is a copy")
+    assert "--yes" in cluster.run_command("site", "restore", expected_status=2).stderr
+    assert reread_statuses(cluster, late_results) == fetch_with_revoked_token() == {503}
+
+    cluster.run_command("site", "restore", "--yes")
+    assert fetch_with_revoked_token() == {401}
+    assert reread_statuses(cluster, early_results) == {200}
+    assert reread_statuses(cluster, late_results) == {410}
+    assert cluster.receive_results(cluster.get_urls()[0], 0, 1)
+    cluster.run_command("site", "set-budget", 0, 2)
+
+
+def test_swapped_sector_directories_are_refused_and_kept(cluster):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    first, second, spare = (cluster.path / "n0" / f"sector-{index}" for index in range(3))
+
+    def read_files():
+        return {path: path.read_bytes() for path in first.parent.glob("sector-*/*")}
+
+    with restart_nodes(cluster, ["n0"]):
+        for source, target in ((first, spare), (second, first), (spare, second)):
+            source.rename(target)
+        expected_files = read_files()
+    wait_for_problem(cluster, "it belongs to sector 1 on node 0")
+    assert reread_statuses(cluster, results, ["n0"]) == {503}
+    assert reread_statuses(cluster, results, ["n1", "n2"]) == {200}
+    assert read_files() == expected_files
