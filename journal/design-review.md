@@ -11,7 +11,7 @@ The gap is fusion's. With every token, the shipped fusion scores 98.0 (mAP 99.8,
 With its two networks zeroed it scores 87.2 (97.0, 64.4), near the prototype's 89.2 (95.7, 73.9).
 
 Three choices that the definition leaves open were then varied; the figures are in
-[the simulation page](../docs/simulation.md#sensitivity). The first suspect was wrong: drivers who
+[the field world's entry](field-world.md). The first suspect was wrong: drivers who
 avoid hazards in turns remove a quarter of the hazard frames, but do not raise the score. Reserving
 an index across misses does not either. Static false candidates are worth 1.7 points. The world was
 left as it is. Stable token indices are part of the definition, but the system depends on them far
