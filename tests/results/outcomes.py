@@ -34,6 +34,7 @@ def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=10
         generator.integers(0, 6, len(pairs)).astype(np.uint8),
         draw_uniform(0, 1, len(pairs)),
         draw_uniform(0, 1.5, len(pairs)),
+        np.arange(len(pairs)) % 3 == 1,
     )
     token_ids = np.concatenate(
         [256 * row + np.sort(generator.permutation(256)[:token_count]) for row in offsets[:-1]]
@@ -47,5 +48,13 @@ def build_outcome(seed=0, intersection_count=25, object_count=22, token_count=10
     reasons = np.zeros(intersection_count, np.uint8)
     ages_ms = generator.integers(0, 3, intersection_count) * 100
     return SectorOutcome(
-        "0123abcd", 37_000_000, offsets[:-1], reasons, ages_ms, objects, hazards, tokens
+        "0123abcd",
+        37_000_000,
+        offsets[:-1],
+        reasons,
+        ages_ms,
+        objects,
+        hazards,
+        tokens,
+        ages_ms > 100,
     )

@@ -9,6 +9,9 @@ from hypothesis import strategies as st
 from polefuse.constants import CLASS_NAMES
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_result, render_results
+from polefuse.results.row_records import parse_record
+from polefuse.results.row_stream import render_record, split_rows
+from polefuse.results.rows import decode_rows
 from polefuse.results.schema import parse_result
 from polefuse.results.tables import AbstainReason
 from tests.results.outcomes import build_outcome
@@ -42,6 +45,10 @@ def test_json_holds_the_stored_values(outcome):
     groups = [group for result in results for group in result.tokens]
 
     assert [result.evidence_age_ms for result in results] == outcome.evidence_age_ms.tolist()
+    assert [result.is_incomplete for result in results] == outcome.is_incomplete.tolist()
+    assert [
+        item.is_alarm for result in results for item in result.hazards
+    ] == outcome.hazards.is_alarm.tolist()
     assert {result.capture_time_ms for result in results} == {FRAME * 100 + 37}
     assert [item.class_name for item in objects] == [
         CLASS_NAMES[index] for index in outcome.objects.class_indices
@@ -81,6 +88,10 @@ def test_version_2_outcome_renders_the_same_bytes():
     fixture = json.loads(Path(__file__).with_name("outcome_version_2.json").read_text())
     lines = render_results(bytes.fromhex(fixture["packed"]), FRAME)
     assert [line.decode() for line in lines.values()] == fixture["lines"]
+    records = split_rows(decode_rows(bytes.fromhex(fixture["packed"])), FRAME).extract_contents()
+    for intersection, record in records.items():
+        assert render_record(record[4:]) == lines[intersection]
+        assert parse_record(record[4:]) == parse_result(lines[intersection])
 
 
 def test_unknown_format_version_is_refused():

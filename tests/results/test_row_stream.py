@@ -51,9 +51,9 @@ def test_damaged_record_is_rendered_or_raises_value_error(start, length, inserti
     assert rendered.startswith(b'{"intersection":%d,' % parsed.intersection)
 
 
-def test_rows_have_the_documented_layout_of_version_1():
+def test_rows_have_the_documented_layout_of_version_2():
     layouts = ["".join(dtype[name].char for name in dtype.names) for dtype in ROW_DTYPES]
-    assert layouts == ["IBiHHH", "IBHhhhhhBBBBb", "IIBHH", "IB", "BH"]
+    assert layouts == ["IBiHHHB", "IBHhhhhhBBBBb", "IIBHHB", "IB", "BH"]
 
 
 @pytest.mark.parametrize("reason", AbstainReason)

@@ -22,6 +22,7 @@ _HAZARD = pa.struct(
         "kind": pa.string(),
         "score": pa.float64(),
         "time_to_collision_s": pa.float64(),
+        "is_alarm": pa.bool_(),
     }
 )
 _POLE_TOKENS = pa.struct(
@@ -39,6 +40,7 @@ _SCHEMA: Final = pa.schema(
         "hazards": pa.list_(_HAZARD),
         "tokens": pa.list_(_POLE_TOKENS),
         "model_hash": pa.string(),
+        "is_incomplete": pa.bool_(),
     }
 )
 

@@ -10,7 +10,7 @@ from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
-from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
+from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD, HazardKind, HazardTable, ObjectTable
 from polefuse.simd.vectors import find_lowest_bit
 
 # A result covers 40 m around the centre, plus a margin for position error.
@@ -120,6 +120,7 @@ def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) 
             hazards.object_ids[row, 1] = other.object_id
             hazards.kinds[row] = _classify_hazard(vehicle.estimate, other.estimate)
             hazards.scores[row] = pair.score
+            hazards.is_alarm[row] = pair.score >= DEFAULT_ALARM_THRESHOLD
             hazards.time_to_collision_s[row] = pair.time_to_collision_s
             hazards.offsets[pair.intersection_row + 1] += 1
             row += 1
@@ -137,6 +138,7 @@ def build_hazard_table(
         kinds=np.empty(count, np.uint8),
         scores=np.empty(count, np.float32),
         time_to_collision_s=np.empty(count, np.float32),
+        is_alarm=np.empty(count, np.bool_),
     )
     _fill_hazards(slots, pairs, hazards)
     return hazards

@@ -95,6 +95,7 @@ def _quantize_hazards(hazards: HazardTable, results: Rows, rows: Rows) -> int:
             row["time_to_collision_cs"] = _round_within(
                 hazards.time_to_collision_s[index] * 100.0, 0, _INT16_MAX
             )
+            row["alarm_flag"] = hazards.is_alarm[index]
             results[result_index]["hazard_count"] += 1
             row_count += 1
     return row_count
@@ -124,17 +125,18 @@ def _group_tokens(tokens: TokenTable, results: Rows, poles: Rows, rows: Rows) ->
 
 @kernel
 def _fill_rows(
-    columns: tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.int64]],
+    columns: tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.int64], NDArray[np.bool_]],
     tables: tuple[ObjectTable, HazardTable, TokenTable],
     rows: tuple[Rows, ...],
 ) -> tuple[int, int, int, int]:
     """Fill rows, in the order of ROW_DTYPES; return the row counts of all but the results."""
-    intersection_ids, abstain_reasons, evidence_ages_ms = columns
+    intersection_ids, abstain_reasons, evidence_ages_ms, is_incomplete = columns
     results, objects, hazards, poles, tokens = rows
     for index, result in enumerate(results):
         result["intersection"] = intersection_ids[index]
         result["abstain_reason"] = abstain_reasons[index]
         result["evidence_age_ms"] = min(evidence_ages_ms[index], _INT32_MAX)
+        result["incomplete_flag"] = is_incomplete[index] and not abstain_reasons[index]
     object_count = _quantize_objects(tables[0], results, objects)
     hazard_count = _quantize_hazards(tables[1], results, hazards)
     pole_count, token_count = _group_tokens(tables[2], results, poles, tokens)
@@ -155,7 +157,12 @@ def pack_outcome(outcome: SectorOutcome) -> bytes:
     poles = np.zeros(outcome.tokens.offsets[-1], POLE_ROW)
     tokens = np.zeros(outcome.tokens.offsets[-1], TOKEN_ROW)
     object_count, hazard_count, pole_count, token_count = _fill_rows(
-        (outcome.intersection_ids, outcome.abstain_reasons, outcome.evidence_age_ms),
+        (
+            outcome.intersection_ids,
+            outcome.abstain_reasons,
+            outcome.evidence_age_ms,
+            outcome.is_incomplete,
+        ),
         (outcome.objects, outcome.hazards, outcome.tokens),
         (results, objects, hazards, poles, tokens),
     )
@@ -225,6 +232,7 @@ def _expand_hazards(results: Rows, rows: Rows) -> HazardTable:
         kinds=rows["kind"].astype(np.uint8),
         scores=_scale_field(rows, "score_permille", 0.001),
         time_to_collision_s=_scale_field(rows, "time_to_collision_cs", 0.01),
+        is_alarm=rows["alarm_flag"] == 1,
     )
 
 
@@ -253,4 +261,5 @@ def unpack_outcome(packed: bytes) -> SectorOutcome:
         objects=_expand_objects(rows.results, rows.objects),
         hazards=_expand_hazards(rows.results, rows.hazards),
         tokens=_expand_tokens(rows.results, rows.poles, rows.tokens),
+        is_incomplete=rows.results["incomplete_flag"] == 1,
     )

@@ -40,6 +40,11 @@ def _build_text_table(texts: Iterable[str], row_bytes: int) -> Text:
     return encode_text(rows).reshape(-1, row_bytes)
 
 
+def _build_flag_table(name: str) -> Text:
+    """Return the text of a flag that is false, true or ABSENT_FLAG."""
+    return _build_text_table((f',"{name}":false', f',"{name}":true', ""), row_bytes=32)
+
+
 _EVENT_START: Final = b"id: %d\ndata: "
 _EVENT_END: Final = b"\n\n"
 _INTERSECTION: Final = encode_text('{"intersection":')
@@ -54,6 +59,7 @@ _STATUS_BY_REASON: Final = _build_text_table(
     ),
     row_bytes=64,
 )
+_INCOMPLETE_BY_FLAG: Final = _build_flag_table("is_incomplete")
 _EVIDENCE_AGE: Final = encode_text(',"evidence_age_ms":')
 _NULL: Final = encode_text("null")
 _OBJECTS: Final = encode_text(',"objects":[')
@@ -77,6 +83,7 @@ _KIND_BY_INDEX: Final = _build_text_table(
     (f',"kind":"{kind.name.lower()}"' for kind in HazardKind), row_bytes=32
 )
 _TIME_TO_COLLISION: Final = encode_text(',"time_to_collision_s":')
+_ALARM_BY_FLAG: Final = _build_flag_table("is_alarm")
 _TOKENS: Final = encode_text('],"tokens":[')
 _POLE: Final = encode_text('{"pole":')
 _INDICES: Final = encode_text(',"indices":[')
@@ -182,6 +189,7 @@ def _write_hazard(buffer: Text, end: int, row: Any) -> int:
     end = _write_decimal_field(buffer, end, _SCORE, np.int64(row["score_permille"]), _THOUSANDTHS)
     time_cs = np.int64(row["time_to_collision_cs"])
     end = _write_decimal_field(buffer, end, _TIME_TO_COLLISION, time_cs, _HUNDREDTHS)
+    end = _write_table_text(buffer, end, _ALARM_BY_FLAG, np.uint64(row["alarm_flag"]))
     return write_text(buffer, end, _OBJECT_END)
 
 
@@ -205,6 +213,7 @@ def _write_summary(buffer: Text, end: int, row: Any, frame: int, capture_time_ms
     end = _write_integer_field(buffer, end, _FRAME, np.int64(frame))
     end = _write_integer_field(buffer, end, _CAPTURE_TIME, np.int64(capture_time_ms))
     end = _write_table_text(buffer, end, _STATUS_BY_REASON, np.uint64(row["abstain_reason"]))
+    end = _write_table_text(buffer, end, _INCOMPLETE_BY_FLAG, np.uint64(row["incomplete_flag"]))
     if row["evidence_age_ms"] == UNKNOWN_EVIDENCE_AGE_MS:
         return write_text(buffer, write_text(buffer, end, _EVIDENCE_AGE), _NULL)
     return _write_integer_field(buffer, end, _EVIDENCE_AGE, np.int64(row["evidence_age_ms"]))

@@ -19,7 +19,7 @@ from polefuse.results.tables import (
     HazardKind,
 )
 
-ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v1"
+ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v2"
 RECORD_SIZE: Final = struct.Struct("<I")  # of the record that follows
 RECORD_HEADER: Final = struct.Struct("<qIB")  # frame, phase_ns, length of the model hash
 
@@ -28,6 +28,7 @@ _RESULT, _OBJECT, _HAZARD, _POLE, _TOKEN = (
     for dtype in ROW_DTYPES
 )
 _REASON_NAMES: Final = tuple(reason.name.lower() if reason else None for reason in AbstainReason)
+_FLAG_VALUES: Final = (False, True, None)
 _KIND_NAMES: Final = tuple(kind.name.lower() for kind in HazardKind)
 
 
@@ -63,13 +64,15 @@ def _parse_tables(record: bytes) -> Result:
         start, offset = offset, offset + row.size * row_count
         return row.iter_unpack(record[start:offset])
 
-    ((intersection, reason, age_ms, object_count, hazard_count, pole_count),) = read_table(
-        _RESULT, 1
+    ((intersection, reason, age_ms, object_count, hazard_count, pole_count, incomplete),) = (
+        read_table(_RESULT, 1)
     )
     objects = list(map(_build_object, read_table(_OBJECT, object_count)))
     hazards = [
-        Hazard(a_id, b_id, _KIND_NAMES[kind], score_permille / 1000, time_cs / 100)
-        for a_id, b_id, kind, score_permille, time_cs in read_table(_HAZARD, hazard_count)
+        Hazard(
+            a_id, b_id, _KIND_NAMES[kind], score_permille / 1000, time_cs / 100, _FLAG_VALUES[alarm]
+        )
+        for a_id, b_id, kind, score_permille, time_cs, alarm in read_table(_HAZARD, hazard_count)
     ]
     tokens = [
         _build_tokens(pole, list(read_table(_TOKEN, token_count)))
@@ -88,6 +91,7 @@ def _parse_tables(record: bytes) -> Result:
         hazards=hazards,
         tokens=tokens,
         model_hash=model_hash,
+        is_incomplete=_FLAG_VALUES[incomplete],
     )
 
 

@@ -20,6 +20,7 @@ from polefuse.results.chunks import (
 from polefuse.results.rendering import render_decoded
 from polefuse.results.row_records import RECORD_HEADER, RECORD_SIZE, iterate_records
 from polefuse.results.row_types import (
+    ABSENT_FLAG,
     HAZARD_ROW,
     OBJECT_ROW,
     POLE_ROW,
@@ -111,7 +112,7 @@ def render_record(record: bytes) -> bytes:
         return table
 
     results = read_table(RESULT_ROW, 1)
-    intersection, abstain_reason, _, object_count, hazard_count, pole_count = results.item()
+    intersection, abstain_reason, _, object_count, hazard_count, pole_count, flag = results.item()
     objects = read_table(OBJECT_ROW, object_count)
     hazards = read_table(HAZARD_ROW, hazard_count)
     poles = read_table(POLE_ROW, pole_count)
@@ -123,6 +124,7 @@ def render_record(record: bytes) -> bytes:
         or abstain_reason >= len(AbstainReason)
         or max(objects["class_index"].tobytes(), default=0) >= CLASS_COUNT
         or max(hazards["kind"].tobytes(), default=0) >= len(HazardKind)
+        or max(flag, 0, *hazards["alarm_flag"].tobytes()) > ABSENT_FLAG
     ):
         raise ValueError(f"record of frame {frame} has an invalid length, frame or enumeration")
     rows = OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)

@@ -7,6 +7,9 @@ from numpy.typing import NDArray
 
 Rows = NDArray[Any]  # structured array
 
+# A flag is 0 for false, 1 for true, or this in an outcome whose format had no such field.
+ABSENT_FLAG: Final = 2
+
 RESULT_ROW: Final = np.dtype(
     [
         ("intersection", "<u4"),
@@ -15,6 +18,7 @@ RESULT_ROW: Final = np.dtype(
         ("object_count", "<u2"),
         ("hazard_count", "<u2"),
         ("pole_count", "<u2"),
+        ("incomplete_flag", "u1"),
     ]
 )
 OBJECT_ROW: Final = np.dtype(
@@ -41,6 +45,7 @@ HAZARD_ROW: Final = np.dtype(
         ("kind", "u1"),
         ("score_permille", "<u2"),
         ("time_to_collision_cs", "<u2"),
+        ("alarm_flag", "u1"),
     ]
 )
 POLE_ROW: Final = np.dtype([("pole", "<u4"), ("token_count", "u1")])

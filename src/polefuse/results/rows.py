@@ -16,6 +16,7 @@ from polefuse.results.column_code import (
     encode_tables,
 )
 from polefuse.results.row_types import (
+    ABSENT_FLAG,
     HAZARD_ROW,
     OBJECT_ROW,
     POLE_ROW,
@@ -25,11 +26,16 @@ from polefuse.results.row_types import (
     Rows,
 )
 
-FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 3
 
 # Results and hazards are stored first, so that a replica's status needs to decode nothing else.
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, POLE_ROW, TOKEN_ROW)
 _STORED_FIELDS: Final = describe_fields(_STORED_DTYPES)
+_FIELD_NAMES: Final = [name for dtype in _STORED_DTYPES for name in dtype.names or ()]
+_FIELDS_BY_VERSION: Final = {
+    2: _STORED_FIELDS[~np.isin(_FIELD_NAMES, ("incomplete_flag", "alarm_flag"))],
+    FORMAT_VERSION: _STORED_FIELDS,
+}
 _ROW_BYTES: Final = tuple(dtype.itemsize for dtype in _STORED_DTYPES)
 # Version, whether any row is not an abstain, length of the model hash, phase_ns, word count, and
 # one row count per entry of _STORED_DTYPES. Its size keeps the words aligned.
@@ -65,14 +71,16 @@ def _decode_tables(packed: bytes, table_count: int) -> tuple[str, int, list[Rows
     if len(packed) < _HEADER.size:
         raise ValueError(f"outcome has {len(packed)} bytes, expected at least {_HEADER.size}")
     version, _, hash_length, phase_ns, word_count, *row_counts = _HEADER.unpack_from(packed)
-    if version != FORMAT_VERSION:
-        raise ValueError(f"outcome has format version {version}, expected {FORMAT_VERSION}")
+    if version not in _FIELDS_BY_VERSION:
+        raise ValueError(
+            f"outcome has format version {version}, expected one of {list(_FIELDS_BY_VERSION)}"
+        )
     if zlib.crc32(packed) != _CHECKSUM_RESIDUE or word_count < MIN_WORD_COUNT:
         raise ValueError(f"outcome of {len(packed)} bytes has a wrong checksum or word count")
     words = np.frombuffer(packed, np.uint64, word_count, _HEADER.size)
     *offsets, content_bytes = accumulate(map(mul, _ROW_BYTES[:table_count], row_counts), initial=0)
-    content = np.empty(content_bytes, np.uint8)
-    decode_tables(content, _STORED_FIELDS, tuple(row_counts), words)
+    content = np.full(content_bytes, ABSENT_FLAG, np.uint8)
+    decode_tables(content, _FIELDS_BY_VERSION[version], tuple(row_counts), words)
     tables: list[Rows] = [
         np.ndarray(row_counts[index], _STORED_DTYPES[index], content, offset)
         for index, offset in enumerate(offsets)

@@ -21,7 +21,7 @@ class DetectedObject(msgspec.Struct, frozen=True, gc=False):
     covariance_m2: tuple[float, float, float]  # of the position: xx, xy, yy
 
 
-class Hazard(msgspec.Struct, frozen=True, gc=False):
+class Hazard(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """A predicted collision between two objects of the same result."""
 
     a_id: int
@@ -29,6 +29,7 @@ class Hazard(msgspec.Struct, frozen=True, gc=False):
     kind: str
     score: float
     time_to_collision_s: float
+    is_alarm: bool | None = None  # None in a result that version 0.1 saved
 
 
 class PoleTokens(msgspec.Struct, frozen=True, gc=False):
@@ -39,7 +40,7 @@ class PoleTokens(msgspec.Struct, frozen=True, gc=False):
     rates: list[int]
 
 
-class Result(msgspec.Struct, frozen=True, gc=False):
+class Result(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """The outcome of one frame at one intersection. An abstain does not mean an empty road."""
 
     intersection: int
@@ -52,6 +53,8 @@ class Result(msgspec.Struct, frozen=True, gc=False):
     hazards: list[Hazard]
     tokens: list[PoleTokens]
     model_hash: str
+    # Whether a token or slot limit may have hidden objects; None if version 0.1 saved the result.
+    is_incomplete: bool | None = None
 
 
 _decoder = msgspec.json.Decoder(Result)

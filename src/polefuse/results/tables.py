@@ -37,7 +37,7 @@ UNKNOWN_EVIDENCE_AGE_MS: Final = -1
 # The stored resolution of a position's covariance.
 SIGMA_STEP_CM: Final = 2
 CORRELATION_STEP_COUNT: Final = 16
-# A hazard with at least this score is an alarm.
+# The hazard score from which reports count an event as found.
 DEFAULT_ALARM_THRESHOLD: Final = 0.5
 
 
@@ -63,6 +63,7 @@ class HazardTable(NamedTuple):
     kinds: NDArray[np.uint8]  # [hazard], HazardKind
     scores: NDArray[np.float32]  # [hazard] in [0, 1], stored in steps of 0.001
     time_to_collision_s: NDArray[np.float32]  # [hazard]
+    is_alarm: NDArray[np.bool_]  # [hazard]
 
 
 class TokenTable(NamedTuple):
@@ -89,3 +90,4 @@ class SectorOutcome(NamedTuple):
     objects: ObjectTable
     hazards: HazardTable
     tokens: TokenTable
+    is_incomplete: NDArray[np.bool_]  # [intersection], a token or slot limit was reached

@@ -169,7 +169,11 @@ class ResultEndpoints:
         if "until" in request.query:
             raise ApiError(HTTPStatus.BAD_REQUEST, "until requires the Last-Event-ID header")
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
-        if is_binary := request.headers.get("Accept") == ROW_STREAM_TYPE:
+        media_type = request.headers.get("Accept", "")
+        if is_binary := media_type.rpartition(".")[0] == ROW_STREAM_TYPE.rpartition(".")[0]:
+            if media_type != ROW_STREAM_TYPE:
+                message = f"Accept is {media_type}, but this node sends {ROW_STREAM_TYPE}"
+                raise ApiError(HTTPStatus.NOT_ACCEPTABLE, message)
             response.content_type = ROW_STREAM_TYPE
         await response.prepare(request)
         if (transport := request.transport) is None:

@@ -14,7 +14,6 @@ from polefuse.results.packing import unpack_outcome
 from polefuse.results.row_types import RESULT_ROW, Rows
 from polefuse.results.rows import decode_results_and_hazards, has_any_result
 from polefuse.results.tables import (
-    DEFAULT_ALARM_THRESHOLD,
     UNKNOWN_EVIDENCE_AGE_MS,
     AbstainReason,
     ObjectTable,
@@ -22,7 +21,6 @@ from polefuse.results.tables import (
 from polefuse.server.sector.status import IntersectionStatus
 
 FRAME_PERIOD_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
-_ALARM_PERMILLE: Final = round(1000 * DEFAULT_ALARM_THRESHOLD)
 _MAX_UNREAD_COUNT: Final = 32
 
 
@@ -101,12 +99,12 @@ class DecidedOutcomes:
         for frame, outcome in self._unread:
             results, hazards = decode_results_and_hazards(outcome)
             self._newest_results = results
-            reasons, scores = results["abstain_reason"].tolist(), hazards["score_permille"]
+            reasons, alarm_flags = results["abstain_reason"].tolist(), hazards["alarm_flag"]
             if any(reasons):
                 self._abstain_counts.update(compress(results["intersection"].tolist(), reasons))
             if not all(reasons) or results["evidence_age_ms"].max() != UNKNOWN_EVIDENCE_AGE_MS:
                 self._evidence.append((frame, results))
-            if max(scores.tolist(), default=0) >= _ALARM_PERMILLE:
+            if 1 in alarm_flags.tobytes():
                 ids = results["intersection"].repeat(results["hazard_count"])
-                self._alarm_frames |= dict.fromkeys(ids[scores >= _ALARM_PERMILLE].tolist(), frame)
+                self._alarm_frames |= dict.fromkeys(ids[alarm_flags == 1].tolist(), frame)
         self._unread.clear()

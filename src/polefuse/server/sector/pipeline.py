@@ -180,6 +180,7 @@ class SectorPipeline:
             intersection_ids=layout.intersection_ids,
             abstain_reasons=evidence.is_missing * np.uint8(reason),
             evidence_age_ms=evidence.ages_ms,
+            is_incomplete=evidence.is_truncated,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(
