@@ -28,7 +28,8 @@ def build_rows():
     for frame in range(FIRST_FRAME, FIRST_FRAME + FRAME_COUNT):
         capture_ns = frame * 100 * MS
         key = {"sector": 2, "intersection": 50, "pole": 200, "frame": frame}
-        car = {"class": "car", "x_m": 1.0, "y_m": 2.0}
+        car = {"id": 1, "class": "car", "x_m": 1.0, "y_m": 2.0, "vx_m_s": 0, "vy_m_s": 0}
+        covariance = {"covariance_xx_m2": 1, "covariance_xy_m2": 0, "covariance_yy_m2": 1}
         frame_rows = {
             "frames": {"capture_ns": capture_ns, "subscriber_stalled": False},
             "sector_frames": {
@@ -67,7 +68,7 @@ def build_rows():
                 "http_status": 200,
                 "digest": str(frame),
             },
-            "objects": car | {"score": 0.9},
+            "objects": car | covariance | {"score": 0.9},
             "truth_objects": car,
             "generator_lag": {"component": "poles", "lag_ns": MS},
         }

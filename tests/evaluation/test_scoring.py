@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from polefuse.evaluation.alarms import measure_alarms
+from polefuse.evaluation.alarms import measure_alarms, measure_conflicts
 from polefuse.evaluation.matching import match_predictions
 from polefuse.evaluation.scoring import score_predictions
 
@@ -61,4 +61,13 @@ def test_events_warning_time_and_false_alarms():
     scores = {0: 0.4, 1: 0.6, 2: 0.9, 3: 0.9, 5: 0.9, 6: 0.9}
     hazards = build_table(HAZARD_COLUMNS, [(frame, 0, 5, scores[frame], 0) for frame in scores])
     (matches,) = match_predictions(hazards, truth, (2.0,))
-    assert measure_alarms(hazards, truth, matches) == (2, [1.4], 1)
+    assert measure_alarms(hazards, truth, matches) == (2, [1.4], 1, 2)
+
+
+def test_conflicts_are_long_events_and_use_the_alarm_flag():
+    frames = [*range(5), *range(10, 14), *range(20, 25)]
+    truth = build_table(HAZARD_COLUMNS, [(frame, 0, 5, 0, 3 - frame / 10) for frame in frames])
+    hazards = build_table(HAZARD_COLUMNS, [(frame, 0, 5, 0.9, 0) for frame in [*frames, 30]])
+    hazards["is_alarm"] = np.isin(hazards["frame"], (2, 3, 13, 30))
+    (matches,) = match_predictions(hazards, truth, (2.0,))
+    assert measure_conflicts(hazards, truth, matches) == (2, [2.8], 1, 3)

@@ -17,7 +17,12 @@ _SECTOR_KEY = {"sector": pa.int32(), "frame": pa.int64()}
 _POLE_KEY = {"sector": pa.int32(), "pole": pa.int32(), "frame": pa.int64()}
 _TOKENS = {"token_indices": pa.list_(pa.int16()), "token_rates": pa.list_(pa.int16())}
 _TRANSIT = {"sent_ns": pa.int64(), "delivered_ns": pa.int64()}
-_OBJECT = _RESULT_KEY | {"class": pa.string(), "x_m": pa.float32(), "y_m": pa.float32()}
+_OBJECT = (
+    _RESULT_KEY
+    | {"id": pa.int64(), "class": pa.string()}
+    | dict.fromkeys(("x_m", "y_m", "vx_m_s", "vy_m_s"), pa.float32())
+)
+_COVARIANCE = {f"covariance_{entry}_m2": pa.float32() for entry in ("xx", "xy", "yy")}
 _HAZARD = (
     _RESULT_KEY
     | {"a_id": pa.int64(), "b_id": pa.int64()}
@@ -49,9 +54,11 @@ _COLUMN_TYPES = {
     | _TOKENS
     | _TRANSIT,
     "uploads": _POLE_KEY | {"wire_bytes": pa.int32(), "is_hello": pa.bool_()} | _TOKENS | _TRANSIT,
-    "objects": _OBJECT | {"score": pa.float32()},
+    # Every datagram sent to a pole, before loss. Its frame is the one in which it was sent.
+    "downlink": _SECTOR_KEY | {"wire_bytes": pa.int32()},
+    "objects": _OBJECT | {"score": pa.float32()} | _COVARIANCE,
     "truth_objects": _OBJECT,
-    "hazards": _HAZARD | {"score": pa.float32()},
+    "hazards": _HAZARD | {"score": pa.float32(), "is_alarm": pa.bool_()},
     "truth_hazards": _HAZARD,
     "poles": {"sector": pa.int32(), "pole": pa.int32(), "intersection": pa.int32()},
     # multiple_faults: two or more of the sector's replicas were faulty or still recovering.

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from polefuse.constants import CLASS_COUNT, DEADLINE_NS, FRAMES_PER_SECOND, MILLISECOND_NS
+from polefuse.evaluation.alarms import AlarmStatistics
 from polefuse.evaluation.incidents import Incident
 from polefuse.evaluation.scoring import Accuracy, ScoreCounts, compute_accuracy, sum_counts
 from polefuse.evaluation.summary import (
@@ -17,6 +18,7 @@ from polefuse.evaluation.summary import (
     SectorStatistics,
     SectorSummary,
 )
+from polefuse.evaluation.tracks import VELOCITY_STEP_M_S, TrackStatistics
 from polefuse.evaluation.violations import PROMISES, Violation
 
 Key = TypeVar("Key")
@@ -48,7 +50,15 @@ class HazardEvents(msgspec.Struct):
     count: int
     recall: float | None
     median_warning_time_s: float | None
+    alarm_precision: float | None
     false_alarms_per_intersection_hour: float
+
+
+class Tracks(msgspec.Struct):
+    count: int
+    identity_switches_per_track: float | None
+    velocity_error_m_s: Percentiles | None
+    ellipse_coverage: float | None  # share of matches with the truth inside the 95% ellipse
 
 
 class Report(Accuracy):
@@ -57,6 +67,8 @@ class Report(Accuracy):
     worst_tenth_accuracy: float | None
     busiest_tenth_accuracy: float | None
     hazard_events: HazardEvents
+    conflicts: HazardEvents
+    tracks: Tracks
     intersection_count: int
     expected_count: int
     delivered_count: int
@@ -69,6 +81,7 @@ class Report(Accuracy):
     longest_gap_frames: int
     latency_ms: Percentiles | None
     uplink_bytes: dict[str, int]
+    downlink_bytes: int
     server_cpu_ms_per_result: float | None
     server_peak_memory_bytes: int | None  # of the node that used most
     generator_lag_ms: dict[str, Percentiles]
@@ -93,14 +106,16 @@ def sum_mappings(mappings: Iterable[Mapping[Key, int]]) -> dict[Key, int]:
     return dict(totals)
 
 
-def _compute_percentiles(histogram: Histogram) -> Percentiles:
+def _compute_percentiles(
+    histogram: Histogram, step: float = HISTOGRAM_STEP_NS / MILLISECOND_NS
+) -> Percentiles:
     steps = np.percentile(
         list(histogram),
         [50, 99, 99.9, 100],
         weights=list(histogram.values()),
         method="inverted_cdf",
     )
-    return Percentiles(*(steps * HISTOGRAM_STEP_NS / MILLISECOND_NS).tolist())
+    return Percentiles(*(steps * step).round(6).tolist())
 
 
 def _score_tenths(summaries: Sequence[SectorSummary]) -> tuple[float | None, float | None]:
@@ -121,15 +136,30 @@ def _score_tenths(summaries: Sequence[SectorSummary]) -> tuple[float | None, flo
     )
 
 
-def _merge_alarms(sectors: Sequence[SectorStatistics], expected_count: int) -> HazardEvents:
-    event_count = sum(sector.alarms.event_count for sector in sectors)
-    warning_times_s = [time_s for sector in sectors for time_s in sector.alarms.warning_times_s]
-    false_alarm_count = sum(sector.alarms.false_alarm_count for sector in sectors)
+def _merge_alarms(sectors: Sequence[AlarmStatistics], expected_count: int) -> HazardEvents:
+    event_count = sum(sector.event_count for sector in sectors)
+    warning_times_s = [time_s for sector in sectors for time_s in sector.warning_times_s]
+    false_alarm_count = sum(sector.false_alarm_count for sector in sectors)
+    alarm_count = sum(sector.alarm_count for sector in sectors)
     return HazardEvents(
         count=event_count,
         recall=len(warning_times_s) / event_count if event_count else None,
         median_warning_time_s=float(np.median(warning_times_s)) if warning_times_s else None,
+        alarm_precision=1 - false_alarm_count / alarm_count if alarm_count else None,
         false_alarms_per_intersection_hour=false_alarm_count * _FRAMES_PER_HOUR / expected_count,
+    )
+
+
+def _merge_tracks(sectors: Sequence[TrackStatistics]) -> Tracks:
+    track_count = sum(sector.track_count for sector in sectors)
+    velocity_errors = sum_mappings(sector.velocity_errors for sector in sectors)
+    if not velocity_errors:
+        return Tracks(track_count, None, None, None)
+    return Tracks(
+        track_count,
+        sum(sector.identity_switch_count for sector in sectors) / track_count,
+        _compute_percentiles(velocity_errors, VELOCITY_STEP_M_S),
+        sum(sector.inside_ellipse_count for sector in sectors) / sum(velocity_errors.values()),
     )
 
 
@@ -189,7 +219,9 @@ def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsa
         **msgspec.structs.asdict(compute_accuracy(pooled)),
         worst_tenth_accuracy=worst_tenth_accuracy,
         busiest_tenth_accuracy=busiest_tenth_accuracy,
-        hazard_events=_merge_alarms(sectors, expected_count),
+        hazard_events=_merge_alarms([sector.alarms for sector in sectors], expected_count),
+        conflicts=_merge_alarms([sector.conflicts for sector in sectors], expected_count),
+        tracks=_merge_tracks([sector.tracks for sector in sectors]),
         intersection_count=intersection_count,
         expected_count=expected_count,
         delivered_count=counts["delivered"],
@@ -202,6 +234,7 @@ def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsa
         longest_gap_frames=max(sector.longest_gap_frames for sector in sectors),
         latency_ms=_compute_percentiles(latency) if latency else None,
         uplink_bytes=sum_mappings(sector.byte_counts for sector in sectors),
+        downlink_bytes=sum(sector.downlink_bytes for sector in sectors),
         server_cpu_ms_per_result=cpu_ms / expected_count if servers else None,
         server_peak_memory_bytes=max(
             (server.peak_memory_bytes for server in servers), default=None

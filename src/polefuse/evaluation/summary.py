@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from polefuse.errors import InputError
-from polefuse.evaluation.alarms import AlarmStatistics, measure_alarms
+from polefuse.evaluation.alarms import AlarmStatistics, measure_alarms, measure_conflicts
 from polefuse.evaluation.columns import Columns, Integers, Mask, select_rows
 from polefuse.evaluation.delivery_checks import (
     Outcomes,
@@ -22,6 +22,7 @@ from polefuse.evaluation.delivery_checks import (
 from polefuse.evaluation.incidents import Incident, find_incidents
 from polefuse.evaluation.reading import Datasets, SectorRecords
 from polefuse.evaluation.scoring import ScoreCounts, allocate_counts, count_matches
+from polefuse.evaluation.tracks import TrackMeter, TrackStatistics
 from polefuse.evaluation.uplink_checks import UplinkWindow
 from polefuse.evaluation.violations import Violation, ViolationLog
 
@@ -42,17 +43,20 @@ _FORMAT_ERRORS: Final = (
 class SectorStatistics(msgspec.Struct):
     """Everything in a sector's summary except the score histograms."""
 
-    version: Literal[1]
+    version: Literal[2]
     sector: int
     first_frame: int
     intersection_ids: list[int]
     outcome_counts: dict[str, int]
     abstain_counts: dict[str, int]
     byte_counts: dict[str, int]
+    downlink_bytes: int
     longest_gap_frames: int
     latency: Histogram
     lag_by_component: dict[str, Histogram]
     alarms: AlarmStatistics
+    conflicts: AlarmStatistics
+    tracks: TrackStatistics
     violations: list[Violation]
     incidents: list[Incident]
     max_latency_ns_by_frame: list[int]
@@ -101,10 +105,12 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
     hazards = _read_scored_rows(records, outcomes, "hazards", records.frames)
     (hazard_matches,) = count_matches(score_counts, records.intersection_ids, *hazards)
     byte_counts: Counter[str] = Counter()
+    track_meter = TrackMeter()
     for start in range(0, len(records.frames), _WINDOW_FRAMES):
         frames = records.frames[start : start + _WINDOW_FRAMES]
         objects = _read_scored_rows(records, outcomes, "objects", frames)
-        count_matches(score_counts, records.intersection_ids, *objects)
+        matches = count_matches(score_counts, records.intersection_ids, *objects)
+        track_meter.add_frames(*objects, matches[0].is_truth_scored)
         window = UplinkWindow(records, frames, log)
         window.check_budget()
         window.check_grant_compliance()
@@ -116,7 +122,7 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
     is_unusable = outcomes.is_unusable.reshape(len(records.frames), -1)
     lag = records.read_columns("generator_lag")
     statistics = SectorStatistics(
-        version=1,
+        version=2,
         sector=sector,
         first_frame=records.frames.start,
         intersection_ids=records.intersection_ids.tolist(),
@@ -130,6 +136,7 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
         },
         abstain_counts=outcomes.count_abstains(),
         byte_counts=dict(byte_counts),
+        downlink_bytes=int(records.read_columns("downlink")["wire_bytes"].sum()),
         longest_gap_frames=_find_longest_run(is_unusable),
         latency=_build_histogram(latency_ns[is_received]),
         lag_by_component={
@@ -137,6 +144,8 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
             for component in sorted(set(lag["component"]))
         },
         alarms=measure_alarms(*hazards, hazard_matches),
+        conflicts=measure_conflicts(*hazards, hazard_matches),
+        tracks=track_meter.get_statistics(),
         violations=log.violations,
         incidents=find_incidents(records, outcomes, lag),
         max_latency_ns_by_frame=latency_ns.reshape(is_unusable.shape).max(axis=1).tolist(),
@@ -159,5 +168,5 @@ def load_summary(path: Path) -> SectorSummary:
             statistics = msgspec.json.decode(arrays["statistics"].tobytes(), type=SectorStatistics)
             counts = ScoreCounts(*(arrays[name] for name in ScoreCounts._fields))
     except _FORMAT_ERRORS as error:
-        raise InputError(f"{path} is truncated, or is not a summary of version 1") from error
+        raise InputError(f"{path} is truncated, or is not a summary of version 2") from error
     return SectorSummary(statistics, counts)

@@ -3,6 +3,7 @@
 import itertools
 from datetime import UTC, datetime
 
+import msgspec
 from rich.console import Console
 from rich.table import Table
 from rich.text import Text
@@ -12,6 +13,7 @@ from polefuse.evaluation.report import (
     EXIT_INVALID_RUN,
     EXIT_PASSED,
     EXIT_PROMISE_BROKEN,
+    HazardEvents,
     Percentiles,
     Report,
 )
@@ -29,14 +31,25 @@ def _format_number(value: float | None, template: str = "{:.1f}") -> str:
     return "n/a" if value is None else template.format(value)
 
 
-def _format_percentiles(values: Percentiles | None) -> str:
+def _format_percentiles(values: Percentiles | None, unit: str = "ms") -> str:
     if values is None:
         return "n/a"
-    return f"p50 {values.p50:g}, p99 {values.p99:g}, p99.9 {values.p99_9:g}, max {values.max:g} ms"
+    p50, p99, p99_9, maximum = msgspec.structs.astuple(values)
+    return f"p50 {p50:g}, p99 {p99:g}, p99.9 {p99_9:g}, max {maximum:g} {unit}"
+
+
+def _describe_events(events: HazardEvents) -> str:
+    return (
+        f"{events.count:,}, recall {_format_number(events.recall, '{:.1%}')}, "
+        f"precision {_format_number(events.alarm_precision, '{:.1%}')}, "
+        f"median warning {_format_number(events.median_warning_time_s, '{:.2f} s')}, "
+        f"{events.false_alarms_per_intersection_hour:.1f} false alarms per intersection-hour"
+    )
 
 
 def _describe_accuracy(report: Report) -> dict[str, str]:
-    events = report.hazard_events
+    tracks = report.tracks
+    switch_rate = _format_number(tracks.identity_switches_per_track, "{:.3f}")
     return {
         "On-time accuracy": _format_number(report.accuracy, "{:.2f}"),
         "mAP at 1 and 2 m": _format_number(report.mean_ap),
@@ -45,9 +58,11 @@ def _describe_accuracy(report: Report) -> dict[str, str]:
             f"{name} {_format_number(value)}" for name, value in report.ap_by_class.items()
         ),
         "Hazard AP": _format_number(report.hazard_ap),
-        "Hazard events": f"{events.count:,}, recall {_format_number(events.recall, '{:.1%}')}, "
-        f"median warning {_format_number(events.median_warning_time_s, '{:.2f} s')}",
-        "False alarms": f"{events.false_alarms_per_intersection_hour:.1f} per intersection-hour",
+        "Conflicts": _describe_events(report.conflicts),
+        "Hazard events": _describe_events(report.hazard_events),
+        "Tracks": f"{tracks.count:,}, with {switch_rate} identity switches each",
+        "Velocity error": _format_percentiles(tracks.velocity_error_m_s, "m/s"),
+        "Inside 95% ellipse": _format_number(tracks.ellipse_coverage, "{:.1%}"),
         "Worst tenth": _format_number(report.worst_tenth_accuracy),
         "Busiest tenth": _format_number(report.busiest_tenth_accuracy),
     }
@@ -115,6 +130,7 @@ def _describe_cost(report: Report) -> dict[str, str]:
             f"{fate.replace('_', '-')} {count / 1e6:,.2f}"
             for fate, count in report.uplink_bytes.items()
         ),
+        "Downlink MB": f"{report.downlink_bytes / 1e6:,.2f}",
         "Server CPU": _format_number(report.server_cpu_ms_per_result, "{:.3f} ms per result"),
         "Peak node memory": _format_number(memory_bytes and memory_bytes / 2**20, "{:,.0f} MiB"),
         **{

@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.constants import FRAME_PERIOD_NS, IP_UDP_HEADER_BYTES
 from polefuse.evaluation.records import RecordBuffer, build_list_column
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.sector_context import SectorContext
@@ -22,10 +23,11 @@ class DatagramLog(NamedTuple):
 
 
 class DatagramRecorder:
-    """Fills the tables `grants` and `uploads`."""
+    """Fills the tables `grants`, `downlink` and `uploads`."""
 
     def __init__(self, context: SectorContext, records: RecordBuffer) -> None:
         self._sector = context.sector.id
+        self._phase_ns = context.layout.phase_ns
         self._records = records
         self._inspector = WireInspector(
             context.layout, context.sector.hello_period, context.pole_keys
@@ -37,6 +39,12 @@ class DatagramRecorder:
             payloads, sent_ns, delivered_ns = _split_columns(log.downlink)
             rows, columns = self._inspector.inspect_grants(payloads)
             self._append_rows("grants", columns, sent_ns[rows], delivered_ns[rows])
+            downlink = {
+                "sector": np.full(len(payloads), self._sector),
+                "frame": (sent_ns - self._phase_ns) // FRAME_PERIOD_NS,
+                "wire_bytes": [IP_UDP_HEADER_BYTES + len(payload) for payload in payloads],
+            }
+            self._records.append_rows("downlink", downlink)
         if log.uplink:
             payloads, sent_ns, delivered_ns = _split_columns(log.uplink)
             rows, columns = self._inspector.inspect_uploads(payloads, sent_ns)

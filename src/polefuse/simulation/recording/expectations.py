@@ -27,8 +27,10 @@ def advance_recorded_world(
     world_frame = world.advance_frame()
     frame = context.warm_up_frame + world_frame.step
     if frame in context.recorded_frames:
+        objects = world_frame.truth_objects
+        velocities = {"vx_m_s": objects["velocity_x_m_s"], "vy_m_s": objects["velocity_y_m_s"]}
         for name, columns in (
-            ("truth_objects", world_frame.truth_objects),
+            ("truth_objects", objects | velocities),
             ("truth_hazards", world_frame.truth_hazards),
         ):
             if row_count := len(columns["intersection"]):

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.evaluation.records import RecordBuffer
+from polefuse.evaluation.records import SCHEMAS, RecordBuffer
 from polefuse.results.schema import Result, parse_result
 from polefuse.simulation.recording.rows import RowBatcher
 from polefuse.simulation.sector_context import SectorContext
@@ -70,11 +70,12 @@ class DeliveryRecorder:
         self._deliveries = RowBatcher(
             records, "deliveries", f"received_ns {' '.join(_Description._fields)}"
         )
-        self._objects = RowBatcher(records, "objects", "intersection frame class x_m y_m score")
+        self._objects = RowBatcher(records, "objects", " ".join(SCHEMAS["objects"].names))
         self._hazards = RowBatcher(
             records,
             "hazards",
-            "intersection frame a_id a_x_m a_y_m b_id b_x_m b_y_m time_to_collision_s score",
+            "intersection frame a_id a_x_m a_y_m b_id b_x_m b_y_m time_to_collision_s score"
+            " is_alarm",
         )
 
     def record_delivery(self, data: bytes, received_ns: int) -> None:
@@ -113,7 +114,18 @@ class DeliveryRecorder:
         intersection, frame = result.intersection, result.frame
         self._objects.add_rows(
             [
-                (intersection, frame, item.class_name, item.x_m, item.y_m, item.score)
+                (
+                    intersection,
+                    frame,
+                    item.id,
+                    item.class_name,
+                    item.x_m,
+                    item.y_m,
+                    item.vx_m_s,
+                    item.vy_m_s,
+                    item.score,
+                    *item.covariance_m2,
+                )
                 for item in result.objects
             ]
         )
@@ -122,5 +134,10 @@ class DeliveryRecorder:
             for hazard in result.hazards:
                 pair = members[hazard.a_id] + members[hazard.b_id]
                 self._hazards.add_row(
-                    intersection, frame, *pair, hazard.time_to_collision_s, hazard.score
+                    intersection,
+                    frame,
+                    *pair,
+                    hazard.time_to_collision_s,
+                    hazard.score,
+                    hazard.is_alarm,
                 )
