@@ -9,12 +9,12 @@ from polefuse.replication import proposer
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
-from polefuse.replication.group import Group
 from polefuse.replication.group_clock import GroupClock
 from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.history_repair import HistoryCopier
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.learner import Learner
+from polefuse.replication.membership import Membership
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.reader import Reader
@@ -79,7 +79,7 @@ PLANTED_FAULTS = {
     "two seals are enough": PlantedFault(
         Reconfigurer.request_seal,
         "set(members) - ",
-        "set(filter(group.is_reachable, members)) - ",
+        "set(filter(self._membership.is_reachable, members)) - ",
         "check_agreement",
         build_split_during_change(isolation_s=0.9),
     ),
@@ -110,7 +110,7 @@ PLANTED_FAULTS = {
         build_split_during_change(isolation_s=2.5),
     ),
     "former members do not contact each other": PlantedFault(
-        Group.list_contacts,
+        Membership.list_contacts,
         "self.node not in members",
         "False",
         "check_convergence",
@@ -125,7 +125,7 @@ PLANTED_FAULTS = {
         detects_losses=False,
     ),
     "outage fill without the later epochs": PlantedFault(
-        Group.reaches_later_epochs,
+        Membership.reaches_later_epochs,
         "epoch.first_frame > frame",
         "False",
         "check_agreement",
@@ -166,7 +166,7 @@ PLANTED_FAULTS = {
     "expiry by the wall clock": PlantedFault(
         Learner.advance_expiry,
         "self.service.advance_expiry(expiry_frame, retention_frames)",
-        "group.get_frame_at(group.now.wall_ns) - retention_frames",
+        "self._timeline.get_frame_at(self._timeline.now.wall_ns) - retention_frames",
         "check_read_statuses",
         FAST_CLOCK,
     ),
@@ -175,7 +175,7 @@ PLANTED_FAULTS = {
     ),
     "late takeover": PlantedFault(
         TakeoverScheduler._compute_takeover_ns,
-        "[order.index(group.node)]",
+        "[order.index(self._membership.node)]",
         "[-1]",
         "check_deadlines",
     ),

@@ -4,7 +4,6 @@ from typing import Final
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.fence import Fence
-from polefuse.replication.group import Group
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
@@ -13,6 +12,7 @@ from polefuse.replication.limits import (
     EARLIEST_PROMISE_NS,
     EPOCH_LEAD_FRAMES,
 )
+from polefuse.replication.membership import Membership
 from polefuse.replication.messages import (
     Accept,
     Accepted,
@@ -24,7 +24,9 @@ from polefuse.replication.messages import (
     Seal,
     Sealed,
 )
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import AcceptRecord, LogRecord, PromiseRecord, SealRecord
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import Ballot, Epoch
 from polefuse.replication.vote_writer import VoteWriter
 from polefuse.replication.voters import Voters, compute_vote_weight
@@ -40,10 +42,20 @@ def _build_vote(record: PromiseRecord | AcceptRecord) -> _Vote:
 
 
 class Acceptor:
-    """Keeps each vote until its frames are in the history files (safeguard "vote retention")."""
+    """Keeps each vote until its frames are in the history files."""
 
-    def __init__(self, group: Group, fence: Fence, learner: Learner, writer: VoteWriter) -> None:
-        self._group = group
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        fence: Fence,
+        learner: Learner,
+        writer: VoteWriter,
+    ) -> None:
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
         self._fence = fence
         self._learner = learner
         self._writer = writer
@@ -70,7 +82,7 @@ class Acceptor:
         """Return the undecided frame that may decide a new epoch."""
         frame = self._sealed_frame
         if frame is not None and (
-            frame in self._learner.known or self._group.epochs.items[-1].first_frame > frame
+            frame in self._learner.known or self._membership.epochs.items[-1].first_frame > frame
         ):
             self._sealed_frame = None
         return self._sealed_frame
@@ -81,7 +93,7 @@ class Acceptor:
 
     def find_voters(self, epoch: Epoch) -> Voters:
         """Return the voters of the frames of epoch."""
-        return self._group.find_voters(epoch, self.get_sealed_members())
+        return self._membership.find_voters(epoch, self.get_sealed_members())
 
     def receive_prepare(self, node: int, message: Prepare) -> None:
         """Promise, and report the accepted values."""
@@ -106,12 +118,12 @@ class Acceptor:
 
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise not to vote in the possible new epoch until message.frame is decided."""
-        group, epochs = self._group, self._group.epochs.items
+        epochs = self._membership.epochs.items
         if (
             self._writer.can_vote
             and message.epoch_count == len(epochs)
             and message.frame > epochs[-1].first_frame
-            and group.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
+            and self._fence.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
             and self.get_sealed_frame() in (None, message.frame)
         ):
             record = SealRecord(message.frame, message.members)
@@ -131,31 +143,38 @@ class Acceptor:
 
     def _admit_vote(self, node: int, vote: _Vote, revision: int, earliest_ns: int) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""
-        group, learner = self._group, self._learner
+        learner = self._learner
         start, stop, ballot, _ = vote
-        # Safeguard "no vote after decision": the votes on a known frame may have been pruned.
+        # The votes on a known frame may have been pruned.
         if self._learner.known.overlaps(start, stop):
             spans = learner.list_cached_spans(start, stop)[:CACHED_FRAMES]
-            if spans and node != group.node:
-                is_bulk = start < group.get_first_live_frame()
-                decided = Decided(len(group.epochs.items), group.epochs.checksum, spans)
-                group.send_message((node,), decided, is_bulk)
+            if spans and node != self._membership.node:
+                is_bulk = start < self._timeline.get_first_live_frame()
+                decided = Decided(
+                    len(self._membership.epochs.items), self._membership.epochs.checksum, spans
+                )
+                self._outbox.send_message((node,), decided, is_bulk)
             return False
         for old_start, old_stop, old_ballot, _ in self._votes if start < self._vote_stop else ():
             if start < old_stop and old_start < stop and old_ballot > ballot:
-                group.send_message((node,), Reject(ballot, start, old_ballot.number))
+                self._outbox.send_message((node,), Reject(ballot, start, old_ballot.number))
                 return False
-        # Safeguard "damaged frame": only the local proposer knows that it must not get a new value.
-        if learner.damaged.bounds and node != group.node and learner.damaged.overlaps(start, stop):
+        # Only the local proposer knows that it must not get a new value.
+        if (
+            learner.damaged.bounds
+            and node != self._membership.node
+            and learner.damaged.overlaps(start, stop)
+        ):
             return False
         return (
             self._writer.can_vote
             and not learner.is_backlogged
-            # Safeguard "no early vote".
-            and group.clock.is_synchronized
-            and group.now.monotonic_ns >= group.get_capture_ns(stop - 1) + earliest_ns
-            # Safeguards "epoch match" and "seal". They extend to the frames that the value plans.
-            and revision == group.epochs.get_plan_revision(stop - 1)
+            # A fence's clock bound assumes that nobody votes on a future frame.
+            and self._timeline.clock.is_synchronized
+            and self._timeline.now.monotonic_ns
+            >= self._timeline.get_capture_ns(stop - 1) + earliest_ns
+            # The epoch and the seal extend to the frames that the value plans.
+            and revision == self._membership.epochs.get_plan_revision(stop - 1)
             and (self._sealed_frame is None or not self._is_sealed(stop - 1 + PLAN_HORIZON_FRAMES))
         )
 
@@ -181,8 +200,7 @@ class Acceptor:
         self._votes.append(vote)
         if stop > self._vote_stop:
             self._vote_stop = stop
-        if stop > self._group.highest_frame:
-            self._group.highest_frame = stop - 1
+        self._fence.observe_frame(stop - 1)
 
 
 def _conflicts(new: _Vote, old: _Vote) -> bool:

@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.group import Group
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
@@ -17,8 +16,12 @@ from polefuse.replication.limits import (
     READ_TIMEOUT_NS,
     SCRUB_PAUSE_PER_FRAME_NS,
 )
+from polefuse.replication.membership import Membership
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import WriteHistory
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import NO_FRAME, HistoryEntry
+from polefuse.replication.worker_load import WorkerLoad
 
 
 class _Message(NamedTuple):
@@ -33,9 +36,20 @@ class _Message(NamedTuple):
 class HistoryCopier:
     """Keeps one message in flight, and stores the entries of several with one write."""
 
-    def __init__(self, group: Group, learner: Learner, sources: HistorySources) -> None:
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        worker_load: WorkerLoad,
+        learner: Learner,
+        sources: HistorySources,
+    ) -> None:
         self.deadline_ns = NEVER_NS
-        self._group = group
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._worker_load = worker_load
         self._learner = learner
         self._sources = sources
         self._is_writing = False
@@ -50,7 +64,7 @@ class HistoryCopier:
 
     def request_entries(self) -> None:
         """Request the oldest missing frames. The peers that hold them take turns."""
-        group, self.deadline_ns = self._group, NEVER_NS
+        self.deadline_ns = NEVER_NS
         missing = self._learner.find_missing_frames()
         if self._unwritten:
             missing.remove_range(0, self._unwritten[-1].stop)
@@ -58,41 +72,43 @@ class HistoryCopier:
         if not offers or self._learner.is_backlogged:
             self._write_entries()
             return
-        now_ns, number = group.now.monotonic_ns, self._message.number + 1
+        now_ns, number = self._timeline.now.monotonic_ns, self._message.number + 1
         node, start, stop = offers[number % len(offers)]
-        cpu_share = group.peers[node].summary.cpu_share if node != group.node else 0.0
+        cpu_share = (
+            self._membership.peers[node].summary.cpu_share if node != self._membership.node else 0.0
+        )
         self._message = _Message(number, now_ns, stop, cpu_share)
         callback = functools.partial(self._receive_entries, self._message)
-        max_bytes = group.worker_load.copy_budget.start_message(now_ns)
+        max_bytes = self._worker_load.copy_budget.start_message(now_ns)
         self.deadline_ns = now_ns + READ_TIMEOUT_NS
-        if node == group.node:
+        if node == self._membership.node:
             self._sources.recover_entries(start, stop, callback)
         else:
             self._sources.fetch_entries(node, start, stop, callback, max_bytes)
 
     def schedule_request(self) -> None:
         """Charge the latest message, whose write, if it started one, is complete."""
-        group, message = self._group, self._message
+        message = self._message
         self._is_writing = False
-        receiver_share = group.worker_load.compute_receiver_share(group.now.monotonic_ns)
+        receiver_share = self._worker_load.compute_receiver_share(self._timeline.now.monotonic_ns)
         cpu_share = max(receiver_share, message.cpu_share)
-        self.deadline_ns = group.worker_load.copy_budget.charge_message(
-            message.start_ns, group.now.monotonic_ns, self._message_bytes, cpu_share
+        self.deadline_ns = self._worker_load.copy_budget.charge_message(
+            message.start_ns, self._timeline.now.monotonic_ns, self._message_bytes, cpu_share
         )
 
     def _list_offers(self, missing: FrameSet) -> list[tuple[int, int, int]]:
         """Return the node, start and stop of the ranges of missing that may be requested next."""
         if not missing.bounds:
             return []
-        offers, summaries = [], self._group.get_current_summaries()
+        offers, summaries = [], self._membership.get_current_summaries()
         for node, summary in summaries.items():
             available = missing.subtract(missing.subtract(FrameSet(summary.known_bounds)))
             offers += [(node, start, stop) for start, stop in available.list_ranges()[:1]]
-        # Safeguard "epochs before values": two members must rule out an epoch that this disk lost.
-        if offers or sum(map(self._group.confirms_epochs, summaries)) < REPLICA_COUNT - 1:
+        # Two members must rule out an epoch that this disk lost.
+        if offers or sum(map(self._membership.confirms_epochs, summaries)) < REPLICA_COUNT - 1:
             return offers
         # The local files outlive a lost manifest.
-        return [(self._group.node, start, stop) for start, stop in missing.list_ranges()]
+        return [(self._membership.node, start, stop) for start, stop in missing.list_ranges()]
 
     def _receive_entries(self, message: _Message, entries: list[HistoryEntry]) -> None:
         if self._is_writing or message is not self._message:
@@ -110,7 +126,7 @@ class HistoryCopier:
         if self._unwritten:
             request, self._unwritten = WriteHistory(self._unwritten, is_copy=True), []
             self._is_writing = True
-            self._group.effects.storage_requests.append(request)
+            self._outbox.effects.storage_requests.append(request)
 
 
 def _count_bytes(entries: list[HistoryEntry]) -> int:
@@ -120,8 +136,11 @@ def _count_bytes(entries: list[HistoryEntry]) -> int:
 class Scrubber:
     """Reads the stored history in a cycle. HistorySources marks what is corrupt as missing."""
 
-    def __init__(self, group: Group, learner: Learner, sources: HistorySources) -> None:
-        self._group = group
+    def __init__(
+        self, timeline: Timeline, membership: Membership, learner: Learner, sources: HistorySources
+    ) -> None:
+        self._timeline = timeline
+        self._membership = membership
         self._learner = learner
         self._sources = sources
         self._frame: int | None = None
@@ -129,33 +148,37 @@ class Scrubber:
         self._cycle_stop = MAX_FRAME
         # The sectors of a node that has just started neither add to its load nor read together.
         interval_ns = MAX_SCRUB_FRAMES * SCRUB_PAUSE_PER_FRAME_NS
-        delay_ns = interval_ns + group.identity.incarnation % interval_ns
-        self._scrub_ns = group.now.monotonic_ns + delay_ns
+        delay_ns = interval_ns + self._membership.identity.incarnation % interval_ns
+        self._scrub_ns = self._timeline.now.monotonic_ns + delay_ns
 
     def scrub_batch(self) -> None:
         """Read the next stored frames when that is due."""
-        group = self._group
-        if group.now.monotonic_ns < self._scrub_ns:
+        if self._timeline.now.monotonic_ns < self._scrub_ns:
             return
         remaining = FrameSet(self._learner.stored.bounds)
         remaining.remove_range(0, max(self._learner.expiry_frame, self._frame or 0))
         remaining.remove_range(self._cycle_stop, MAX_FRAME)
         if not remaining.bounds:
-            self._frame, self._cycle_stop = 0, group.get_current_frame()
+            self._frame, self._cycle_stop = 0, self._timeline.get_current_frame()
             return
         start, stop = remaining.list_ranges()[0]
         if self._frame is None:
             # A random start lets a node that restarts often cover its whole history.
-            start += group.identity.incarnation % (stop - start)
-            self._cycle_stop = group.get_current_frame()
+            start += self._membership.identity.incarnation % (stop - start)
+            self._cycle_stop = self._timeline.get_current_frame()
         self._frame, self._scrub_ns = start + 1, NEVER_NS
         stop = min(stop, start + MAX_SCRUB_FRAMES)
         self._sources.fetch_entries(
-            group.node, start, stop, self._advance_cursor, MAX_SCRUB_BYTES, is_deferrable=True
+            self._membership.node,
+            start,
+            stop,
+            self._advance_cursor,
+            MAX_SCRUB_BYTES,
+            is_deferrable=True,
         )
 
     def _advance_cursor(self, entries: list[HistoryEntry]) -> None:
-        self._scrub_ns = self._group.now.monotonic_ns
+        self._scrub_ns = self._timeline.now.monotonic_ns
         if entries:
             self._frame = entries[-1].stop
             self._scrub_ns += len(entries) * SCRUB_PAUSE_PER_FRAME_NS

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from polefuse.replication.fence import Fence
-from polefuse.replication.group import Group
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     MAX_PEER_READ_BYTES,
@@ -14,8 +13,11 @@ from polefuse.replication.limits import (
     READ_TIMEOUT_NS,
     SEGMENT_FRAMES,
 )
+from polefuse.replication.membership import Membership
 from polefuse.replication.messages import HistoryReply, HistoryRequest
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import ReadHistory, StorageCompletion
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import HistoryEntry
 
 EntriesCallback = Callable[[list[HistoryEntry]], None]
@@ -30,10 +32,19 @@ class _PeerFetch(NamedTuple):
 class HistorySources:
     """A callback gets consecutive entries from the requested start, or none if they are absent."""
 
-    def __init__(self, group: Group, fence: Fence, learner: Learner) -> None:
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        fence: Fence,
+        learner: Learner,
+    ) -> None:
         self.corrupt_record_count = 0
         self.misplaced_file_error: str | None = None
-        self._group = group
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
         self._fence = fence
         self._learner = learner
         self._read_ids = itertools.count()
@@ -54,12 +65,12 @@ class HistorySources:
 
         is_deferrable applies if node is this replica.
         """
-        group, read_id = self._group, next(self._read_ids)
-        if node != group.node:
-            expiry_ns = group.now.monotonic_ns + READ_TIMEOUT_NS
+        read_id = next(self._read_ids)
+        if node != self._membership.node:
+            expiry_ns = self._timeline.now.monotonic_ns + READ_TIMEOUT_NS
             self._peer_fetches[read_id] = _PeerFetch(start, expiry_ns, callback)
             message = HistoryRequest(read_id, start, stop, min(max_bytes, MAX_PEER_READ_BYTES))
-            group.send_message((node,), message, is_bulk=True)
+            self._outbox.send_message((node,), message, is_bulk=True)
         elif entries := self._read_cache(start, stop, max_bytes):
             callback(entries)
         elif self._is_on_disk(start) and len(self._disk_callbacks) < MAX_PENDING_DISK_READS:
@@ -91,7 +102,7 @@ class HistorySources:
 
     def _read_disk(self, request: ReadHistory, callback: EntriesCallback) -> None:
         self._disk_callbacks[request.read_id] = callback
-        self._group.effects.storage_requests.append(request)
+        self._outbox.effects.storage_requests.append(request)
 
     def complete_read(self, request: ReadHistory, completion: StorageCompletion) -> None:
         """Pass on what the disk returned. A stored frame that it lacks is corrupt."""
@@ -109,13 +120,14 @@ class HistorySources:
 
     def receive_request(self, node: int, message: HistoryRequest) -> None:
         """Answer a peer from local sources."""
-        group = self._group
 
         def send_reply(entries: list[HistoryEntry]) -> None:
-            reply = HistoryReply(message.read_id, len(group.epochs.items), entries)
-            group.send_message((node,), reply, is_bulk=True)
+            reply = HistoryReply(message.read_id, len(self._membership.epochs.items), entries)
+            self._outbox.send_message((node,), reply, is_bulk=True)
 
-        self.fetch_entries(group.node, message.start, message.stop, send_reply, message.max_bytes)
+        self.fetch_entries(
+            self._membership.node, message.start, message.stop, send_reply, message.max_bytes
+        )
 
     def receive_reply(self, _node: int, message: HistoryReply) -> None:
         """Pass on a peer's answer, unless it was meant for an earlier incarnation's request."""
@@ -123,13 +135,13 @@ class HistorySources:
         if fetch is None or (message.entries and message.entries[0].start != fetch.start):
             return
         del self._peer_fetches[message.read_id]
-        # Safeguard "epochs before values": an entry omits the epoch that its frame decided.
-        is_current = message.epoch_count <= len(self._group.epochs.items)
+        # An entry omits the epoch that its frame decided.
+        is_current = message.epoch_count <= len(self._membership.epochs.items)
         fetch.callback(message.entries if is_current else [])
 
     def expire_fetches(self) -> None:
         """Discard the requests that peers did not answer."""
-        now_ns = self._group.now.monotonic_ns
+        now_ns = self._timeline.now.monotonic_ns
         self._peer_fetches = {
             key: fetch for key, fetch in self._peer_fetches.items() if now_ns < fetch.expiry_ns
         }

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable
 
+from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.group import Group
 from polefuse.replication.interface import Decision
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
@@ -12,9 +12,12 @@ from polefuse.replication.limits import (
     LIVE_FRAMES,
     MAX_UNSTORED_SPANS,
     MIN_RETENTION_FRAMES,
+    NEVER_NS,
     RECOVERY_FLUSH_INTERVAL_NS,
     SEGMENT_FRAMES,
 )
+from polefuse.replication.membership import Membership
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.retention import ServiceRecord
 from polefuse.replication.storage_requests import (
     DeleteHistory,
@@ -22,6 +25,7 @@ from polefuse.replication.storage_requests import (
     ManifestRecord,
     WriteHistory,
 )
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import NO_FRAME, Epoch, HistoryEntry, Span, Value
 from polefuse.replication.vote_writer import VoteWriter
 
@@ -29,16 +33,27 @@ from polefuse.replication.vote_writer import VoteWriter
 class Learner:
     """stored holds the frames in the history files and the expired ones; known adds the cache."""
 
-    def __init__(self, group: Group, writer: VoteWriter) -> None:
+    def __init__(
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        fence: Fence,
+        writer: VoteWriter,
+    ) -> None:
         self.known = FrameSet()
         self.stored = FrameSet()
         self.damaged = FrameSet()  # decided and once stored, but unreadable
         self.cache: dict[int, Span] = {}  # by start: unstored spans and the newest stored ones
         self.newest_frame = NO_FRAME  # learned by this incarnation
         self.expiry_frame = 0
+        self.joined_ns = -NEVER_NS  # when a replica with an empty disk learned its first epoch
         self.service = ServiceRecord()
         self.error: str | None = None
-        self._group = group
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._fence = fence
         self._writer = writer
         self.stream_frame = NO_FRAME
         self._is_flushing = False
@@ -73,10 +88,10 @@ class Learner:
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
         """Adopt decided epochs. They reach the vote log before any vote that depends on them."""
-        if not self._group.epochs.items:
-            self._group.record_join()
-        if self._group.epochs.merge_epochs(epochs):
-            self._writer.write_record(EpochsRecord(self._group.epochs.items))
+        if not self._membership.epochs.items:
+            self.joined_ns = self._timeline.now.monotonic_ns
+        if self._membership.epochs.merge_epochs(epochs):
+            self._writer.write_record(EpochsRecord(self._membership.epochs.items))
 
     def learn_span(self, span: Span) -> None:
         """Record a decided span."""
@@ -93,13 +108,12 @@ class Learner:
         self.known.add_range(span.start, span.stop)
         if span.stop > self.newest_frame:
             self.newest_frame = span.stop - 1
-        if span.stop > self._group.highest_frame:
-            self._group.highest_frame = span.stop - 1
+        self._fence.observe_frame(span.stop - 1)
 
     def advance_stream(self) -> list[Decision]:
         """Return the next decisions in frame order. A missing frame blocks only while live."""
         if self.stream_frame == NO_FRAME:
-            if self.newest_frame < self._group.get_first_live_frame():
+            if self.newest_frame < self._timeline.get_first_live_frame():
                 return []
             self.stream_frame = self.newest_frame
         decisions = []
@@ -108,7 +122,7 @@ class Learner:
             if span is not None:
                 decisions.append(self._build_decision(frame, span.value))
                 self.stream_frame += 1
-            elif frame < (first_live_frame := self._group.get_first_live_frame()):
+            elif frame < (first_live_frame := self._timeline.get_first_live_frame()):
                 later_starts = (start for start in self.cache if start > frame)
                 self.stream_frame = min([first_live_frame, *later_starts])
             elif self.is_left_to_copy(frame):
@@ -124,7 +138,7 @@ class Learner:
         """
         if frame >= self.stream_frame and frame - 1 in self.cache:
             return False
-        summaries = self._group.get_current_summaries().values()
+        summaries = self._membership.get_current_summaries().values()
         return any(frame in FrameSet(summary.known_bounds) for summary in summaries)
 
     def list_cached_spans(self, start: int, stop: int) -> list[Span]:
@@ -133,7 +147,7 @@ class Learner:
 
     def find_missing_frames(self) -> FrameSet:
         """Return the unknown frames that are retained and no longer live."""
-        epochs, stop = self._group.epochs.items, self._group.get_first_live_frame()
+        epochs, stop = self._membership.epochs.items, self._timeline.get_first_live_frame()
         if epochs and (start := self.known.find_absent(epochs[0].first_frame)) < stop:
             return FrameSet((start, stop)).subtract(self.known)
         return FrameSet()
@@ -141,18 +155,18 @@ class Learner:
     def find_undecided_frames(self) -> FrameSet:
         """Return the missing frames that no reachable peer knows either."""
         frames = self.find_missing_frames()
-        for summary in self._group.get_current_summaries().values() if frames.bounds else ():
+        for summary in self._membership.get_current_summaries().values() if frames.bounds else ():
             frames = frames.subtract(FrameSet(summary.known_bounds))
         return frames
 
-    def flush_history(self, fence_frame: int) -> None:
+    def flush_history(self) -> None:
         """Write the unstored spans when a flush is due."""
         if len(self.cache) > MAX_UNSTORED_SPANS:
             self._trim_cache()
         if self._is_flushing or self._has_flushed_within(RECOVERY_FLUSH_INTERVAL_NS):
             return
         unstored = self.known.subtract(self.stored)
-        is_recovering = self.error or unstored.overlaps(0, fence_frame + LIVE_FRAMES)
+        is_recovering = self.error or unstored.overlaps(0, self._fence.frame + LIVE_FRAMES)
         if self._has_flushed_within(HISTORY_FLUSH_INTERVAL_NS) and not is_recovering:
             return
         entries = [
@@ -167,14 +181,14 @@ class Learner:
         self._is_flushing = True
         # One entry is enough to probe a failing disk.
         request = WriteHistory(entries[:1] if self.error else entries, is_deferrable=True)
-        self._group.effects.storage_requests.append(request)
+        self._outbox.effects.storage_requests.append(request)
 
     def complete_write(self, request: WriteHistory, error: str | None) -> None:
         """Mark the entries of request as stored."""
         if not request.is_copy:
             has_recovered = self.error is not None and error is None
             self._is_flushing = False
-            self._flushed_ns = None if has_recovered else self._group.now.monotonic_ns
+            self._flushed_ns = None if has_recovered else self._timeline.now.monotonic_ns
         self.error = error
         if error is None:
             for entry in request.entries:
@@ -191,15 +205,17 @@ class Learner:
 
     def advance_expiry(self) -> None:
         """Expire the frames that a full retention period of served frames follows."""
-        group, expiry_frame = self._group, self.expiry_frame
-        for summary in group.get_current_summaries().values():
+        expiry_frame = self.expiry_frame
+        for summary in self._membership.get_current_summaries().values():
             expiry_frame = max(expiry_frame, summary.expiry_frame)
             self.service.merge_bounds(summary.served_bounds)
-        if epoch := group.epochs.get_epoch(max(self.service.frames.bounds, default=0) - 1):
+        if epoch := self._membership.epochs.get_epoch(
+            max(self.service.frames.bounds, default=0) - 1
+        ):
             retention_frames = epoch.configuration.retention_frames
             # Full disks cannot decide an epoch, so a lower retention applies without one.
-            if group.target.revision > epoch.configuration.revision:
-                retention_frames = min(retention_frames, group.target.retention_frames)
+            if self._membership.target.revision > epoch.configuration.revision:
+                retention_frames = min(retention_frames, self._membership.target.retention_frames)
             retention_frames = max(retention_frames, MIN_RETENTION_FRAMES)
             expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames)
         self.expiry_frame = expiry_frame
@@ -211,15 +227,15 @@ class Learner:
         durable_expiry_frame = self.durable_manifest.expiry_frame
         if durable_expiry_frame // SEGMENT_FRAMES > self._deleted_segment:
             self._deleted_segment = durable_expiry_frame // SEGMENT_FRAMES
-            self._group.effects.storage_requests.append(DeleteHistory(durable_expiry_frame))
+            self._outbox.effects.storage_requests.append(DeleteHistory(durable_expiry_frame))
 
     def _has_flushed_within(self, interval_ns: int) -> bool:
-        now_ns = self._group.now.monotonic_ns
+        now_ns = self._timeline.now.monotonic_ns
         return self._flushed_ns is not None and now_ns < self._flushed_ns + interval_ns
 
     def _build_decision(self, frame: int, value: Value) -> Decision:
-        # Safeguard "plan revision": an author that missed an epoch planned with the old budget.
-        is_current = value.plan_revision == self._group.epochs.get_plan_revision(frame)
+        # An author that missed an epoch planned with the old budget.
+        is_current = value.plan_revision == self._membership.epochs.get_plan_revision(frame)
         plan = value.plan if is_current else b""
         return Decision(frame, value.outcome, plan, value.next_owner, value.author)
 
@@ -232,7 +248,7 @@ class Learner:
 
     def _raise_highest_frame(self) -> None:
         if self.known.bounds:
-            self._group.highest_frame = max(self._group.highest_frame, self.known.bounds[-1] - 1)
+            self._fence.observe_frame(self.known.bounds[-1] - 1)
 
     def _trim_cache(self) -> None:
         has_evicted_unstored = False

@@ -5,10 +5,12 @@ from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS, PLAN_LEAD_FRAMES
-from polefuse.replication.group import Group
 from polefuse.replication.interface import Decision, ProposalRequest
 from polefuse.replication.limits import MAX_FRAME
+from polefuse.replication.membership import Membership
 from polefuse.replication.messages import OwnerHealth
+from polefuse.replication.outbox import Outbox
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import NO_FRAME, Owner
 
 _FIRST_BACKOFF_FRAMES: Final = 5 * FRAMES_PER_SECOND
@@ -65,36 +67,39 @@ class Ownership:
     cluster would collect on whichever node was the last to be late.
     """
 
-    def __init__(self, group: Group) -> None:
+    def __init__(self, timeline: Timeline, membership: Membership, outbox: Outbox) -> None:
         self.owner_node: int | None = None
         self.takeover_count = 0
-        self._group = group
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
         self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
         self._unproposed_frames: set[int] = set()
         self._starvation = _Penalty()
         self._slowness: defaultdict[int, _Penalty] = defaultdict(_Penalty)  # by node
         self._missed_frames: dict[int, int] = {}  # each node's newest frame that was taken over
         self._lagging_frames = deque([NO_FRAME] * _BUSY_LAG_COUNT, _BUSY_LAG_COUNT)
-        self._warm_up_frame_count = _WARM_UP_FRAMES + group.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
+        self._warm_up_frame_count = (
+            _WARM_UP_FRAMES + self._timeline.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
+        )
         self._streamed_frame = NO_FRAME
         self._stream_start_frame = self._warm_frame = MAX_FRAME
 
     @property
     def _is_streaming(self) -> bool:
-        return self._streamed_frame >= self._group.get_first_live_frame()
+        return self._streamed_frame >= self._timeline.get_first_live_frame()
 
     def observe_decision(self, decision: Decision) -> None:
         """Penalize an owner whose frame was taken over, and request a proposal if named."""
-        group = self._group
         if not self._is_streaming:
             self._stream_start_frame = decision.frame
-            self._warm_frame = group.get_current_frame() + self._warm_up_frame_count
+            self._warm_frame = self._timeline.get_current_frame() + self._warm_up_frame_count
         self._streamed_frame = decision.frame
         owner = self._owners.pop(decision.frame, None)
         self._unproposed_frames.discard(decision.frame)
         if owner is not None and decision.author != owner and decision.author is not None:
             self._record_miss(owner.node, decision.frame)
-            self.takeover_count += decision.author == group.identity
+            self.takeover_count += decision.author == self._membership.identity
         if len(self._owners) > PLAN_LEAD_FRAMES:  # The stream has skipped frames.
             self._owners = {key: item for key, item in self._owners.items() if key > decision.frame}
             self._unproposed_frames &= self._owners.keys()
@@ -102,9 +107,14 @@ class Ownership:
         if decision.next_owner is not None:
             frame = decision.frame + PLAN_LEAD_FRAMES
             self._owners[frame] = decision.next_owner
-            if decision.next_owner == group.identity and frame >= group.get_first_live_frame():
+            if (
+                decision.next_owner == self._membership.identity
+                and frame >= self._timeline.get_first_live_frame()
+            ):
                 self._unproposed_frames.add(frame)
-                group.effects.proposal_requests.append(ProposalRequest(frame, is_takeover=False))
+                self._outbox.effects.proposal_requests.append(
+                    ProposalRequest(frame, is_takeover=False)
+                )
 
     def has_missed_plan(self, frame: int) -> bool:
         """Return whether frame was planned before this replica joined, so it has no uploads."""
@@ -120,14 +130,14 @@ class Ownership:
         return frame in self._unproposed_frames
 
     def claim_owner_ballot(self, frame: int) -> bool:
-        """Safeguard "owner ballot": only the named incarnation skips phase 1, and only once."""
+        """Only the named incarnation skips phase 1, and only once."""
         is_owner = frame in self._unproposed_frames
         self._unproposed_frames.discard(frame)
         return is_owner
 
     def report_starvation(self, frame: int) -> None:
         """Penalize this replica, which received no granted upload for frame."""
-        summaries = self._group.get_current_summaries().values()
+        summaries = self._membership.get_current_summaries().values()
         if any(summary.health.starved_frame == NO_FRAME for summary in summaries):
             self._starvation.add_failure(frame)
         elif frame >= self._starvation.start_frame + _POLE_OUTAGE_PROBE_FRAMES:
@@ -136,7 +146,7 @@ class Ownership:
 
     def report_overload(self, frame: int) -> bool:
         """Penalize this replica, whose worker lags at frame. Return whether a back-off starts."""
-        penalty = self._slowness[self._group.node]
+        penalty = self._slowness[self._membership.node]
         is_new = not penalty.is_active(frame)
         penalty.add_failure(frame)
         return is_new
@@ -144,15 +154,15 @@ class Ownership:
     def observe_lag(self, lag_ns: int) -> None:
         """Record how late one of the worker's timers ran."""
         if lag_ns > _BUSY_LAG_NS:
-            self._lagging_frames.append(self._group.get_current_frame())
+            self._lagging_frames.append(self._timeline.get_current_frame())
 
     def are_peers_ready(self, frame: int) -> bool:
         """Return whether every other member of frame is reachable and votes on current frames."""
-        group = self._group
         return all(
-            group.is_reachable(node) and group.peers[node].summary.health.is_ready
-            for node in group.epochs.get_members(frame)
-            if node != group.node
+            self._membership.is_reachable(node)
+            and self._membership.peers[node].summary.health.is_ready
+            for node in self._membership.epochs.get_members(frame)
+            if node != self._membership.node
         )
 
     def build_health(self, frame: int, is_ready: bool) -> OwnerHealth:
@@ -163,23 +173,26 @@ class Ownership:
             are_peers_ready=self.are_peers_ready(frame),
             warm_frame=self._warm_frame if self._is_streaming else MAX_FRAME,
             starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
-            is_slow=self._slowness[self._group.node].is_active(frame),
+            is_slow=self._slowness[self._membership.node].is_active(frame),
             is_busy=frame < self._lagging_frames[0] + _BUSY_FRAMES,
         )
 
     def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
         """Return the owner that frame names. If all have failed, the oldest failure wins."""
-        group = self._group
-        if (owner := self._owners.get(frame, group.identity)) != group.identity:
+        if (
+            owner := self._owners.get(frame, self._membership.identity)
+        ) != self._membership.identity:
             self._record_miss(owner.node, frame)
         candidates: list[_Candidate] = []
         has_slow_candidate = False
-        for priority, node in enumerate(group.epochs.get_members(frame + PLAN_LEAD_FRAMES)):
-            if node == group.node:
-                owner, health = group.identity, self.build_health(frame, is_ready)
+        for priority, node in enumerate(
+            self._membership.epochs.get_members(frame + PLAN_LEAD_FRAMES)
+        ):
+            if node == self._membership.node:
+                owner, health = self._membership.identity, self.build_health(frame, is_ready)
                 failure_frame, is_slow = health.starved_frame, health.is_slow
-            elif group.is_reachable(node):
-                summary = group.peers[node].summary
+            elif self._membership.is_reachable(node):
+                summary = self._membership.peers[node].summary
                 owner, health = Owner(node, summary.incarnation), summary.health
                 failure_frame = max(health.starved_frame, self._get_open_miss(node, frame))
                 is_slow = health.is_slow or self._slowness[node].is_active(frame)
@@ -194,7 +207,7 @@ class Ownership:
             candidates.append(
                 _Candidate(is_unready, failure_frame, is_cold, is_cpu_bound, priority, owner)
             )
-        return min(candidates).owner if candidates else group.identity
+        return min(candidates).owner if candidates else self._membership.identity
 
     def _record_miss(self, node: int, frame: int) -> None:
         """Count consecutive takeovers as a failure. A single one is a brief stall."""
@@ -206,6 +219,6 @@ class Ownership:
     def _get_open_miss(self, node: int, frame: int) -> int:
         """Return the missed frame since which the peer node may receive nothing, or NO_FRAME."""
         missed_frame = self._missed_frames.get(node, NO_FRAME)
-        known_stop = max(self._group.peers[node].summary.known_bounds, default=0)
+        known_stop = max(self._membership.peers[node].summary.known_bounds, default=0)
         is_suspect = frame == missed_frame or self._slowness[node].is_active(frame)
         return missed_frame if is_suspect and known_stop <= missed_frame else NO_FRAME

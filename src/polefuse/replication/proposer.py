@@ -7,8 +7,8 @@ import msgspec
 
 from polefuse.constants import PLAN_LEAD_FRAMES, REPLICA_COUNT
 from polefuse.replication.disk_losses import DiskLosses
+from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.group import Group
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
@@ -20,6 +20,7 @@ from polefuse.replication.limits import (
     RETRANSMIT_INTERVAL_NS,
     ROUND_TIMEOUT_NS,
 )
+from polefuse.replication.membership import Membership
 from polefuse.replication.messages import (
     Accept,
     Accepted,
@@ -29,7 +30,9 @@ from polefuse.replication.messages import (
     Promise,
     Reject,
 )
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import AcceptRecord
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import (
     LOST_OUTCOME,
     OWNER_BALLOT_NUMBER,
@@ -64,7 +67,10 @@ class Proposer:
 
     def __init__(
         self,
-        group: Group,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        fence: Fence,
         damaged: FrameSet,
         losses: DiskLosses,
         learn_span: Callable[[Span], None],
@@ -72,12 +78,16 @@ class Proposer:
     ) -> None:
         self.proposals: dict[int, Value] = {}
         self.rounds: dict[int, _Round] = {}  # by start
-        self._group = group
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._fence = fence
         self._damaged = damaged
+        self.is_congested: Callable[[], bool] = bool
         self.losses = losses
         self._learn_span = learn_span
         self.find_voters = find_voters
-        self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *group.identity)
+        self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *self._membership.identity)
         self._ballot_number = OWNER_BALLOT_NUMBER
         self._previous_round: _Round | None = None  # the latest that decided a value
 
@@ -87,20 +97,23 @@ class Proposer:
 
     def submit_proposal(self, frame: int, value: Value, is_owner: bool) -> None:
         """Propose value at the owner's ballot, or in the takeover round that waits for it."""
-        group = self._group
         span = Span(frame, frame + 1, self.proposals.setdefault(frame, value))
         if (round_ := self.rounds.get(frame)) is not None:
             if round_.request is None:
                 self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
-        elif is_owner and self._is_writable(frame) and (epoch := group.epochs.get_epoch(frame)):
+        elif (
+            is_owner
+            and self._is_writable(frame)
+            and (epoch := self._membership.epochs.get_epoch(frame))
+        ):
             self._start_owner_round(epoch, span)
 
     def start_prepare(self, start: int, stop: int, epoch: Epoch) -> None:
-        """Start phase 1 for [start, stop) with a new ballot (safeguard "incarnation in ballot")."""
+        """Start phase 1 for [start, stop) with a new ballot."""
         self._ballot_number += 1
-        ballot = Ballot(self._ballot_number, *self._group.identity)
-        expiry_ns = self._group.now.monotonic_ns + ROUND_TIMEOUT_NS
-        request = Prepare(self._group.epochs.get_plan_revision(stop - 1), ballot, start, stop)
+        ballot = Ballot(self._ballot_number, *self._membership.identity)
+        expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
+        request = Prepare(self._membership.epochs.get_plan_revision(stop - 1), ballot, start, stop)
         self._start_round(_Round(start, stop, ballot, epoch, expiry_ns, request))
 
     def observe_ballot(self, ballot_number: int) -> None:
@@ -132,12 +145,12 @@ class Proposer:
         """End a preempted round shortly: the other two votes may still complete it."""
         self.observe_ballot(message.promised_number)
         if (round_ := self._find_round(message.ballot, message.start)) is not None:
-            grace_end_ns = self._group.now.monotonic_ns + PREEMPTION_GRACE_NS
+            grace_end_ns = self._timeline.now.monotonic_ns + PREEMPTION_GRACE_NS
             round_.expiry_ns = min(round_.expiry_ns, grace_end_ns)
 
     def poll_rounds(self, known: FrameSet) -> int:
         """Drop finished rounds, retransmit, and return the time at which that is next due."""
-        now_ns = self._group.now.monotonic_ns
+        now_ns = self._timeline.now.monotonic_ns
         deadline_ns = NEVER_NS
         for round_ in list(self.rounds.values()):
             if now_ns >= round_.expiry_ns or known.overlaps(round_.start, round_.stop):
@@ -154,8 +167,12 @@ class Proposer:
 
     def _find_round(self, ballot: Ballot, start: int) -> _Round | None:
         round_ = self.rounds.get(start)
-        # Safeguard "round timeout": no quorum combines votes from across two disk losses.
-        if round_ and round_.ballot == ballot and self._group.now.monotonic_ns < round_.expiry_ns:
+        # No quorum combines votes from across two disk losses.
+        if (
+            round_
+            and round_.ballot == ballot
+            and self._timeline.now.monotonic_ns < round_.expiry_ns
+        ):
             return round_
         return None
 
@@ -165,7 +182,7 @@ class Proposer:
         first_nodes: Collection[int] = ()
         if previous and previous.epoch is epoch and previous.stop >= span.start - PLAN_LEAD_FRAMES:
             first_nodes = previous.weights
-        expiry_ns = self._group.now.monotonic_ns + ROUND_TIMEOUT_NS
+        expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
         self._start_accept(self._owner_ballot, epoch, expiry_ns, span, first_nodes)
 
     def _start_accept(
@@ -176,28 +193,27 @@ class Proposer:
         span: Span,
         first_nodes: Collection[int] = (),
     ) -> None:
-        request = Accept(self._group.epochs.get_plan_revision(span.stop - 1), ballot, span)
+        request = Accept(self._membership.epochs.get_plan_revision(span.stop - 1), ballot, span)
         round_ = _Round(span.start, span.stop, ballot, epoch, expiry_ns, request)
         self._start_round(round_, first_nodes)
 
     def _start_round(self, round_: _Round, first_nodes: Collection[int] = ()) -> None:
         """Send the request to this replica and first_nodes, or to all members if that is empty."""
-        group, members = self._group, round_.epoch.configuration.members
-        if group.node not in members:
+        members = round_.epoch.configuration.members
+        if self._membership.node not in members:
             return
-        # Safeguard "proposer reports": a fence covers every round that may count an old vote.
-        if round_.stop > group.highest_frame:
-            group.highest_frame = round_.stop - 1
+        # A fence covers every round that may count an old vote.
+        self._fence.observe_frame(round_.stop - 1)
         round_.voters = self.find_voters(round_.epoch)
         self.rounds[round_.start] = round_
         nodes: list[int] = []
         for node in round_.voters.nodes:
-            is_asked = node in first_nodes or node == group.node or not first_nodes
+            is_asked = node in first_nodes or node == self._membership.node or not first_nodes
             (nodes if is_asked else round_.skipped_nodes).append(node)
         self._send_request(round_, nodes)
-        if round_.skipped_nodes and not group.is_congested:
-            hedge_ns = group.get_capture_ns(round_.start) + HEDGE_OFFSET_NS
-            round_.retransmit_ns = min(hedge_ns, group.now.monotonic_ns + HEDGE_TIMEOUT_NS)
+        if round_.skipped_nodes and not self.is_congested():
+            hedge_ns = self._timeline.get_capture_ns(round_.start) + HEDGE_OFFSET_NS
+            round_.retransmit_ns = min(hedge_ns, self._timeline.now.monotonic_ns + HEDGE_TIMEOUT_NS)
 
     def _retransmit_request(self, round_: _Round) -> None:
         round_.retransmit_interval_ns *= 2
@@ -206,15 +222,15 @@ class Proposer:
 
     def _send_request(self, round_: _Round, nodes: Collection[int]) -> None:
         assert round_.request is not None
-        round_.retransmit_ns = self._group.now.monotonic_ns + round_.retransmit_interval_ns
+        round_.retransmit_ns = self._timeline.now.monotonic_ns + round_.retransmit_interval_ns
         if round_.weights:
             nodes = sorted({*nodes} - round_.weights.keys())
-        self._group.send_message(nodes, round_.request)
+        self._outbox.send_message(nodes, round_.request)
 
     def _finish_prepare(self, round_: _Round) -> None:
         round_.request, round_.retransmit_ns = None, NEVER_NS
-        group, outage_outcome = self._group, round_.epoch.configuration.outage_outcome
-        # Safeguard "uncertain frame": the promises may lack a value that was delivered.
+        outage_outcome = round_.epoch.configuration.outage_outcome
+        # The promises may lack a value that was delivered.
         if not self.losses.may_decide(round_.start, round_.stop):
             return
         is_uncertain = self.losses.is_uncertain(round_.start)
@@ -223,38 +239,42 @@ class Proposer:
                 continue  # The frames were decided, and no vote tells their value.
             if value is None and round_.stop - round_.start == 1:
                 value = self.proposals.get(start)
-                if value is None and group.get_age_ns(start) < LATEST_PROPOSAL_NS:
-                    group.effects.proposal_requests.append(ProposalRequest(start, True))
+                if value is None and self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
+                    self._outbox.effects.proposal_requests.append(ProposalRequest(start, True))
                     return
                 # Naming an owner returns the sector to one-phase commits.
-                value = value or Value(outage_outcome, next_owner=group.identity)
+                value = value or Value(outage_outcome, next_owner=self._membership.identity)
             span = Span(start, stop, value or Value(outage_outcome))
             self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
 
     def _announce_decision(self, round_: _Round, span: Span) -> None:
-        group, members = self._group, round_.epoch.configuration.members
+        members = round_.epoch.configuration.members
         del self.rounds[round_.start]
         if len(round_.weights.keys() & members) <= REPLICA_COUNT // 2:
             fail_invariant(f"frame {span.start} is decided by the votes {round_.weights}")
         self._learn_span(span)
         self._previous_round = round_
         # A replica keeps only live values until their Commit.
-        is_live = span.start >= group.get_first_live_frame()
+        is_live = span.start >= self._timeline.get_first_live_frame()
         informed_nodes: list[int] = []
         uninformed_nodes = [
-            node for node in group.peers if node not in members and group.is_reachable(node)
+            node
+            for node in self._membership.peers
+            if node not in members and self._membership.is_reachable(node)
         ]
         for node in members:
-            if node != group.node:
+            if node != self._membership.node:
                 has_value = is_live and node not in round_.skipped_nodes
                 (informed_nodes if has_value else uninformed_nodes).append(node)
-        count, checksum = len(group.epochs.items), group.epochs.checksum
-        group.send_message(informed_nodes, Commit(count, checksum, round_.ballot, span.start))
-        group.send_message(uninformed_nodes, Decided(count, checksum, [span]))
+        count, checksum = len(self._membership.epochs.items), self._membership.epochs.checksum
+        self._outbox.send_message(
+            informed_nodes, Commit(count, checksum, round_.ballot, span.start)
+        )
+        self._outbox.send_message(uninformed_nodes, Decided(count, checksum, [span]))
 
 
 def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, Value | None]]:
-    """Safeguard "adopt highest ballot": split the frames of round_ by the value each must get."""
+    """Split the frames of round_ by the value each must get."""
     start, stop, accepted = round_.start, round_.stop, round_.accepted
     edges = {edge for record in accepted for edge in (record.span.start, record.span.stop)}
     bounds = [start, *sorted(edge for edge in edges if start < edge < stop), stop]
@@ -263,7 +283,7 @@ def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, V
         records = (item for item in accepted if item.span.start <= part_start < item.span.stop)
         highest = max(records, key=lambda record: record.ballot, default=None)
         value = highest.span.value if highest else None
-        # Safeguard "lost outcome": lost votes may have overruled any value short of a majority.
+        # Lost votes may have overruled any value short of a majority.
         if is_uncertain and sum(item == highest for item in accepted) <= REPLICA_COUNT // 2:
             value = Value(LOST_OUTCOME)
         parts.append((part_start, part_stop, value))

@@ -5,12 +5,15 @@ import itertools
 from dataclasses import dataclass
 
 from polefuse.replication.disk_losses import DiskLosses
+from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.group import Group
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import MAX_READ_ENTRIES, NEVER_NS, READ_HEDGE_NS, READ_TIMEOUT_NS
+from polefuse.replication.membership import Membership
+from polefuse.replication.outbox import Outbox
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
 
 
@@ -29,10 +32,20 @@ class Reader:
     """Asks the local disk first, then each peer after a failure or after READ_HEDGE_NS."""
 
     def __init__(
-        self, group: Group, learner: Learner, sources: HistorySources, losses: DiskLosses
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        fence: Fence,
+        learner: Learner,
+        sources: HistorySources,
+        losses: DiskLosses,
     ) -> None:
         self.deadline_ns = NEVER_NS
-        self._group = group
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
+        self._fence = fence
         self._learner = learner
         self._sources = sources
         self._losses = losses
@@ -41,40 +54,42 @@ class Reader:
     def start_read(self, request_id: int, first_frame: int, frame_count: int) -> None:
         """Produce exactly one ReadAnswer, within READ_TIMEOUT_NS."""
         stop = first_frame + min(frame_count, MAX_READ_ENTRIES)
-        expiry_ns = self._group.now.monotonic_ns + READ_TIMEOUT_NS
+        expiry_ns = self._timeline.now.monotonic_ns + READ_TIMEOUT_NS
         read = _Read(request_id, first_frame, stop, expiry_ns, [])
         self._reads[read] = None
         if (status := self._classify_frame(first_frame)) is not None:
             self._answer_read(read, status, [])
         else:
-            self._ask_node(read, self._group.node)
+            self._ask_node(read, self._membership.node)
 
     def poll_reads(self) -> None:
         """Hedge or fail the reads that are overdue."""
         for read in list(self._reads):
-            if self._group.now.monotonic_ns >= read.deadline_ns:
+            if self._timeline.now.monotonic_ns >= read.deadline_ns:
                 self._continue_read(read)
         self.deadline_ns = min((read.deadline_ns for read in self._reads), default=NEVER_NS)
 
     def _classify_frame(self, frame: int) -> ReadStatus | None:
         """Return the answer for frame if it needs no look-up."""
-        group = self._group
         # A copy's access list may predate a revocation, so it serves nothing until it is confirmed.
-        if not (group.epochs.items and self._losses.is_confirmed):
+        if not (self._membership.epochs.items and self._losses.is_confirmed):
             return ReadStatus.UNKNOWN
-        if frame < group.epochs.items[0].first_frame:
+        if frame < self._membership.epochs.items[0].first_frame:
             return ReadStatus.BEFORE_START
         if frame < self._learner.expiry_frame:
             return ReadStatus.EXPIRED
-        if frame > max(group.highest_frame, group.get_current_frame()):
-            return ReadStatus.NOT_YET if group.clock.is_synchronized else ReadStatus.UNKNOWN
+        if frame > max(self._fence.highest_frame, self._timeline.get_current_frame()):
+            return (
+                ReadStatus.NOT_YET if self._timeline.clock.is_synchronized else ReadStatus.UNKNOWN
+            )
         return None
 
     def _continue_read(self, read: _Read) -> None:
-        group = self._group
-        peers = [node for node in group.list_reachable_peers() if node not in read.asked_nodes]
+        peers = [
+            node for node in self._membership.list_reachable_peers() if node not in read.asked_nodes
+        ]
         is_exhausted = not peers and read.failure_count == len(read.asked_nodes)
-        if is_exhausted or group.now.monotonic_ns >= read.expiry_ns:
+        if is_exhausted or self._timeline.now.monotonic_ns >= read.expiry_ns:
             self._learner.advance_expiry()  # The peers may lack the frame because it has expired.
             self._answer_read(read, self._classify_frame(read.start) or ReadStatus.UNKNOWN, [])
         elif peers:
@@ -83,11 +98,11 @@ class Reader:
             read.deadline_ns = read.expiry_ns
 
     def _knows_frame(self, node: int, frame: int) -> bool:
-        return frame in FrameSet(self._group.peers[node].summary.known_bounds)
+        return frame in FrameSet(self._membership.peers[node].summary.known_bounds)
 
     def _ask_node(self, read: _Read, node: int) -> None:
         read.asked_nodes.append(node)
-        read.deadline_ns = self._group.now.monotonic_ns + READ_HEDGE_NS
+        read.deadline_ns = self._timeline.now.monotonic_ns + READ_HEDGE_NS
         self.deadline_ns = min(self.deadline_ns, read.deadline_ns)
         callback = functools.partial(self._receive_entries, read)
         self._sources.fetch_entries(node, read.start, read.stop, callback)
@@ -111,4 +126,4 @@ class Reader:
         if not self._reads:
             self.deadline_ns = NEVER_NS
         answer = ReadAnswer(read.request_id, read.start, status, outcomes)
-        self._group.effects.read_answers.append(answer)
+        self._outbox.effects.read_answers.append(answer)

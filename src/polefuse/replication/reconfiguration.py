@@ -5,16 +5,17 @@ from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.epochs import compute_checksum
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.group import Group
 from polefuse.replication.interface import Permit
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, MAX_FRAME, SEAL_RETRY_FRAMES
+from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Epochs, Seal, Sealed
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.values import NO_FRAME, NO_HISTORY, Configuration, Epoch
 
 
 class Reconfigurer:
-    """Safeguard "unanimous seal": a proposal carries an epoch only if all members sealed its frame.
+    """A proposal carries an epoch only if all members sealed its frame.
 
     Even after one disk is lost, every quorum of the old members then includes one that knows the
     new epoch or does not vote in it. So later frames may be decided before all earlier ones.
@@ -22,22 +23,24 @@ class Reconfigurer:
 
     def __init__(
         self,
-        group: Group,
+        membership: Membership,
+        outbox: Outbox,
         fence: Fence,
         learner: Learner,
         losses: DiskLosses,
         site_first_frame: int,
     ) -> None:
-        self._group = group
+        self._membership = membership
+        self._outbox = outbox
         self._fence = fence
         self._learner = learner
         self._losses = losses
         self._permitted_history_id = NO_HISTORY
         self._site_first_frame = site_first_frame
         self._sealing_frame = NO_FRAME
-        self._sealing_target = group.target
+        self._sealing_target = self._membership.target
         self._unsealed_nodes: set[int] = set()
-        self.set_target(group.target)
+        self.set_target(self._membership.target)
 
     def set_target(self, target: Configuration) -> None:
         """Adopt the configuration of the site file."""
@@ -45,13 +48,13 @@ class Reconfigurer:
             raise ValueError(
                 f"members must be {REPLICA_COUNT} distinct nodes, got {target.members}"
             )
-        self._group.target = target
+        self._membership.target = target
         self._configuration_checksum = compute_checksum(Epoch(self._site_first_frame, target))
 
     @property
     def target_checksum(self) -> int:
         """Identifies the target, and the history that this replica holds or may start."""
-        epochs = self._group.epochs
+        epochs = self._membership.epochs
         history_id = epochs.history_id if epochs.items else self._permitted_history_id
         return self._configuration_checksum ^ history_id
 
@@ -65,65 +68,69 @@ class Reconfigurer:
             self._losses.confirm_new_disk()
 
     def found_sector(self) -> None:
-        """Safeguard "unanimous founding": two empty replicas may be a lost disk and a new node."""
-        group = self._group
-        # Safeguard "declared founding": empty disks do not prove that the sector has no history.
+        """Found it if all three members are empty: two may be a lost disk and a new node."""
+        # Empty disks do not prove that the sector has no history.
         if self._permitted_history_id == NO_HISTORY:
             return
-        agreeing_nodes = {group.node} | {
+        agreeing_nodes = {self._membership.node} | {
             node
-            for node, summary in group.get_current_summaries().items()
-            if summary.target_checksum == self.target_checksum and group.peers[node].is_fresh
+            for node, summary in self._membership.get_current_summaries().items()
+            if summary.target_checksum == self.target_checksum
+            and self._membership.peers[node].is_fresh
         }
-        is_founded = any(peer.summary.epoch_checksum for peer in group.peers.values())
-        if not is_founded and agreeing_nodes.issuperset(group.target.members):
-            epoch = Epoch(self._site_first_frame, group.target, self._permitted_history_id)
+        is_founded = any(peer.summary.epoch_checksum for peer in self._membership.peers.values())
+        if not is_founded and agreeing_nodes.issuperset(self._membership.target.members):
+            epoch = Epoch(
+                self._site_first_frame, self._membership.target, self._permitted_history_id
+            )
             self._learner.learn_epochs([epoch])
 
     def is_founding_pinned(self) -> bool:
-        """Safeguard "pinned founding": return whether its epoch may have decided a frame."""
-        return self._group.highest_frame != NO_FRAME or self._fence.frame != MAX_FRAME
+        """Return whether its epoch may have decided a frame."""
+        return self._fence.highest_frame != NO_FRAME or self._fence.frame != MAX_FRAME
 
     def send_epochs(self, node: int) -> None:
         """Send the known epochs to node, which reported other ones."""
-        group, has_decision = self._group, bool(self._learner.known.bounds)
-        message = Epochs(group.epochs.items, self.is_founding_pinned(), has_decision)
-        group.send_message((node,), message)
+        has_decision = bool(self._learner.known.bounds)
+        message = Epochs(self._membership.epochs.items, self.is_founding_pinned(), has_decision)
+        self._outbox.send_message((node,), message)
 
     def receive_epochs(self, node: int, message: Epochs) -> None:
         """Learn node's epochs. Two foundings exist if the site file changed during the first."""
-        own, other = self._group.epochs.items, message.epochs
+        own, other = self._membership.epochs.items, message.epochs
         if own and other and own[0].configuration.revision != other[0].configuration.revision:
             if not self._yields_founding(node, message):
                 return
-            self._group.epochs.clear_epochs()
+            self._membership.epochs.clear_epochs()
         self._learner.learn_epochs(other)
 
     def _yields_founding(self, node: int, message: Epochs) -> bool:
         if self._learner.known.bounds:
             return False
-        own, other = self._group.epochs.items[0].configuration, message.epochs[0].configuration
+        own, other = self._membership.epochs.items[0].configuration, message.epochs[0].configuration
         # A member that is pinned elsewhere will never cast the vote that a first decision needs.
         is_preferred = other.revision > own.revision or (message.is_pinned and node in own.members)
         return message.has_decision or (is_preferred and not self.is_founding_pinned())
 
     def request_seal(self, frame: int) -> None:
         """Start sealing frame, which this replica owns, once all old and new members are ready."""
-        group = self._group
-        if not group.is_change_pending or frame < self._sealing_frame + SEAL_RETRY_FRAMES:
+        if (
+            not self._membership.is_change_pending
+            or frame < self._sealing_frame + SEAL_RETRY_FRAMES
+        ):
             return
-        members = group.epochs.get_members(frame)
-        voters = set(members) - set(group.target.destroyed_nodes)
-        ready_nodes = {group.node} | {
+        members = self._membership.epochs.get_members(frame)
+        voters = set(members) - set(self._membership.target.destroyed_nodes)
+        ready_nodes = {self._membership.node} | {
             node
-            for node, summary in group.get_current_summaries().items()
+            for node, summary in self._membership.get_current_summaries().items()
             if summary.target_checksum == self.target_checksum and summary.fence_frame < frame
         }
-        if ready_nodes >= {*voters, *group.target.members}:
+        if ready_nodes >= {*voters, *self._membership.target.members}:
             self._sealing_frame, self._unsealed_nodes = frame, voters
-            self._sealing_target = group.target
-            seal = Seal(len(group.epochs.items), frame, group.target.members)
-            group.send_message(sorted(voters), seal)
+            self._sealing_target = self._membership.target
+            seal = Seal(len(self._membership.epochs.items), frame, self._membership.target.members)
+            self._outbox.send_message(sorted(voters), seal)
 
     def receive_sealed(self, node: int, message: Sealed) -> None:
         """Count a seal."""
@@ -137,13 +144,16 @@ class Reconfigurer:
         return None
 
 
-def is_retired(group: Group) -> bool:
+def is_retired(membership: Membership) -> bool:
     """Return whether this replica is removed and every member has stored its frames."""
-    members = group.epochs.get_members(MAX_FRAME)
-    if group.is_change_pending or group.node in (*members, *group.target.members):
+    members = membership.epochs.get_members(MAX_FRAME)
+    if membership.is_change_pending or membership.node in (*members, *membership.target.members):
         return False
-    start, stop = group.epochs.items[0].first_frame, group.epochs.items[-1].first_frame + 1
-    summaries = group.get_current_summaries()
+    start, stop = (
+        membership.epochs.items[0].first_frame,
+        membership.epochs.items[-1].first_frame + 1,
+    )
+    summaries = membership.get_current_summaries()
     return all(
         node in summaries and FrameSet(summaries[node].manifest_bounds).covers(start, stop)
         for node in members

@@ -12,7 +12,6 @@ from polefuse.replication.checkpoints import build_checkpoint, restore_records
 from polefuse.replication.commits import CommitReceiver
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
-from polefuse.replication.group import Group
 from polefuse.replication.heartbeats import Heartbeats
 from polefuse.replication.history_repair import HistoryCopier, Scrubber
 from polefuse.replication.history_sources import HistorySources
@@ -27,11 +26,13 @@ from polefuse.replication.limits import (
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
+from polefuse.replication.membership import Membership
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.reader import Reader
 from polefuse.replication.reconfiguration import Reconfigurer
-from polefuse.replication.status import build_status
+from polefuse.replication.status import StatusBuilder
 from polefuse.replication.storage_requests import (
     LoadVotes,
     ReadHistory,
@@ -40,6 +41,7 @@ from polefuse.replication.storage_requests import (
     WriteVotes,
 )
 from polefuse.replication.takeover import TakeoverScheduler
+from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import (
     LOST_OUTCOME,
     NO_HISTORY,
@@ -71,26 +73,53 @@ class Replica:
         worker_load: WorkerLoad | None = None,
     ) -> None:
         self.identity = identity
-        self._group = group = Group(identity, phase_ns, target, now, worker_load)
-        self._fence = fence = Fence(group)
-        self._writer = VoteWriter(group)
-        self._losses = losses = DiskLosses(group, self._writer)
-        self._learner = learner = Learner(group, self._writer)
-        self._acceptor = Acceptor(group, fence, learner, self._writer)
-        self._proposer = Proposer(
-            group, learner.damaged, losses, self._learn_span, self._acceptor.find_voters
+        self._timeline = timeline = Timeline(phase_ns, now)
+        self._membership = membership = Membership(identity, target, timeline)
+        self._outbox = outbox = Outbox(identity.node, membership.epochs)
+        self._worker_load = worker_load = worker_load or WorkerLoad()
+        self._fence = fence = Fence(timeline, membership)
+        self._writer = writer = VoteWriter(timeline, membership, outbox)
+        self._losses = losses = DiskLosses(timeline, membership, writer)
+        self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
+        self._acceptor = acceptor = Acceptor(timeline, membership, outbox, fence, learner, writer)
+        self._proposer = proposer = Proposer(
+            timeline,
+            membership,
+            outbox,
+            fence,
+            learner.damaged,
+            losses,
+            self._learn_span,
+            acceptor.find_voters,
         )
-        self._ownership = Ownership(group)
-        self._takeovers = TakeoverScheduler(group, fence, learner, self._proposer, self._ownership)
-        self._reconfigurer = Reconfigurer(group, fence, learner, losses, site_first_frame)
+        self._ownership = ownership = Ownership(timeline, membership, outbox)
+        self._takeovers = TakeoverScheduler(
+            timeline, membership, outbox, fence, learner, proposer, ownership
+        )
+        self._reconfigurer = reconfigurer = Reconfigurer(
+            membership, outbox, fence, learner, losses, site_first_frame
+        )
         self._heartbeats = Heartbeats(
-            group, fence, learner, self._acceptor, self._ownership, self._reconfigurer, losses
+            timeline,
+            membership,
+            outbox,
+            worker_load,
+            fence,
+            learner,
+            acceptor,
+            ownership,
+            reconfigurer,
+            losses,
         )
-        self._sources = sources = HistorySources(group, fence, learner)
-        self._reader = Reader(group, learner, sources, losses)
-        self._copier = HistoryCopier(group, learner, sources)
-        self._scrubber = Scrubber(group, learner, sources)
-        self._commits = CommitReceiver(group, learner, self._learn_span)
+        self._sources = sources = HistorySources(timeline, membership, outbox, fence, learner)
+        self._reader = Reader(timeline, membership, outbox, fence, learner, sources, losses)
+        self._copier = HistoryCopier(timeline, membership, outbox, worker_load, learner, sources)
+        self._scrubber = Scrubber(timeline, membership, learner, sources)
+        self._commits = CommitReceiver(membership, learner, self._learn_span)
+        self._status = StatusBuilder(
+            timeline, membership, fence, learner, writer, ownership, sources, losses
+        )
+        self._foreign_nodes: set[int] = set()  # whose latest message was of another history
         self._is_loaded = False
         self._early_permit = Permit()
         # Periodic work runs with a vote or a decision from _early_tick_ns, or else at _tick_ns.
@@ -110,28 +139,27 @@ class Replica:
             messages.HistoryReply: sources.receive_reply,
             messages.Heartbeat: self._receive_heartbeat,
         }
-        group.effects.storage_requests.append(LoadVotes())
+        self._outbox.effects.storage_requests.append(LoadVotes())
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
-        self._group.now = now
+        self._timeline.now = now
         try:
             message = messages.decode_message(payload)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return
-        history_ids = messages.decode_history_id(payload), self._group.epochs.history_id
-        # Safeguard "one history".
+        history_ids = messages.decode_history_id(payload), self._membership.epochs.history_id
         if history_ids[0] != history_ids[1] and NO_HISTORY not in history_ids:
-            self._group.foreign_nodes.add(node)
+            self._foreign_nodes.add(node)
         elif self._is_loaded:
-            self._group.foreign_nodes.discard(node)
-            self._group.last_message_ns[node] = now.monotonic_ns
+            self._foreign_nodes.discard(node)
+            self._takeovers.last_message_ns[node] = now.monotonic_ns
             self._handlers[type(message)](node, message)
             self._finish_input()
 
     def complete_storage(self, now: Instant, completion: StorageCompletion) -> None:
         """Handle the completion of a storage request."""
-        self._group.now = now
+        self._timeline.now = now
         request = completion.request
         if isinstance(request, WriteVotes):
             self._writer.complete_write(request, completion.error)
@@ -155,7 +183,7 @@ class Replica:
 
     def handle_timer(self, now: Instant) -> None:
         """Do the work that is due. Calling it early is harmless."""
-        self._group.now = now
+        self._timeline.now = now
         if now.monotonic_ns >= self._reader.deadline_ns:
             self._reader.poll_reads()
         if now.monotonic_ns >= self._copier.deadline_ns:
@@ -172,7 +200,7 @@ class Replica:
         is_starved means that frame had grants and this replica received no granted upload.
         is_overloaded means that this worker must shed load unless a peer has spare time.
         """
-        self._group.now = now
+        self._timeline.now = now
         if is_starved:
             self._ownership.report_starvation(frame)
         if (is_overloaded and self._ownership.report_overload(frame)) or is_starved:
@@ -193,18 +221,18 @@ class Replica:
 
     def report_congestion(self, now: Instant) -> None:
         """Record that this worker is overloaded, so that it takes over only abandoned frames."""
-        self._group.now = now
-        self._group.report_congestion()
+        self._timeline.now = now
+        self._takeovers.report_congestion()
 
     def propose_outcome(
         self, now: Instant, frame: int, outcome: bytes, plan: bytes, next_owner: Owner
     ) -> None:
         """Answer a ProposalRequest. The frame may still be decided with another value."""
-        self._group.now = now
+        self._timeline.now = now
         is_owner = self._ownership.claim_owner_ballot(frame)
         if frame not in self._learner.known:
             next_epoch = self._reconfigurer.get_next_epoch(frame)
-            plan_revision = self._group.epochs.get_plan_revision(frame)
+            plan_revision = self._membership.epochs.get_plan_revision(frame)
             value = Value(outcome, plan, next_owner, self.identity, plan_revision, next_epoch)
             self._proposer.submit_proposal(frame, value, is_owner)
             self._finish_input()
@@ -215,7 +243,7 @@ class Replica:
         """Request one ReadAnswer with up to frame_count outcomes from first_frame."""
         if frame_count < 1:
             raise ValueError(f"frame_count must be positive, got {frame_count}")
-        self._group.now = now
+        self._timeline.now = now
         self._reader.start_read(request_id, first_frame, frame_count)
         self._deadline_ns = min(self._deadline_ns, self._reader.deadline_ns)
 
@@ -225,7 +253,7 @@ class Replica:
 
     def apply_permit(self, now: Instant, permit: Permit) -> None:
         """Allow this run what permit states. Repeat it until get_status shows its effect."""
-        self._group.now = now
+        self._timeline.now = now
         if self._is_loaded:
             self._reconfigurer.apply_permit(permit)
         else:
@@ -233,8 +261,7 @@ class Replica:
 
     def take_effects(self) -> Effects:
         """Return the effects since the previous call."""
-        effects, self._group.effects = self._group.effects, Effects()
-        return effects
+        return self._outbox.take_effects()
 
     def get_deadline_ns(self) -> int:
         """Return the monotonic time at which handle_timer is due."""
@@ -242,12 +269,12 @@ class Replica:
 
     def get_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch of frame. Only the three newest epochs keep their payload."""
-        return self._group.epochs.get_epoch(frame)
+        return self._membership.epochs.get_epoch(frame)
 
     @property
     def clock_offset_ns(self) -> int:
         """The group's Unix time minus the local monotonic clock."""
-        return self._group.clock.offset_ns
+        return self._timeline.clock.offset_ns
 
     @property
     def owner_node(self) -> int | None:
@@ -261,7 +288,7 @@ class Replica:
 
     def is_member_down(self, frame: int) -> bool:
         """Return whether this replica and its reachable peers all miss a ready member of frame."""
-        summaries = self._group.get_current_summaries().values()
+        summaries = self._membership.get_current_summaries().values()
         return not (
             self._ownership.are_peers_ready(frame)
             or any(summary.health.are_peers_ready for summary in summaries)
@@ -269,31 +296,25 @@ class Replica:
 
     def get_cpu_shares(self) -> tuple[float, float]:
         """Return the CPU share of this replica's worker, and the highest of its peers' workers."""
-        shares = [summary.cpu_share for summary in self._group.get_current_summaries().values()]
-        return self._group.worker_load.cpu_share, max(shares, default=0.0)
+        shares = [
+            summary.cpu_share for summary in self._membership.get_current_summaries().values()
+        ]
+        return self._worker_load.cpu_share, max(shares, default=0.0)
 
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""
-        self._group.now = now
-        return build_status(
-            self._group,
-            self._learner,
-            self._writer,
-            self._ownership,
-            self._sources,
-            self._losses,
-            self.is_ready,
-        )
+        self._timeline.now = now
+        return self._status.build_status(self.is_ready, self._foreign_nodes)
 
     def _finish_input(self) -> None:
         """Deliver this replica's messages to itself, start or end rounds, and set the deadline."""
-        group, proposer = self._group, self._proposer
-        now_ns, local_messages = group.now.monotonic_ns, group.local_messages
+        proposer = self._proposer
+        now_ns, local_messages = self._timeline.now.monotonic_ns, self._outbox.local_messages
         while True:
             while local_messages:
                 message = local_messages.popleft()
-                self._handlers[type(message)](group.node, message)
-            if now_ns >= self._early_tick_ns and group.effects.decisions:
+                self._handlers[type(message)](self._membership.node, message)
+            if now_ns >= self._early_tick_ns and self._outbox.effects.decisions:
                 self._run_periodic_work()
             round_ns = proposer.poll_rounds(self._learner.known) if proposer.rounds else NEVER_NS
             if (takeover_ns := self._takeovers.first_due_ns) <= now_ns:
@@ -307,9 +328,11 @@ class Replica:
     def _restore_state(self, completion: StorageCompletion) -> None:
         self._writer.error = completion.error
         if completion.error is not None:
-            self._tick_ns = self._group.now.monotonic_ns + DISK_RETRY_INTERVAL_NS
+            self._tick_ns = self._timeline.now.monotonic_ns + DISK_RETRY_INTERVAL_NS
             return
-        restore_records(completion, self._group.epochs, self._acceptor, self._learner, self._losses)
+        restore_records(
+            completion, self._membership.epochs, self._acceptor, self._learner, self._losses
+        )
         self._sources.corrupt_record_count += completion.corrupt_record_count
         self._is_loaded = True
         self._write_checkpoint()
@@ -317,54 +340,56 @@ class Replica:
         self._run_periodic_work()
 
     def _run_periodic_work(self) -> None:
-        group, learner = self._group, self._learner
+        learner = self._learner
         if not self._is_loaded:
             self._tick_ns = NEVER_NS
-            group.effects.storage_requests.append(LoadVotes())
+            self._outbox.effects.storage_requests.append(LoadVotes())
             return
         has_fence = self._fence.frame < MAX_FRAME
         interval_ns = HEARTBEAT_INTERVAL_NS if has_fence else STARTUP_HEARTBEAT_INTERVAL_NS
-        self._early_tick_ns = group.now.monotonic_ns + interval_ns
+        self._early_tick_ns = self._timeline.now.monotonic_ns + interval_ns
         self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
-        if group.node in (self.owner_node, group.target.members[0]):
-            group.worker_load.primary_ns = group.now.monotonic_ns
+        if self._membership.node in (self.owner_node, self._membership.target.members[0]):
+            self._worker_load.primary_ns = self._timeline.now.monotonic_ns
         if self.is_ready:
-            group.clock.anchor_clock(group.now)
+            self._timeline.clock.anchor_clock(self._timeline.now)
         learner.advance_expiry()
         learner.delete_expired_history()
-        learner.flush_history(self._fence.frame)
+        learner.flush_history()
         self._writer.flush_manifest()
-        if group.now.monotonic_ns >= self._writer.checkpoint_ns:
+        if self._timeline.now.monotonic_ns >= self._writer.checkpoint_ns:
             self._write_checkpoint()
         self._stream_decisions()
         self._sources.expire_fetches()
         self._takeovers.discard_past_frames()
-        if group.clock.is_synchronized and not learner.is_backlogged:
+        if self._timeline.clock.is_synchronized and not learner.is_backlogged:
             self._takeovers.fill_outages(self._acceptor.get_sealed_frame())
             self._copier.resume_copy()
             self._scrubber.scrub_batch()
         self._heartbeats.send_heartbeats()
 
     def _write_checkpoint(self) -> None:
-        records = build_checkpoint(self._group.epochs, self._acceptor, self._learner, self._losses)
+        records = build_checkpoint(
+            self._membership.epochs, self._acceptor, self._learner, self._losses
+        )
         self._writer.write_checkpoint(records)
 
     def _receive_heartbeat(self, node: int, message: messages.Heartbeat) -> None:
-        previous = self._group.peers.get(node)
+        previous = self._membership.peers.get(node)
         if previous is None or previous.summary.incarnation != message.summary.incarnation:
-            self._tick_ns = self._group.now.monotonic_ns  # A restarted peer waits for its fence.
-        offset_ns = self._group.clock.offset_ns
+            self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.
+        offset_ns = self._timeline.clock.offset_ns
         self._heartbeats.receive_heartbeat(node, message)
-        if self._group.clock.offset_ns != offset_ns:
+        if self._timeline.clock.offset_ns != offset_ns:
             self._takeovers.first_due_ns = 0
 
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
-        if node != self._group.node:
+        if node != self._membership.node:
             self._takeovers.observe_progress(message.start, message.ballot, phase=1)
         self._acceptor.receive_prepare(node, message)
 
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
-        if node != self._group.node:
+        if node != self._membership.node:
             self._commits.observe_accept(message)
             self._takeovers.observe_progress(message.span.start, message.ballot, phase=2)
         self._acceptor.receive_accept(node, message)
@@ -378,7 +403,7 @@ class Replica:
         for decision in self._learner.advance_stream():
             if decision.outcome == LOST_OUTCOME:
                 continue
-            self._group.effects.decisions.append(decision)
+            self._outbox.effects.decisions.append(decision)
             self._ownership.observe_decision(decision)
             if decision.next_owner == self.identity:
                 self._reconfigurer.request_seal(decision.frame + PLAN_LEAD_FRAMES)

@@ -4,7 +4,6 @@ from collections import deque
 
 import msgspec
 
-from polefuse.replication.group import Group
 from polefuse.replication.limits import (
     CHECKPOINT_INTERVAL_NS,
     DISK_RETRY_INTERVAL_NS,
@@ -12,8 +11,11 @@ from polefuse.replication.limits import (
     MAX_PENDING_VOTE_WRITES,
     NEVER_NS,
 )
+from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Message
+from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import LogRecord, ManifestRecord, WriteVotes
+from polefuse.replication.timeline import Timeline
 
 
 class _PendingWrite(msgspec.Struct, gc=False):
@@ -23,13 +25,15 @@ class _PendingWrite(msgspec.Struct, gc=False):
 
 
 class VoteWriter:
-    """Safeguard "sync before reply". After a failed write, only a checkpoint clears error."""
+    """After a failed write, only a checkpoint clears error."""
 
-    def __init__(self, group: Group) -> None:
+    def __init__(self, timeline: Timeline, membership: Membership, outbox: Outbox) -> None:
         self.error: str | None = None
         self.durable_manifest = ManifestRecord([], 0)
-        self.checkpoint_ns = group.now.monotonic_ns
-        self._group = group
+        self.checkpoint_ns = timeline.now.monotonic_ns
+        self._timeline = timeline
+        self._membership = membership
+        self._outbox = outbox
         self._pending: deque[_PendingWrite] = deque()
         self._deferred_manifest: ManifestRecord | None = None
 
@@ -39,22 +43,23 @@ class VoteWriter:
 
     @property
     def is_stalled(self) -> bool:
-        now_ns = self._group.now.monotonic_ns
+        now_ns = self._timeline.now.monotonic_ns
         return bool(self._pending) and now_ns - self._pending[0].submitted_ns > DISK_STALL_NS
 
     def write_vote(self, records: list[LogRecord], node: int, reply: Message | None) -> None:
         """Append records; send reply to node once they and all earlier ones are durable."""
-        group = self._group
         if records and self._deferred_manifest is not None:
             records.append(self._deferred_manifest)
             self._deferred_manifest = None
-        self._pending.append(_PendingWrite(group.now.monotonic_ns, node, reply))
+        self._pending.append(_PendingWrite(self._timeline.now.monotonic_ns, node, reply))
         # This replica's own vote completes no quorum before a peer's reply arrives.
-        group.effects.storage_requests.append(WriteVotes(records, False, node == group.node))
+        self._outbox.effects.storage_requests.append(
+            WriteVotes(records, False, node == self._membership.node)
+        )
 
     def write_record(self, record: LogRecord) -> None:
         """Append a record for which no reply waits."""
-        self.write_vote([record], self._group.node, None)
+        self.write_vote([record], self._membership.node, None)
 
     def defer_manifest(self, manifest: ManifestRecord) -> None:
         """Write manifest with the next vote. Losing it only repeats the repair of some frames."""
@@ -70,14 +75,16 @@ class VoteWriter:
         """Replace the vote log with records, of which the last is the manifest."""
         self.checkpoint_ns = NEVER_NS
         self._deferred_manifest = None
-        self._pending.append(_PendingWrite(self._group.now.monotonic_ns, self._group.node, None))
+        self._pending.append(
+            _PendingWrite(self._timeline.now.monotonic_ns, self._membership.node, None)
+        )
         request = WriteVotes(records, is_checkpoint=True, is_deferrable=self.error is None)
-        self._group.effects.storage_requests.append(request)
+        self._outbox.effects.storage_requests.append(request)
 
     def complete_write(self, request: WriteVotes, error: str | None) -> None:
         """Release the reply of the oldest pending write."""
         pending = self._pending.popleft()
-        now_ns = self._group.now.monotonic_ns
+        now_ns = self._timeline.now.monotonic_ns
         self.error = error
         if request.is_checkpoint:
             self.checkpoint_ns = now_ns + CHECKPOINT_INTERVAL_NS
@@ -87,4 +94,4 @@ class VoteWriter:
         if request.records and isinstance(request.records[-1], ManifestRecord):
             self.durable_manifest = request.records[-1]
         if pending.reply is not None:
-            self._group.send_message((pending.node,), pending.reply)
+            self._outbox.send_message((pending.node,), pending.reply)

@@ -1,0 +1,121 @@
+"""One replica's view of its group: the epochs, the target, and what its peers last reported."""
+
+import msgspec
+
+from polefuse.constants import REPLICA_COUNT
+from polefuse.replication.epochs import EpochList
+from polefuse.replication.limits import (
+    MAX_FRAME,
+    NEVER_NS,
+    PEER_TIMEOUT_NS,
+)
+from polefuse.replication.messages import Heartbeat, Summary
+from polefuse.replication.timeline import Timeline
+from polefuse.replication.values import Configuration, Epoch, Owner
+from polefuse.replication.voters import Voters, find_voters
+
+
+class Peer(msgspec.Struct, frozen=True, gc=False):
+    """A peer's latest heartbeat and its arrival time on the local monotonic clock."""
+
+    summary: Summary
+    received_ns: int
+    is_fresh: bool  # produced after this incarnation started
+    round_trip_ns: int  # including both nodes' queues; NEVER_NS unless is_fresh
+
+
+class Membership:
+    """The Reconfigurer sets target, the Learner extends epochs, and Heartbeats records peers."""
+
+    def __init__(self, identity: Owner, target: Configuration, timeline: Timeline) -> None:
+        self.identity = identity
+        self.node = identity.node
+        self.target = target
+        self.epochs = EpochList()
+        self.peers: dict[int, Peer] = {}
+        self._timeline = timeline
+
+    @property
+    def is_change_pending(self) -> bool:
+        """Whether no decided epoch has the target's revision yet."""
+        epochs = self.epochs.items
+        return not epochs or epochs[-1].configuration.revision < self.target.revision
+
+    def record_heartbeat(self, node: int, message: Heartbeat) -> Peer:
+        """Make message the latest report of node."""
+        echo, now_ns = message.echo, self._timeline.now.monotonic_ns
+        # The echo proves that the summary is newer than this incarnation.
+        is_fresh = echo is not None and echo.incarnation == self.identity.incarnation
+        round_trip_ns = echo.compute_round_trip_ns(now_ns) if echo and is_fresh else NEVER_NS
+        peer = self.peers[node] = Peer(message.summary, now_ns, is_fresh, round_trip_ns)
+        return peer
+
+    def list_contacts(self) -> list[int]:
+        """Return the other members of the newest epoch and of the target, and reachable peers."""
+        members = set(self.epochs.get_members(MAX_FRAME))
+        if self.node not in members:
+            # Former members need each other for the undecided frames of their epochs.
+            for epoch in self.epochs.items:
+                if self.node in epoch.configuration.members:
+                    members.update(epoch.configuration.members)
+        return sorted({*members, *self.target.members, *self.list_reachable_peers()} - {self.node})
+
+    def is_reachable(self, node: int) -> bool:
+        """Return whether node is this replica or sent a heartbeat within PEER_TIMEOUT_NS."""
+        peer = self.peers.get(node)
+        if peer is None:
+            return node == self.node
+        return self._timeline.now.monotonic_ns - peer.received_ns < PEER_TIMEOUT_NS
+
+    def list_reachable_peers(self) -> list[int]:
+        """Return the reachable peers, including joining and removed ones."""
+        oldest_ns = self._timeline.now.monotonic_ns - PEER_TIMEOUT_NS
+        return [node for node, peer in self.peers.items() if peer.received_ns > oldest_ns]
+
+    def get_current_summaries(self) -> dict[int, Summary]:
+        """Return the summaries of the reachable peers that know the same epochs."""
+        oldest_ns = self._timeline.now.monotonic_ns - PEER_TIMEOUT_NS
+        return {
+            node: peer.summary
+            for node, peer in self.peers.items()
+            if peer.received_ns > oldest_ns and peer.summary.epoch_checksum == self.epochs.checksum
+        }
+
+    def is_conclusive(self, node: int, summary: Summary) -> bool:
+        """Return whether node rules out an epoch that this replica lost."""
+        return (
+            node in self.epochs.get_members(MAX_FRAME)
+            and summary.epoch_checksum == self.epochs.checksum
+            and summary.sealed_frame is None
+        )
+
+    def confirms_epochs(self, node: int) -> bool:
+        """Return whether the latest summary of the peer node is fresh and conclusive."""
+        return self.peers[node].is_fresh and self.is_conclusive(node, self.peers[node].summary)
+
+    def reaches_later_epochs(self, frame: int) -> bool:
+        """Return whether two members of each epoch after that of frame have a fresh summary.
+
+        The voters of frame may have retired and rejoined with
+        empty disks. All members of a later epoch have then stored it, and one of any two still has.
+        """
+        summaries = self.get_current_summaries()
+        nodes = {self.node, *(node for node in summaries if self.peers[node].is_fresh)}
+        return all(
+            len(nodes.intersection(epoch.configuration.members)) > REPLICA_COUNT // 2
+            for epoch in self.epochs.items
+            if epoch.first_frame > frame
+        )
+
+    def find_voters(self, epoch: Epoch, sealed_members: tuple[int, ...]) -> Voters:
+        """Return the voters of epoch. sealed_members are those of this replica's own seal."""
+        summaries = {
+            node: summary
+            for node, summary in self.get_current_summaries().items()
+            if self.peers[node].is_fresh
+        }
+        for summary in summaries.values():
+            sealed_members += summary.sealed_members
+        voters = find_voters(epoch, self.epochs.items, self.target, sealed_members)
+        # One survivor may have lost its disk, so only both together know every successor.
+        return voters if {self.node, *summaries} >= {*voters.members} else Voters(voters.members)
