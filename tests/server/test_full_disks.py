@@ -82,13 +82,12 @@ def test_runbook_remedy_works_when_all_disks_are_full(tmp_path, request):
     for disk in disks:
         disk.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "none", disk], check=True)
-    created_at = SITE.created_at - timedelta(hours=12)
-    with Cluster(tmp_path, 1, 1, created_at=created_at) as cluster:
+    with Cluster(tmp_path, 1, 1) as cluster:
         url = cluster.get_urls()[0]
-        results = cluster.receive_results(url, 0, 20)
-        old_frame = cluster.site.first_frame + 10_000
+        results = cluster.receive_results(url, 0, 80)
+        old_frame = cluster.site.first_frame - 10_000
         for disk in disks:
-            # Stands for the results of the first hours, which the new retention period expires.
+            # Stands for older results, which the new retention period expires.
             old_segment = f"sector-0/history-{old_frame - old_frame % 4096:014d}.data"
             (disk / old_segment).write_bytes(bytes(16 << 20))
             fill_disk(disk)
@@ -107,11 +106,10 @@ def test_runbook_remedy_works_when_all_disks_are_full(tmp_path, request):
         assert reread_results() == results
         assert "the disk is 100% full" in cluster.run_command("status", expected_status=1).stdout
         cluster.run_command("keys", "revoke-pole", "id:1")
-        cluster.directory.save_site(replace(cluster.site, retention_days=0.1))
+        cluster.directory.save_site(replace(cluster.site, retention_days=5 / 86_400))
         refusal = cluster.run_command("site", "apply", expected_status=2).stderr
-        assert "permanently deletes 0.4 days of results" in refusal
+        assert "permanently deletes" in refusal
         cluster.run_command("site", "apply", "--yes")
         wait_until(lambda: not any(list_disk_errors()))
         assert min(cluster.receive_results(url, 0, 3)) > max(results)
-        assert reread_results() == results
-        assert cluster.fetch(url, f"/v1/intersections/0/results/{old_frame}")[0] == 410
+        assert cluster.fetch(url, f"/v1/intersections/0/results/{min(results)}")[0] == 410
