@@ -7,8 +7,9 @@ from msgspec.structs import replace
 
 from polefuse.config import site_edits
 from polefuse.config.migration import plan_next_step
-from polefuse.config.placement import STANDBY_COST, compute_sector_load
+from polefuse.config.placement import compute_sector_load
 from polefuse.config.site import Replica, validate_site
+from polefuse.config.worker_loads import STANDBY_COST
 from polefuse.errors import InputError
 from tests.config.sites import build_nodes, build_test_site
 

@@ -6,7 +6,12 @@ from typing import Annotated
 
 import typer
 
-from polefuse.cli.server_addresses import ServersOption, parse_server_addresses
+from polefuse.cli.server_addresses import (
+    ServersOption,
+    parse_server_addresses,
+    parse_zone_links,
+    parse_zones,
+)
 from polefuse.config.pole_table import add_pole_table
 from polefuse.config.site import MAX_WORKER_COUNT, Node, Site
 from polefuse.config.site_builder import build_site
@@ -55,15 +60,29 @@ def run_command(
     bundle: Annotated[
         str, typer.Option(help="compact, dense, or a path that every server and pole has.")
     ] = "compact",
+    zones: Annotated[
+        str, typer.Option(metavar="ZONE,...", help="The zone, such as a building, of each server.")
+    ] = "",
+    round_trips_ms: Annotated[
+        str, typer.Option(metavar="ZONE:ZONE=MS,...", help="Round trips, if the zones' differ.")
+    ] = "",
 ) -> None:
     """Create a site file, certificates, API tokens and one key file per pole."""
+    addresses = parse_server_addresses(servers)
+    zone_names = parse_zones(zones, len(addresses))
+    zone_links = parse_zone_links(round_trips_ms, zone_names)
     nodes = [
-        Node(index, f"node-{index}", host, port, workers)
-        for index, (host, port) in enumerate(parse_server_addresses(servers))
+        Node(index, f"node-{index}", host, port, workers, zone=zone_names[index])
+        for index, (host, port) in enumerate(addresses)
     ]
     sectors = add_pole_table([], poles, budget_mbit_s)
     site = build_site(
-        name, nodes, sectors, retention_days=retention_days, bundle=_resolve_bundle(bundle)
+        name,
+        nodes,
+        sectors,
+        retention_days=retention_days,
+        bundle=_resolve_bundle(bundle),
+        zone_links=zone_links,
     )
     directory = write_site_directory(site_directory, site)
 

@@ -13,6 +13,7 @@ from polefuse.cli.admin_options import (
     report_progress,
     require_confirmation,
 )
+from polefuse.cli.server_addresses import parse_address
 from polefuse.config import site_edits
 from polefuse.config.site import DEFAULT_PORT, Site
 from polefuse.config.site_directory import SiteDirectory
@@ -68,13 +69,20 @@ def restore_history(
 @command.command()
 def add_node(
     name: Annotated[str, typer.Argument(help="Name of the new node.")],
-    host: Annotated[str, typer.Argument(help="Its host name or IP address.")],
-    port: Annotated[int, typer.Option(help="Its first port.")] = DEFAULT_PORT,
+    address: Annotated[str, typer.Argument(metavar="HOST[:PORT]", help="Its name or IP address.")],
+    port: Annotated[
+        int, typer.Option(help="Its first port, if the address has none.")
+    ] = DEFAULT_PORT,
     workers: Annotated[int, typer.Option(help="Worker processes; one per core.")] = 2,
+    zone: Annotated[str, typer.Option(help="Its zone, if the site has zones.")] = "",
     site: SiteOption = Path(),
 ) -> None:
     """Add a node and create its certificate. It gets sectors from rebalance or replace-node."""
-    _change_site(site, lambda current: site_edits.add_node(current, name, host, port, workers))
+    is_bare_ipv6 = address.count(":") > 1 and "[" not in address
+    host, port = parse_address(f"[{address}]" if is_bare_ipv6 else address, "address", port)
+    _change_site(
+        site, lambda current: site_edits.add_node(current, name, host, port, workers, zone)
+    )
     report_progress(
         f"Copy site.toml, access.json, ca.pem and nodes/{name}/ to {host}, run `polefuse serve "
         f"--node {name} --data DIRECTORY` there, then `polefuse site rebalance` here."
@@ -152,7 +160,7 @@ def rebalance(
     ] = 0,
     site: SiteOption = Path(),
 ) -> None:
-    """Even out the workers' load, also with any one node down, moving few replicas."""
+    """Even out the workers' load, also with any one node or zone down, moving few replicas."""
     load_factors = {}
     if measure_s:
         with connect_administrator(site) as administrator:
@@ -188,6 +196,8 @@ def apply_site_file(
                 )
         if deletion := administrator.describe_deletion(target):
             require_confirmation(deletion, is_confirmed)
+        if {node.zone for node in set(target.nodes) - set(running.nodes)} - {""}:
+            target = site_edits.set_sectors(target, target.sectors)  # separates replicas by zone
         administrator.change_site(target)
         report_progress(f"The site is at revision {administrator.site.revision}.")
 

@@ -6,6 +6,7 @@ import json
 import typing
 from collections.abc import Mapping
 from dataclasses import dataclass
+from importlib.resources.abc import Traversable
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 
@@ -115,7 +116,7 @@ def _write_json(path: Path, value: Any) -> None:
     _write_file(path, (json.dumps(builtins, indent=2, allow_nan=False) + "\n").encode())
 
 
-def _read_json(path: Path, value_type: Any) -> Any:
+def _read_json(path: Traversable, value_type: Any) -> Any:
     try:
         return msgspec.json.decode(path.read_bytes(), type=value_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -145,14 +146,15 @@ def write_parameters(directory: Path, section: str, parameters: Mapping[str, Any
     _write_json(directory / f"{section}.json", dict(parameters))
 
 
-def read_parameters(directory: Path, section: str) -> dict[str, Any]:
+def read_parameters(directory: Traversable, section: str) -> dict[str, Any]:
     """Return the parameters of section; without a file there are none, and defaults apply."""
     path = directory / f"{section}.json"
-    parameters: dict[str, Any] = _read_json(path, dict[str, Any]) if path.exists() else {}
+    parameters: dict[str, Any] = _read_json(path, dict[str, Any]) if path.is_file() else {}
     return parameters
 
 
-def _read_bundle(name: str, directory: Path) -> ModelBundle:
+def read_bundle(name: str, directory: Traversable) -> ModelBundle:
+    """Return the bundle in directory, which may be the root of an archive."""
     manifest_path, tensors_path = directory / MANIFEST_NAME, directory / TENSORS_NAME
     version = _read_json(manifest_path, _VersionedManifest).format_version
     if version != FORMAT_VERSION:
@@ -181,12 +183,16 @@ def _read_bundle(name: str, directory: Path) -> ModelBundle:
     )
 
 
+def get_bundle_directory(name_or_path: str | Path) -> Path:
+    """Return the directory of a shipped bundle, or else name_or_path itself."""
+    return SHIPPED_DIRECTORY / name_or_path if name_or_path in SHIPPED_NAMES else Path(name_or_path)
+
+
 def load_bundle(name_or_path: str | Path) -> ModelBundle:
     """Load the shipped bundle "compact" or "dense", or the bundle in a directory."""
     name = str(name_or_path)
-    directory = SHIPPED_DIRECTORY / name if name_or_path in SHIPPED_NAMES else Path(name)
     try:
-        return _read_bundle(name, directory)
+        return read_bundle(name, get_bundle_directory(name_or_path))
     except OSError as error:
         raise InputError(
             f"bundle {name!r} is not {', '.join(SHIPPED_NAMES)} or a directory written by "

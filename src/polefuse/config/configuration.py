@@ -12,6 +12,7 @@ from polefuse.config.revisions import (
     seal_revision,
 )
 from polefuse.config.site import Record, Sector, Site, validate_site
+from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
 
@@ -92,6 +93,18 @@ def validate_change(current: Site, target: Site) -> None:
         if sector.id not in target_sectors:
             raise InputError(f"sector {sector.id} cannot be removed while the site is running")
         _validate_sector_change(sector, target_sectors[sector.id])
+    _validate_zone_changes(current, target)
+
+
+def _validate_zone_changes(current: Site, target: Site) -> None:
+    """Refuse a move that costs a sector a zone. Assigning zones may reveal that it has too few."""
+    domains = {node.id: node.failure_domain for node in current.nodes + target.nodes}
+    counts = {item.id: len({domains[node] for node in item.node_ids}) for item in current.sectors}
+    for sector in target.sectors:
+        if len({domains[node] for node in sector.node_ids}) < counts.get(sector.id, REPLICA_COUNT):
+            raise InputError(
+                f"sector {sector.id}: replicas must be in {REPLICA_COUNT} different zones"
+            )
 
 
 def _validate_node_changes(current: Site, target: Site) -> None:

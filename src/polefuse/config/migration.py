@@ -1,6 +1,6 @@
 """Division of a site change into steps that each disturb at most one replica per sector."""
 
-from collections.abc import Container
+from collections.abc import Container, Mapping
 
 from msgspec.structs import replace
 
@@ -15,9 +15,14 @@ def plan_next_step(current: Site, target: Site, migrating_ids: Container[int] = 
     replicas, and replace only a destroyed member.
     """
     current_sectors = {sector.id: sector for sector in current.sectors}
+    domains = {node.id: node.failure_domain for node in current.nodes + target.nodes}
     sectors = tuple(
         _plan_sector_step(
-            current_sectors.get(item.id), item, item.id in migrating_ids, target.destroyed_node_ids
+            current_sectors.get(item.id),
+            item,
+            item.id in migrating_ids,
+            target.destroyed_node_ids,
+            domains,
         )
         for item in target.sectors
     )
@@ -38,13 +43,17 @@ def plan_next_step(current: Site, target: Site, migrating_ids: Container[int] = 
 
 
 def _plan_sector_step(
-    current: Sector | None, target: Sector, is_migrating: bool, destroyed_ids: Container[int]
+    current: Sector | None,
+    target: Sector,
+    is_migrating: bool,
+    destroyed_ids: Container[int],
+    domains: Mapping[int, str | int],
 ) -> Sector:
     if current is None:
         return replace(target, retiring=())
     if is_migrating and not any(node in destroyed_ids for node in current.node_ids):
         target = replace(target, replicas=current.replicas)
-    step = _move_replica(current.replicas, target, destroyed_ids)
+    step = _move_replica(current.replicas, target, destroyed_ids, domains)
     if is_migrating:
         retiring = (item for item in current.retiring if item.node not in step.node_ids)
         step = replace(step, retiring=(*retiring, *step.retiring))
@@ -52,7 +61,10 @@ def _plan_sector_step(
 
 
 def _move_replica(
-    current: tuple[Replica, ...], target: Sector, destroyed_ids: Container[int]
+    current: tuple[Replica, ...],
+    target: Sector,
+    destroyed_ids: Container[int],
+    domains: Mapping[int, str | int],
 ) -> Sector:
     leaving = [replica for replica in current if replica not in target.replicas]
     if not leaving:
@@ -64,7 +76,11 @@ def _move_replica(
     kept = tuple(replica for replica in current if replica != old)
     if old.node not in joining:
         current_nodes = {replica.node for replica in current}
-        new = next(replica for replica in joining.values() if replica.node not in current_nodes)
+        kept_domains = {domains[replica.node] for replica in kept}
+        new = min(
+            (replica for replica in joining.values() if replica.node not in current_nodes),
+            key=lambda replica: domains[replica.node] in kept_domains,
+        )
         return replace(target, replicas=(*kept, new), retiring=(old,))
     # A move between two workers of a node restarts the replica, so a primary hands over first.
     new = old if old == current[0] else joining[old.node]

@@ -4,7 +4,7 @@ import hashlib
 import ipaddress
 import textwrap
 from collections import Counter
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from datetime import datetime
 from typing import Annotated, Final, Literal
 
@@ -37,10 +37,12 @@ Longitude = Annotated[float, Meta(ge=-180, le=180)]
 Name = Annotated[str, Meta(min_length=1, max_length=MAX_NAME_LENGTH)]
 # A node's name is also a directory name.
 NodeName = Annotated[str, Meta(pattern=r"^\w[\w.-]*\Z", max_length=64)]
+ZoneName = Annotated[str, Meta(pattern=r"^(\w[\w.-]*)?\Z", max_length=64)]
 Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+\Z", max_length=253)]
 Port = Annotated[int, Meta(ge=1, le=MAX_PORT)]
 PhaseMs = Annotated[int, Meta(ge=0, lt=100)]
 HelloPeriod = Annotated[int, Meta(gt=0, le=MAX_HELLO_PERIOD, multiple_of=HELLO_PERIOD_STEP)]
+BundleHash = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}\Z")]
 Routing = Literal["pair", "spread", "owner"]
 
 
@@ -70,6 +72,13 @@ class Node(Record, frozen=True):
     port: Port = DEFAULT_PORT
     workers: Annotated[int, Meta(ge=1, le=MAX_WORKER_COUNT)] = 2
     drained: bool = False
+    # The nodes of one zone, such as a building, can fail together. All nodes have one, or none.
+    zone: ZoneName = ""
+
+    @property
+    def failure_domain(self) -> str | int:
+        """A value that the nodes of one zone share. Without zones, nodes fail one at a time."""
+        return self.zone or self.id
 
     @property
     def is_loopback(self) -> bool:
@@ -92,6 +101,13 @@ class Node(Record, frozen=True):
         scheme = "http" if self.is_loopback else "https"
         host = f"[{self.host}]" if ":" in self.host else self.host
         return f"{scheme}://{host}:{self.get_api_port(worker)}"
+
+
+class ZoneLink(Record, frozen=True):
+    """The network between two zones."""
+
+    zones: tuple[ZoneName, ZoneName]
+    round_trip_ms: Annotated[float, Meta(ge=0, le=1000)]
 
 
 class Replica(Record, frozen=True, order=True):
@@ -136,6 +152,8 @@ class Sector(Record, frozen=True):
     replicas: tuple[Replica, ...] = ()
     # Former replicas, which keep running until their successors hold the whole history.
     retiring: tuple[Replica, ...] = ()
+    # The model in use, then those that poles may still use. If empty, the site's bundle applies.
+    bundle_hashes: tuple[BundleHash, ...] = ()
     # Version 0.1.0 wrote this key. Its value is discarded.
     founders: tuple[int, ...] = ()
 
@@ -171,6 +189,7 @@ class Site(Record, frozen=True):
     bundle: str = "compact"
     policy: str = "marginal"
     routing: Routing = "pair"
+    zone_links: tuple[ZoneLink, ...] = ()
     # Never reused, because a removed node's certificate stays valid for its ID.
     removed_node_ids: tuple[int, ...] = ()
     # The removed nodes whose disks are declared lost for good; epochs do not wait for their votes.
@@ -256,6 +275,7 @@ def validate_site(site: Site) -> None:
     _require_unique("pole id", (pole.id for sector in site.sectors for pole in sector.poles))
     for node in site.nodes:
         _validate_host(node)
+    validate_zones(site.nodes)
     nodes = {node.id: node for node in site.nodes}
     for sector in site.sectors:
         if destroyed := {item.node for item in sector.replicas} & set(site.destroyed_node_ids):
@@ -269,6 +289,13 @@ def _require_unique(description: str, values: Iterable[Hashable]) -> None:
     for value, count in Counter(values).items():
         if count > 1:
             raise InputError(f"{description} {value!r} is used {count} times")
+
+
+def validate_zones(nodes: Sequence[Node]) -> None:
+    """Raise InputError if only some of the nodes in service have a zone."""
+    unzoned = [node for node in nodes if not (node.zone or node.drained)]
+    if unzoned and any(node.zone for node in nodes):
+        raise InputError(f"node {unzoned[0].name} has no zone; give every node a zone, or none")
 
 
 def _validate_host(node: Node) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 from polefuse.config.geography import LocalProjection, build_intersections
 from polefuse.config.layout import SectorLayout
 from polefuse.config.placement import place_sectors
-from polefuse.config.site import Node, Routing, Sector, Site, validate_site
+from polefuse.config.site import Node, Routing, Sector, Site, ZoneLink, validate_site
 
 # Latitude and longitude at which sites without real positions are drawn.
 _DEFAULT_ORIGIN: Final = (37.9, -122.7)
@@ -28,6 +28,7 @@ def build_site(
     policy: str = "marginal",
     routing: Routing = "pair",
     created_at: datetime | None = None,
+    zone_links: Sequence[ZoneLink] = (),
 ) -> Site:
     """Return a validated site in which every sector has replicas and a phase."""
     site = Site(
@@ -35,11 +36,12 @@ def build_site(
         created_at=created_at or datetime.now(UTC).replace(microsecond=0),
         retention_days=retention_days,
         nodes=tuple(nodes),
-        sectors=place_sectors(sectors, nodes),
+        sectors=place_sectors(sectors, nodes, zone_links),
         id=secrets.token_hex(8),
         bundle=bundle,
         policy=policy,
         routing=routing,
+        zone_links=tuple(zone_links),
     )
     validate_site(site)
     return site

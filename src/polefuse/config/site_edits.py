@@ -9,15 +9,15 @@ from polefuse.config.site import Node, Replica, Sector, Site
 from polefuse.errors import InputError
 
 
-def add_node(site: Site, name: str, host: str, port: int, workers: int) -> Site:
+def add_node(site: Site, name: str, host: str, port: int, workers: int, zone: str = "") -> Site:
     """Return site with a node that has no replicas, and an ID that was never used."""
     node_id = max(*(node.id for node in site.nodes), *site.removed_node_ids) + 1
-    return replace(site, nodes=(*site.nodes, Node(node_id, name, host, port, workers)))
+    return replace(site, nodes=(*site.nodes, Node(node_id, name, host, port, workers, zone=zone)))
 
 
 def set_sectors(site: Site, sectors: Sequence[Sector]) -> Site:
     """Return site with sectors, of which the unplaced ones get replicas and phases."""
-    return replace(site, sectors=place_sectors(sectors, site.nodes))
+    return replace(site, sectors=place_sectors(sectors, site.nodes, site.zone_links))
 
 
 def set_drained(site: Site, name_or_id: str, drained: bool) -> Site:
@@ -47,6 +47,15 @@ def replace_node(
             f"node {new.name} already shares a sector with {old.name}; "
             f"use `polefuse site remove-node {old.name}`"
         )
+    zone_ids = {node.id for node in site.nodes if node.failure_domain == new.failure_domain}
+    if any(
+        old.id in item.node_ids and zone_ids & set(item.node_ids) - {old.id}
+        for item in site.sectors
+    ):
+        raise InputError(
+            f"zone {new.zone} of node {new.name} already has a replica of a sector of {old.name}; "
+            f"use a node in zone {old.zone}"
+        )
     if new.drained:
         raise InputError(f"node {new.name} is drained; use `polefuse site undrain-node {new.name}`")
 
@@ -66,4 +75,6 @@ def set_budget(site: Site, name_or_id: str, budget_mbit_s: float) -> Site:
 def rebalance_sectors(site: Site, load_factors: Mapping[int, float]) -> Site:
     """Return site with even worker loads, after applying load_factors, which is by sector ID."""
     sectors = [replace(s, load_factor=load_factors.get(s.id, s.load_factor)) for s in site.sectors]
-    return replace(site, sectors=place_sectors(sectors, site.nodes, rebalance=True))
+    return replace(
+        site, sectors=place_sectors(sectors, site.nodes, site.zone_links, rebalance=True)
+    )

@@ -7,7 +7,7 @@ import msgspec
 import tomli
 
 from polefuse.config.files import quote_toml_string
-from polefuse.config.site import Node, Replica, Sector, Site, validate_site
+from polefuse.config.site import Node, Replica, Sector, Site, ZoneLink, validate_site
 from polefuse.errors import InputError
 
 Document = TypeVar("Document")
@@ -18,7 +18,7 @@ _HEADER = """\
 format_version = {site.format_version}
 # Every change sets these two keys, by which nodes recognize an unedited file. Do not edit them.
 revision = {site.revision}
-lineage = [{lineage}]
+lineage = {lineage}
 name = {name}
 # Stored files name the site by these two keys, so never change them. No frame is earlier.
 id = {id}
@@ -35,6 +35,9 @@ policy = {policy}
 # "owner": to the primary only, which saves traffic between the nodes, but a failover abstains.
 # journal/link-roofline.md compares them.
 routing = "{site.routing}"
+# Round trips between zones, such as {{ zones = ["east", "west"], round_trip_ms = 10 }}. Placement
+# prefers the nearest two zones for a sector's first two replicas.
+zone_links = [{zone_links}]
 # IDs of removed nodes, which new nodes must not use.
 removed_node_ids = {removed_node_ids}
 # Those of them that were removed with --destroyed.
@@ -42,6 +45,7 @@ destroyed_node_ids = {destroyed_node_ids}
 
 # Nodes. Worker w serves the HTTP API on TCP port + w and other nodes on TCP port + workers + w.
 # The poles of sector s send to UDP port + s. Use one worker per core.
+# If the nodes have a zone, such as zone = "east", a sector's replicas are in three different ones.
 """
 _SECTORS_COMMENT = """
 # Sectors. The poles of a sector share one uplink.
@@ -50,6 +54,7 @@ _SECTORS_COMMENT = """
 #   phase_ms       capture time within each 100 ms period; never change it
 #   hello_period   frames between a pole's keep-alive datagrams; never change it
 #   replicas       node ID and worker of the three replicas, in priority order
+#   bundle_hashes  the model in use and those that poles may still use; see `site set-bundle`
 # Positions are WGS 84 degrees. heading_deg is the compass bearing of a pole's x axis, clockwise
 # from north. Saved results refer to the IDs, so never reuse one.
 """
@@ -89,21 +94,31 @@ def format_site(site: Site) -> str:
         site=site,
         id=quote_toml_string(site.id),
         name=quote_toml_string(site.name),
-        lineage=", ".join(map(quote_toml_string, site.lineage)),
+        lineage=_format_strings(site.lineage),
         created_at=site.created_at.isoformat(),
         bundle=quote_toml_string(site.bundle),
         removed_node_ids=list(site.removed_node_ids),
         destroyed_node_ids=list(site.destroyed_node_ids),
+        zone_links="".join(map(_format_zone_link, site.zone_links)),
         policy=quote_toml_string(site.policy),
     )
     sector_lines = (line for sector in site.sectors for line in _format_sector(sector))
     return "".join([header, *map(_format_node, site.nodes), _SECTORS_COMMENT, *sector_lines])
 
 
+def _format_zone_link(link: ZoneLink) -> str:
+    return f"\n  {{ zones = {_format_strings(link.zones)}, round_trip_ms = {link.round_trip_ms} }},"
+
+
+def _format_strings(texts: tuple[str, ...]) -> str:
+    return f"[{', '.join(map(quote_toml_string, texts))}]"
+
+
 def _format_node(node: Node) -> str:
     return (
         f"\n[[nodes]]\nid = {node.id}\nname = {quote_toml_string(node.name)}\n"
         f"host = {quote_toml_string(node.host)}\nport = {node.port}\nworkers = {node.workers}\n"
+        + (f"zone = {quote_toml_string(node.zone)}\n" if node.zone else "")
         + ("drained = true\n" if node.drained else "")
     )
 
@@ -121,6 +136,8 @@ def _format_sector(sector: Sector) -> Iterator[str]:
     )
     yield _format_replicas("replicas", sector.replicas)
     yield _format_replicas("retiring", sector.retiring)
+    if sector.bundle_hashes:
+        yield f"bundle_hashes = {_format_strings(sector.bundle_hashes)}\n"
     for item in sector.intersections:
         yield (
             f"\n[[sectors.intersections]]\nid = {item.id}\nname = {quote_toml_string(item.name)}\n"
