@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple, Protocol
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.simulation.scenario import (
+    DegradeLinks,
     DiskState,
     FillDisk,
     KillNode,
@@ -20,7 +21,9 @@ from polefuse.simulation.scenario import (
 # A stale disk is a copy taken this long before the kill.
 STALE_DISK_AGE_NS = 2 * SECOND_NS
 
-NodeFaultEvent = NodeEvent | SkewClock
+PARTS_PER_MILLION = 1_000_000
+
+NodeFaultEvent = NodeEvent | SkewClock | DegradeLinks
 
 
 class NodeFaults(NamedTuple):
@@ -36,6 +39,8 @@ class NodeFaults(NamedTuple):
     drops_to_poles: bool = False
     drops_from_poles: bool = False
     drops_to_subscribers: bool = False
+    link_delay_ns: int = 0
+    link_loss_ppm: int = 0
 
     @property
     def is_isolated(self) -> bool:
@@ -71,7 +76,7 @@ def list_node_faults(scenario: Scenario) -> list[tuple[int, NodeFaultEvent]]:
     return [
         (index, event)
         for index, event in enumerate(scenario.events)
-        if isinstance(event, NodeEvent | SkewClock) and event.node is not None
+        if isinstance(event, NodeFaultEvent) and event.node is not None
     ]
 
 
@@ -92,6 +97,11 @@ def combine_faults(events: Iterable[NodeFaultEvent]) -> NodeFaults:
             case SkewClock():
                 offset_ns = faults.clock_offset_ns + round(event.offset_ms * MILLISECOND_NS)
                 faults = faults._replace(clock_offset_ns=offset_ns)
+            case DegradeLinks():
+                delay_ns = faults.link_delay_ns + round(event.delay_ms * MILLISECOND_NS)
+                loss_ppm = faults.link_loss_ppm
+                loss_ppm += round(event.loss * (PARTS_PER_MILLION - loss_ppm))
+                faults = faults._replace(link_delay_ns=delay_ns, link_loss_ppm=loss_ppm)
             case PartitionNode():
                 faults = _add_partition(faults, event)
     return faults

@@ -41,6 +41,11 @@ class ClusterSettings(_Table, frozen=True):
     nodes: Annotated[int, Meta(ge=REPLICA_COUNT, le=MAX_NODE_COUNT)] = 3
     workers_per_node: Annotated[int, Meta(ge=1, le=64)] = 2
     routing: Routing = "pair"
+    zones: Literal[1, 3] = 1
+    zone_round_trip_ms: DelayMilliseconds = 0  # added between nodes of different zones
+
+    def get_zone(self, node: int) -> int:
+        return node % self.zones
 
 
 class ModelSettings(_Table, frozen=True):
@@ -165,6 +170,21 @@ class KillNode(NodeEvent, frozen=True, tag="kill_node"):
     disk: DiskState = "intact"
 
 
+class KillZone(BaseEvent, frozen=True, tag="kill_zone"):
+    """Loading replaces it with one KillNode for each node of zone."""
+
+    zone: Index = 0
+    disk: DiskState = "intact"
+
+
+class DegradeLinks(BaseEvent, frozen=True, tag="degrade_links"):
+    """Delays what node sends to its peers, and loses packets in both directions."""
+
+    node: NodeReference | None = None  # None: every link
+    delay_ms: DelayMilliseconds = 0
+    loss: Fraction = 0
+
+
 class PauseNode(NodeEvent, frozen=True, tag="pause_node"):
     pass
 
@@ -234,6 +254,8 @@ Event = (
     | DegradePoles
     | SetRadio
     | KillNode
+    | KillZone
+    | DegradeLinks
     | PauseNode
     | PartitionNode
     | StallDisk

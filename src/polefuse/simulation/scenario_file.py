@@ -10,7 +10,15 @@ from typing import Any, get_args
 import msgspec
 
 from polefuse.errors import InputError
-from polefuse.simulation.scenario import DegradePoles, Event, Scenario, SiteEvent, SkewClock
+from polefuse.simulation.scenario import (
+    DegradePoles,
+    Event,
+    KillNode,
+    KillZone,
+    Scenario,
+    SiteEvent,
+    SkewClock,
+)
 
 BUILT_IN_DIRECTORY = Path(__file__).parent / "scenarios"
 DEFAULT_SCENARIO_NAME = "quickstart"
@@ -54,7 +62,18 @@ def parse_scenario(document: Document) -> Scenario:
         raise InputError(f"sensors.latency_ms = {list(latency_ms)}: expected [minimum, maximum]")
     for index, event in enumerate(scenario.events):
         _validate_event(scenario, event, f"events[{index}]")
-    return scenario
+    events = [item for event in scenario.events for item in _expand_event(scenario, event)]
+    return msgspec.structs.replace(scenario, events=tuple(events))
+
+
+def _expand_event(scenario: Scenario, event: Event) -> list[Event]:
+    if not isinstance(event, KillZone):
+        return [event]
+    return [
+        KillNode(at_s=event.at_s, duration_s=event.duration_s, node=node, disk=event.disk)
+        for node in range(scenario.cluster.nodes)
+        if scenario.cluster.get_zone(node) == event.zone
+    ]
 
 
 def _find_scenario_path(source: str) -> Path:
@@ -174,6 +193,8 @@ def _validate_event(scenario: Scenario, event: Event, key: str) -> None:
             raise InputError(f"{key}.{name} = {node}: expected a node from 0 to {last_node}")
         if isinstance(node, str) and int(node.partition(":")[2]) > last_sector:
             raise InputError(f"{key}.{name} = {node!r}: expected a sector from 0 to {last_sector}")
+    if isinstance(event, KillZone) and event.zone > (last_zone := scenario.cluster.zones - 1):
+        raise InputError(f"{key}.zone = {event.zone}: expected a zone from 0 to {last_zone}")
     if isinstance(event, SiteEvent) and event.duration_s is not None:
         raise InputError(f"{key}.duration_s: {event.kind} is permanent and takes no duration")
     if isinstance(event, DegradePoles):

@@ -10,6 +10,7 @@ from polefuse.config.files import SECRET_MODE, replace_file
 from polefuse.config.site import Site
 from polefuse.config.site_directory import write_site_directory
 from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
+from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordWriter
 from polefuse.server.supervisor import raise_descriptor_limit
 from polefuse.simulation.faults import FaultSchedule
@@ -25,7 +26,7 @@ from polefuse.simulation.real.run_monitor import RunMonitor
 from polefuse.simulation.real.site_changes import apply_site_changes
 from polefuse.simulation.real.watchdog import Watchdog
 from polefuse.simulation.recording.expectations import record_expectations
-from polefuse.simulation.scenario import Scenario
+from polefuse.simulation.scenario import DegradeLinks, Scenario
 from polefuse.simulation.sector_context import build_contexts
 from polefuse.simulation.simulated_site import build_simulated_site, count_node_ports
 from polefuse.simulation.site_history import SiteHistory
@@ -46,6 +47,10 @@ def run_real(
     With announce_site, nothing is recorded and the cluster runs until an exception. It is called
     with the site and the API token once results are served.
     """
+    if scenario.cluster.zone_round_trip_ms or any(
+        isinstance(event, DegradeLinks) for event in scenario.events
+    ):
+        raise InputError("cluster.zone_round_trip_ms and degrade_links require --clock virtual")
     raise_descriptor_limit()
     directory = ClusterDirectory(output_directory.absolute())
     with contextlib.ExitStack() as stack:

@@ -9,6 +9,7 @@ from polefuse.pole.encoder import EncoderOutput
 from polefuse.replication.interface import Effects, PeerMessage, Permit
 from polefuse.server.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
+from polefuse.simulation.links import compute_link_state
 from polefuse.simulation.memory_disk import DiskSnapshot
 from polefuse.simulation.pole_fleet import PoleFleet
 from polefuse.simulation.radio.link import SectorRadio
@@ -19,19 +20,17 @@ from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.virtual.disk import InterruptibleDisk
 from polefuse.simulation.virtual.migration import SectorMigration
+from polefuse.simulation.virtual.peer_network import MAX_ONE_WAY_NS, PeerNetwork
 from polefuse.simulation.virtual.replica_process import Datagrams, ReplicaProcess
 from polefuse.simulation.virtual.subscribers import VirtualSubscribers
 from polefuse.simulation.world.sector_world import SectorWorld
 
 # The nodes start this long before the poles.
 _FOUNDING_NS = 2 * SECOND_NS
-# The servers' network: a round trip of 3 ms on average, at 1 Gbit/s.
-_MIN_ONE_WAY_NS, _MAX_ONE_WAY_NS = 1_200_000, 1_800_000
-_BYTE_NS = 8
-_HISTORY_ID = 1
 # A started process has no peer connections for this long.
 _CONNECT_NS = 100 * MILLISECOND_NS
 _RECORD_INTERVAL_NS = SECOND_NS
+_HISTORY_ID = 1
 
 
 class SectorSimulation:
@@ -47,7 +46,7 @@ class SectorSimulation:
         self._faults: dict[int, NodeFaults] = defaultdict(NodeFaults)
         self._disks: dict[int, InterruptibleDisk] = defaultdict(InterruptibleDisk)
         self._snapshots: dict[tuple[int, int], DiskSnapshot] = {}
-        self._connection_idle_ns: dict[tuple[int, int, bool], int] = defaultdict(int)
+        self._network = PeerNetwork(self._random)
         self._radio = SectorRadio(context.scenario, context.layout, context.start_ns)
         self._datagram_log = DatagramLog([], [])
         self._datagram_recorder = DatagramRecorder(context, records)
@@ -159,9 +158,9 @@ class SectorSimulation:
                 call_at(delivered_ns, self._fleet.receive_datagram, row, payload)
         if not source.faults.drops_to_subscribers:
             for decision in effects.decisions:
-                call_at(now_ns + _MAX_ONE_WAY_NS, self._subscribers.receive_decision, decision)
+                call_at(now_ns + MAX_ONE_WAY_NS, self._subscribers.receive_decision, decision)
             for answer in effects.read_answers:
-                call_at(now_ns + _MAX_ONE_WAY_NS, self._subscribers.receive_answer, answer)
+                call_at(now_ns + MAX_ONE_WAY_NS, self._subscribers.receive_answer, answer)
 
     def _send_message(self, source: ReplicaProcess, message: PeerMessage) -> None:
         now_ns, destination = self.scheduler.now_ns, self.processes.get(message.node)
@@ -169,12 +168,8 @@ class SectorSimulation:
             return
         if now_ns < max(source.start_ns, destination.start_ns) + _CONNECT_NS:
             return
-        # A connection delivers its messages in order.
-        connection = source.node, message.node, message.is_bulk
-        first_byte_ns = now_ns + self._random.randrange(_MIN_ONE_WAY_NS, _MAX_ONE_WAY_NS)
-        first_byte_ns = max(first_byte_ns, self._connection_idle_ns[connection])
-        arrival_ns = first_byte_ns + len(message.payload) * _BYTE_NS
-        self._connection_idle_ns[connection] = arrival_ns
-        self.scheduler.call_at(
-            arrival_ns, destination.receive_message, source.node, message.payload
-        )
+        nodes, offset_ns = (source.node, message.node), now_ns - self.context.start_ns
+        link = compute_link_state(self.context.scenario, *nodes, offset_ns, self._faults)
+        connection, payload = (*nodes, message.is_bulk), message.payload
+        if arrival_ns := self._network.compute_arrival_ns(now_ns, connection, len(payload), link):
+            self.scheduler.call_at(arrival_ns, destination.receive_message, source.node, payload)

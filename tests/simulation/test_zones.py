@@ -1,0 +1,42 @@
+from collections import defaultdict
+
+import pytest
+
+from polefuse.errors import InputError
+from polefuse.simulation.faults import NodeFaults, combine_faults
+from polefuse.simulation.links import compute_link_state
+from polefuse.simulation.scenario import WARM_UP_NS, KillNode
+from polefuse.simulation.scenario_file import parse_scenario
+from tests.simulation.test_virtual_run import ONE_INTERSECTION, compute_report
+
+CLUSTER = {"nodes": 6, "zones": 3, "zone_round_trip_ms": 10}
+KILL_ZONE = {"kind": "kill_zone", "zone": 1, "at_s": 1, "duration_s": 1, "disk": "power_loss"}
+
+
+def test_kill_zone_kills_each_of_its_nodes():
+    scenario = parse_scenario({"cluster": CLUSTER, "events": [KILL_ZONE]})
+    expected = [KillNode(node=node, at_s=1, duration_s=1, disk="power_loss") for node in (1, 4)]
+    assert list(scenario.events) == expected
+    with pytest.raises(InputError, match=r"events\[0\].zone = 1: expected a zone from 0 to 0"):
+        parse_scenario({"events": [KILL_ZONE]})
+
+
+def test_link_state_combines_zones_and_events():
+    event = {"kind": "degrade_links", "delay_ms": 20, "loss": 0.5}
+    scenario = parse_scenario({"cluster": CLUSTER, "events": [event, event | {"node": 0}]})
+    faults = defaultdict(NodeFaults, {0: combine_faults(scenario.events[1:])})
+    assert compute_link_state(scenario, 1, 4, 0, faults) == (0, 0)
+    assert compute_link_state(scenario, 1, 2, 0, faults) == (5_000_000, 0)
+    assert compute_link_state(scenario, 1, 0, WARM_UP_NS, faults) == (25_000_000, 0.75)
+    assert compute_link_state(scenario, 0, 1, WARM_UP_NS, faults) == (45_000_000, 0.75)
+
+
+@pytest.mark.parametrize("zone", range(3))
+def test_loss_of_a_zone_breaks_no_promise(zone):
+    document = {"cluster": CLUSTER, "events": [KILL_ZONE | {"zone": zone}]}
+    report = compute_report(ONE_INTERSECTION | document)
+    assert (report.violations, report.deadline_miss_count, report.multiple_fault_count) == (
+        [],
+        0,
+        0,
+    )
