@@ -8,6 +8,7 @@ import pytest
 from polefuse.constants import BUS, CAR, PEDESTRIAN
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
+from polefuse.simulation.world.sensors.encoder import standardize_fields
 from polefuse.simulation.world.sensors.model import build_sensor_model
 from polefuse.simulation.world.sensors.state import FIRST_FALSE_PEDESTRIAN_KEY, NO_OBJECT
 from tests.simulation.world.scenes import (
@@ -176,6 +177,27 @@ def test_moving_vehicles_within_60_m_have_ghosts_in_a_tenth_of_two_second_period
     assert len(seen) == len(first) == (seen["has_radar"] & ~seen["has_camera"]).sum()
     assert seen["radial_speed_m_s"].mean() == pytest.approx(8, abs=0.03)
     assert seen["objectness_evidence"].mean() == pytest.approx(0, abs=0.1)
+
+
+@pytest.mark.parametrize(("behaviour", "sigma"), [("calm", 0.058), ("rough", 0.131)])
+def test_clutter_has_the_size_distribution_of_real_objects(behaviour, sigma):
+    document = {"traffic": {"behaviour": behaviour}, "sensors": {"profile": "field"}}
+    sources = SectorWorld(parse_scenario(document), 0).advance_frame().sensors.sources
+    sources = sources[sources["object_class"] == PEDESTRIAN]
+    kinds = np.digitize(sources["key"], (FIRST_FALSE_PEDESTRIAN_KEY, 0))
+    private, shared, real = (sources[kinds == kind] for kind in range(3))
+    for group in (private, shared, real):
+        assert np.log(group["length_m"]).std() == pytest.approx(sigma, rel=0.2)
+    assert len(np.unique(shared["length_m"])) == len(np.unique(shared["key"]))
+
+
+def test_appearance_holds_half_of_a_field_tokens_variance():
+    frame = SectorWorld(parse_scenario({"sensors": {"profile": "field"}}), 0).advance_frame()
+    is_used, tokens = frame.salience > 0, frame.tokens.astype(np.float64)
+    fields = standardize_fields(frame.sensors.candidates)[frame.sensors.candidate_indices[is_used]]
+    variance = tokens[is_used].var(axis=0).sum()
+    assert fields.var(axis=0).sum() / variance == pytest.approx(0.5, abs=0.02)
+    assert tokens[~is_used].var(axis=0).sum() == pytest.approx(variance, rel=0.05)
 
 
 def test_salience_follows_the_measured_and_not_the_true_size():

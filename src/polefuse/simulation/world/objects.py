@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import internal_kernel
+from polefuse.simulation.world.random_numbers import draw_between
 
 # One element of a structured array. Kernels access its fields as attributes.
 Record: TypeAlias = Any
@@ -59,6 +60,20 @@ def convert_field_types(parameters: Parameters) -> Parameters:
     """Give each field its default's type. An int in a float field would recompile the kernels."""
     types = map(type, parameters._field_defaults.values())
     return parameters._make(kind(value) for kind, value in zip(types, parameters, strict=True))
+
+
+@internal_kernel
+def draw_box_size(
+    object_class: int, key: int, length_variation: float
+) -> tuple[float, float, float]:
+    """Return a length, width and height in metres, from indices 0 and 3 of key."""
+    scale = draw_between(key, 0, SIZE_SCALE_RANGE)
+    stretch = length_variation * draw_between(key, 3, (-1.0, 1.0))
+    return (
+        CLASS_LENGTHS_M[object_class] * scale * (1 + stretch),
+        CLASS_WIDTHS_M[object_class] * scale * (1 + stretch / 2),
+        CLASS_HEIGHTS_M[object_class] * scale,
+    )
 
 
 @internal_kernel

@@ -21,7 +21,7 @@ from polefuse.simulation.world.sensors.sector_sensors import (
 )
 from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
-from polefuse.simulation.world.traffic.model import TrafficModel
+from polefuse.simulation.world.traffic.model import TRAFFIC_BEHAVIOURS, TrafficModel
 from polefuse.simulation.world.trajectories import RecordedTraffic
 from polefuse.simulation.world.truth import Columns, build_truth
 
@@ -92,6 +92,8 @@ class SectorWorld:
         self.layout = build_sector_layout(scenario, sector)
         root = np.random.default_rng([_RANDOM_STREAM, sector, scenario.seed])
         traffic_generator, sensor_generator, self._appearance_generator = root.spawn(3)
+        traffic_model = traffic_model or TRAFFIC_BEHAVIOURS[scenario.traffic.behaviour]
+        sensor_model = sensor_model or build_sensor_model(scenario)
         self._traffic: TrafficSource
         if scenario.traffic.trajectories is None:
             self._traffic = GeneratedTraffic(
@@ -102,11 +104,11 @@ class SectorWorld:
         self._degradations = DegradationSchedule(scenario, self.layout)
         self._sensors = SectorSensors(
             self.layout,
-            sensor_model or build_sensor_model(scenario),
+            sensor_model._replace(length_variation=traffic_model.length_variation),
             sensor_generator,
             self._degradations.max_delay_s,
         )
-        self._encode_tokens = encode_tokens or StandInEncoder()
+        self._encode_tokens = encode_tokens or StandInEncoder(sensor_model.measures_size)
         self._previous_views: tuple[SensorFrame, NDArray[np.float16]] | None = None
         self._next_step = 0
 

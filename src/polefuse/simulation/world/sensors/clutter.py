@@ -12,11 +12,10 @@ from polefuse.simulation.world.objects import (
     CLASS_LENGTHS_M,
     CLASS_SHARES,
     CLASS_WIDTHS_M,
-    OBJECT_DTYPE,
-    SIZE_SCALE_RANGE,
     Record,
     RecordArray,
     compute_norm,
+    draw_box_size,
     rotate_vector,
 )
 from polefuse.simulation.world.random_numbers import (
@@ -48,6 +47,16 @@ _EXTRA_LIFETIME_S = 30.0
 _EXTRA_CANDIDATES_PER_CAMERA_ONLY = 3
 _CLASS_MAX_FALSE_SPEEDS_M_S = np.array([10.0, 10.0, 10.0, 10.0, 1.6])
 
+_FALSE_PEDESTRIAN_DTYPE = np.dtype(
+    [
+        ("id", np.int64),
+        ("size_key", np.int64),
+        ("x_m", np.float64),
+        ("y_m", np.float64),
+        ("heading_rad", np.float64),
+    ],
+    align=True,
+)
 _FALSE_PEDESTRIAN_STATIONS_M = (10.0, 30.0)
 _FALSE_PEDESTRIAN_CAMERA_RANGE_M = 30.0
 
@@ -60,26 +69,27 @@ _GHOST_BEARING_OFFSETS_RAD = (-math.radians(10), math.radians(10))
 def create_false_pedestrians(
     centres_xy_m: NDArray[np.float64], count_per_intersection: int, generator: np.random.Generator
 ) -> RecordArray:
-    """Return OBJECT_DTYPE poses on the pavements around each centre, in sector coordinates."""
+    """Return false pedestrians on the pavements around each centre, in sector coordinates."""
     centres_m = np.repeat(centres_xy_m @ (1, 1j), count_per_intersection)
     count = len(centres_m)
     stations_m = generator.uniform(*_FALSE_PEDESTRIAN_STATIONS_M, count)
     offsets_m = generator.uniform(*PAVEMENT_RANGE_M, count) * generator.choice((-1, 1), count)
     legs = 1j ** generator.integers(DIRECTION_COUNT, size=count)
     points_m = centres_m + legs * (stations_m + 1j * offsets_m)
-    pedestrians: RecordArray = np.zeros(count, OBJECT_DTYPE)
+    pedestrians: RecordArray = np.zeros(count, _FALSE_PEDESTRIAN_DTYPE)
     pedestrians["id"] = np.arange(count)
     pedestrians["x_m"], pedestrians["y_m"] = points_m.real, points_m.imag
     pedestrians["heading_rad"] = generator.uniform(-math.pi, math.pi, count)
+    pedestrians["size_key"] = generator.integers(2**63, size=count)
     return pedestrians
 
 
 @internal_kernel
-def _initialize_clutter(source: Record, object_class: int, size_scale: float) -> None:
+def _initialize_clutter(source: Record, object_class: int, key: int, model: SensorModel) -> None:
+    """Make source a stationary false target, whose size key draws like a real object's."""
     source.object_id, source.object_class, source.candidate_count = NO_OBJECT, object_class, 1
     source.is_sound, source.is_moving, source.radial_speed_m_s = False, False, 0.0
-    source.length_m = size_scale * CLASS_LENGTHS_M[object_class]
-    source.width_m = size_scale * CLASS_WIDTHS_M[object_class]
+    source.length_m, source.width_m, _ = draw_box_size(object_class, key, model.length_variation)
     source.visible_fraction, source.strength = 1.0, CLASS_DIAGONALS_M[object_class]
 
 
@@ -108,7 +118,7 @@ def _describe_false_candidate(
     object_class = 0
     for lower_class in range(CLASS_COUNT - 1):
         object_class += draw_uniform(key, 3) >= _CUMULATIVE_CLASS_SHARES[lower_class]
-    _initialize_clutter(source, object_class, draw_between(key, 4, SIZE_SCALE_RANGE))
+    _initialize_clutter(source, object_class, derive_key(key, 4), model)
     source.key = (index - MAX_SHORT_LIVED_FALSE_CANDIDATES) * KEY_RANGE + birth_step
     is_camera_only = index < CAMERA_FALSE_CANDIDATE_COUNT
     if is_extra:
@@ -149,7 +159,7 @@ def list_false_pedestrians(
         if squared_range > _FALSE_PEDESTRIAN_CAMERA_RANGE_M**2:
             continue
         source = sources[count]
-        _initialize_clutter(source, PEDESTRIAN, 1.0)
+        _initialize_clutter(source, PEDESTRIAN, box.size_key, model)
         source.key = FIRST_FALSE_PEDESTRIAN_KEY + box.id
         offset_x, offset_y = box.x_m - pole.x_m, box.y_m - pole.y_m
         source.x_m, source.y_m = rotate_vector(offset_x, offset_y, -pole.heading_rad)
@@ -174,7 +184,7 @@ def list_ghosts(
         if draw_uniform(key, 0) >= model.ghost_probability or range_m > _GHOST_MAX_VEHICLE_RANGE_M:
             continue
         source = sources[count]
-        _initialize_clutter(source, vehicle.object_class, 1.0)
+        _initialize_clutter(source, vehicle.object_class, derive_key(key, 3), model)
         range_m += draw_between(key, 1, _GHOST_RANGE_OFFSETS_M)
         bearing_rad = math.atan2(vehicle.y_m, vehicle.x_m)
         bearing_rad += draw_between(key, 2, _GHOST_BEARING_OFFSETS_RAD)

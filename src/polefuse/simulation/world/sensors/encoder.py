@@ -1,6 +1,7 @@
 """The stand-in for a learned feature encoder. The service must not import it."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -56,10 +57,13 @@ _FIELD_MEANS, _FIELD_SIGMAS = np.array(_FIELD_STATISTICS, np.float32).T.copy()
 
 # The weights belong to the encoder, so no scenario seed changes them.
 _WEIGHT_KEY = 20_260_128
-# Appearance holds as much variance as the fields of the standard sensors, which have 1 each.
-_APPEARANCE_SIGMA = np.float32(math.sqrt(FIRST_SIZE_FIELD / (TOKEN_WIDTH - FIELD_COUNT)))
-# An unused token is isotropic noise with the total variance of a used one.
-_UNUSED_SIGMA = np.float32(math.sqrt(2 * FIRST_SIZE_FIELD / TOKEN_WIDTH))
+
+
+class _NoiseSigmas(NamedTuple):
+    """The standard deviations of the encoder's random inputs."""
+
+    appearance: np.float32
+    unused: np.float32
 
 
 @kernel
@@ -99,10 +103,14 @@ def standardize_fields(candidates: RecordArray) -> NDArray[np.float32]:
 
 @internal_kernel
 def _fill_input(
-    values: NDArray[np.float32], fields: NDArray[np.float32], row: int, key: int
+    values: NDArray[np.float32],
+    fields: NDArray[np.float32],
+    row: int,
+    key: int,
+    sigmas: _NoiseSigmas,
 ) -> None:
     fill_normal(key, values)
-    sigma = _UNUSED_SIGMA if row == NO_CANDIDATE else _APPEARANCE_SIGMA
+    sigma = sigmas.unused if row == NO_CANDIDATE else sigmas.appearance
     for start in range(0, TOKEN_WIDTH, LANE_COUNT):
         store_vector(values, start, load_vector(values, start) * sigma)
     if row != NO_CANDIDATE:
@@ -149,6 +157,7 @@ def _encode_tokens(
     fields: NDArray[np.float32],
     candidate_indices: NDArray[np.int64],
     weights: NDArray[np.float32],
+    sigmas: _NoiseSigmas,
     key: int,
     token_bits: NDArray[np.uint16],
 ) -> None:
@@ -160,7 +169,7 @@ def _encode_tokens(
         for token in range(count):
             token_key = derive_key(derive_key(key, start - offset), offset + token)
             values = inputs[token * TOKEN_WIDTH : (token + 1) * TOKEN_WIDTH]
-            _fill_input(values, fields, candidate_indices[start + token], token_key)
+            _fill_input(values, fields, candidate_indices[start + token], token_key, sigmas)
         _multiply_tile(inputs, weights, outputs)
         round_to_float16(outputs[: count * TOKEN_WIDTH], token_bits[start * TOKEN_WIDTH :])
 
@@ -168,7 +177,14 @@ def _encode_tokens(
 class StandInEncoder:
     """Mixes measurement fields and random appearance values with an orthogonal matrix."""
 
-    def __init__(self) -> None:
+    def __init__(self, measures_size: bool = False) -> None:
+        # Each field that the sensors measure has variance 1, and appearance holds as much in total.
+        # An unused token is isotropic noise with the total variance of a used one.
+        field_variance = FIELD_COUNT if measures_size else FIRST_SIZE_FIELD
+        self._sigmas = _NoiseSigmas(
+            appearance=np.float32(math.sqrt(field_variance / (TOKEN_WIDTH - FIELD_COUNT))),
+            unused=np.float32(math.sqrt(2 * field_variance / TOKEN_WIDTH)),
+        )
         values = np.empty(TOKEN_WIDTH * TOKEN_WIDTH, np.float32)
         fill_normal(_WEIGHT_KEY, values)
         orthogonal, triangular = np.linalg.qr(values.astype(np.float64).reshape(TOKEN_WIDTH, -1))
@@ -182,6 +198,11 @@ class StandInEncoder:
         """Return [token, TOKEN_WIDTH] tokens for the rows of fields in candidate_indices."""
         tokens = np.empty((len(candidate_indices), TOKEN_WIDTH), np.float16)
         _encode_tokens(
-            fields, candidate_indices, self._weights, key, tokens.ravel().view(np.uint16)
+            fields,
+            candidate_indices,
+            self._weights,
+            self._sigmas,
+            key,
+            tokens.ravel().view(np.uint16),
         )
         return tokens

@@ -42,6 +42,8 @@ class SensorModel(NamedTuple):
     moving_false_candidate_share: float = 0.0  # of the short-lived ones; 0 in both profiles
     false_pedestrians_per_intersection: int = 0
     ghost_probability: float = 0.0  # per pole, moving motor vehicle and 2 s period
+    # SectorWorld copies this from the TrafficModel, so that sizes do not identify clutter.
+    length_variation: float = 0.0
 
 
 SENSOR_PROFILES = {

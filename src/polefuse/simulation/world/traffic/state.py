@@ -10,14 +10,7 @@ import numpy as np
 
 from polefuse.constants import BUS, CLASS_COUNT
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simulation.world.objects import (
-    CLASS_HEIGHTS_M,
-    CLASS_LENGTHS_M,
-    CLASS_WIDTHS_M,
-    OBJECT_DTYPE,
-    SIZE_SCALE_RANGE,
-    Record,
-)
+from polefuse.simulation.world.objects import OBJECT_DTYPE, Record, draw_box_size
 from polefuse.simulation.world.random_numbers import derive_key, draw_between
 from polefuse.simulation.world.traffic.model import TrafficModel
 from polefuse.simulation.world.traffic.roads import DIRECTION_COUNT, LANE_WIDTH_M
@@ -140,12 +133,10 @@ def _initialize_driver(agent: Record, key: int, model: TrafficModel) -> None:
 @kernel
 def initialize_agent(agent: Record, object_class: int, key: int, model: TrafficModel) -> None:
     """Give an unused element a class, a size, a desired speed and a driving style."""
-    scale = draw_between(key, 0, SIZE_SCALE_RANGE)
-    stretch = model.length_variation * draw_between(key, 3, (-1.0, 1.0))
-    agent.box.object_class = object_class
-    agent.box.length_m = CLASS_LENGTHS_M[object_class] * scale * (1 + stretch)
-    agent.box.width_m = CLASS_WIDTHS_M[object_class] * scale * (1 + stretch / 2)
-    agent.box.height_m = CLASS_HEIGHTS_M[object_class] * scale
+    box = agent.box
+    box.object_class = object_class
+    size_m = draw_box_size(object_class, key, model.length_variation)
+    box.length_m, box.width_m, box.height_m = size_m
     speed_scale = draw_between(key, 1, _SPEED_SCALE_RANGE)
     agent.desired_speed_m_s = _CLASS_SPEEDS_M_S[object_class] * speed_scale
     agent.key = derive_key(key, 2)
