@@ -54,3 +54,43 @@ traffic, 54% involve a script, 21% a jaywalker, 19% a turn and 3% a lane change.
   dropped candidates overlapped too (median 25, against up to 22 in normal traffic). The number of all
   candidates within 40 m separates them: at least 82 in a crowd on 14 by 14 m, against at most 61 in
   99.9% of normal views. On 10 by 10 m, people hide each other and the median falls to 62 to 69.
+
+## Independent check
+
+Before the shipped models were fitted, a second reader compared the code with the specification and
+measured 120 s of sector 1 of `field`. Two things were easier than specified. The fixes left a
+checksum of the standard world's tokens unchanged.
+
+| Deviation | Before | After | Expected |
+|---|---|---|---|
+| σ of the logarithm of a false car's measured length | 0.162 | 0.197 | 0.197, as for real cars |
+| The same for the permanent false pedestrians | 0.143 | 0.194 | 0.192, as for real ones |
+| Share of appearance in a token's variance | 46.0% | 50.3% | half |
+
+Clutter lacked the length variation of rough traffic, and every permanent false pedestrian was exactly
+0.6 m long, so an unusual size marked a candidate as real. Objects and clutter now share one function
+that draws sizes. The appearance variance had been computed for 16 fields, and a field token has 19.
+
+These matched: latency of 30.0 to 59.8 ms, calibration σ of 0.49° and 0.25 m, a camera range σ 1.48
+times the standard one, a size σ of 14.7 to 15.1%, 5.0% reversed headings, and ghosts for 10.0% of
+eligible vehicles. Jaywalkers stood for 32% of the time and exceeded 2 m/s for 12%. Given the measured
+size and range, salience does not separate real from false camera candidates (AUC 0.500). Token order,
+location and `is_truncated` use only measured values. Each `degrade_poles` mode had its stated effect.
+
+One wrong guess: the tokens of a `noise` pole correlate at 0.65 with those of a healthy run, which
+looked like a leak. The two runs share their appearance draws. A linear fit recovers 0.2% of the
+variance of the fields from those tokens, which is chance, against 100% from healthy ones.
+
+The following were left as they are.
+
+- Clutter is never missed, because the specification counts the false candidates that are present.
+  Real pedestrians within 30 m are detected in 69% of camera views, so this remains a shortcut.
+- A sound's salience is its class's loudness over the true range, with 10% noise. Received loudness
+  is a measurement, but this one has no variation between vehicles.
+- Lanes change only on approaches, and on 16% of them, although 30% of drivers try.
+- Half of all braking steps are below 1.2 m/s², 95% are below 3.2, and 1.8% exceed 4.6, which the code
+  allows only in a script or for a jaywalker.
+- Scripts use the hazard definition to select their actors. The drivers do not, and the selection adds
+  hazards rather than removing them.
+- A jaywalker keeps one crossing line, but the line is random per seed, so fitted weights cannot
+  memorize it.
