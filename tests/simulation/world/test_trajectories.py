@@ -81,6 +81,37 @@ def test_invalid_row_is_named(replay_rows, row, message):
         replay_rows(["0,0,a,car,0,0,0,4,2", row])
 
 
+def build_tracks(count, start_s, end_s, intersection=0):
+    return [
+        f"{time_s},{intersection},{start_s}-{index},pedestrian,{index % 50 - 25},"
+        f"{index // 50 % 50 - 25},0,0.6,0.6"
+        for index in range(count)
+        for time_s in (start_s, end_s)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("groups", "message"),
+    [
+        ([(20_000, 0, 9)], "intersection 0 has 20,000 simultaneous objects.*limit is 2,000"),
+        ([(9, 0, 9), (2_000, 0, 9, 1), (1, 4, 5, 1)], "intersection 1 has 2,001 .* time_s = 4;"),
+        ([(2_000, 0, 2), (1, 2, 2)], "intersection 0 has 2,001 .* time_s = 2;"),
+        ([(1_700, 0, 9, index) for index in range(6)], "sector 0 has 10,200 .*limit is 10,000"),
+    ],
+)
+def test_too_many_simultaneous_objects_are_refused_on_loading(replay_rows, groups, message):
+    rows = [row for group in groups for row in build_tracks(*group)]
+    with pytest.raises(InputError, match=message):
+        replay_rows(rows, frame_count=0, intersections=6)
+
+
+def test_object_limits_apply_per_time_and_sector(replay_rows):
+    groups = [(2_000, 1.1, 2), *((2_000, 0, 1, index) for index in range(6))]
+    rows = [row for group in groups for row in build_tracks(*group)]
+    frame = replay_rows(rows, sector=1, intersections=6, intersections_per_sector=5)[0]
+    assert len(frame.truth_objects["id"]) == 2_000
+
+
 def test_file_and_scenario_must_agree(replay_rows):
     with pytest.raises(InputError, match="time_s runs from 900 to 900"):
         replay_rows(["900,0,a,car,0,0,0,4,2"])

@@ -33,6 +33,9 @@ _COLUMN_LIMITS = {
     "length_m": (0.01, 60),
     "width_m": (0.01, 10),
 }
+# Occlusion and hazards take time and memory that are quadratic in the number of nearby objects.
+_MAX_OBJECTS_PER_INTERSECTION = 2_000
+_MAX_OBJECTS_PER_SECTOR = 10_000
 _INTERPOLATED_FIELDS = ("x_m", "y_m", "heading_rad", "length_m", "width_m")
 _SAMPLE_DTYPE = np.dtype(
     [(name, np.float64 if name in _COLUMN_LIMITS else np.int64) for name in TRAJECTORY_COLUMNS]
@@ -71,6 +74,26 @@ def _sort_samples(table: CsvTable, samples: RecordArray) -> RecordArray:
     return samples.compress(np.append(True, ~is_repeat))
 
 
+def _check_object_counts(path: Path, samples: RecordArray, intersections_per_sector: int) -> None:
+    """Raise InputError if an intersection or a sector has too many simultaneous objects."""
+    starts = _find_track_starts(samples)
+    ends = np.append(starts[1:], len(samples)) - 1
+    # The sort is stable, so a track that starts at a time overlaps one that ends at it.
+    endpoints, count_changes = samples[np.append(starts, ends)], np.repeat((1, -1), len(starts))
+    for scope, groups, limit in (
+        ("intersection", endpoints["intersection"], _MAX_OBJECTS_PER_INTERSECTION),
+        ("sector", endpoints["intersection"] // intersections_per_sector, _MAX_OBJECTS_PER_SECTOR),
+    ):
+        order = np.lexsort((endpoints["time_s"], groups))
+        counts = np.cumsum(count_changes[order])
+        if counts.max() > limit:
+            peak = order[counts.argmax()]
+            raise InputError(
+                f"{path}: {scope} {groups[peak]} has {counts.max():,} simultaneous objects "
+                f"at time_s = {endpoints['time_s'][peak]:g}; the limit is {limit:,}"
+            )
+
+
 def load_trajectories(scenario: Scenario) -> RecordArray:
     """Return the validated rows of traffic.trajectories, sorted by intersection, id and time."""
     assert scenario.traffic.trajectories is not None
@@ -93,7 +116,9 @@ def load_trajectories(scenario: Scenario) -> RecordArray:
             f"{table.path}: time_s runs from {first_s:g} to {last_s:g}, "
             f"but the scenario runs from 0 to {end_s:g}"
         )
-    return _sort_samples(table, samples)
+    samples = _sort_samples(table, samples)
+    _check_object_counts(table.path, samples, scenario.site.intersections_per_sector)
+    return samples
 
 
 def _find_track_starts(samples: RecordArray) -> NDArray[np.int64]:
