@@ -19,6 +19,10 @@ HERD_POLICIES = ("marginal", "sector_top_k")
 RADIO_SITES = (("compact", 20), ("dense", 20), ("compact", 1))
 HALVED_SITES = (("dense", 20), ("compact", 1), ("compact", 0.5))
 
+WORLD_KEYS = {
+    "standard": {},
+    "field": {"traffic": {"behaviour": "rough"}, "sensors": {"profile": "field"}},
+}
 PERFECT_RADIO = {"loss": 0, "jitter_ms": 0, "spike_fraction": 0}
 STRAGGLER_RADIO = {"loss": 0.15, "spike_fraction": 0.2}
 CUT_START_S, CUT_DURATION_S = 2, 5

@@ -56,7 +56,17 @@ def load_recording(scenario: Scenario, sector: int) -> Recording:
     events = [event for event in scenario.events if isinstance(event, BusHerd | DegradePoles)]
     site = msgspec.structs.replace(scenario.site, budget_mbit_s=1)
     key = hashlib.sha256(
-        repr((scenario.seed, scenario.duration_s, site, scenario.traffic, events, sector)).encode()
+        repr(
+            (
+                scenario.seed,
+                scenario.duration_s,
+                site,
+                scenario.traffic,
+                scenario.sensors,
+                events,
+                sector,
+            )
+        ).encode()
     )
     directory = CACHE_DIRECTORY / key.hexdigest()[:16]
     directory.mkdir(parents=True, exist_ok=True)

@@ -191,7 +191,7 @@ class Replay:
         _, view = take_view(self.monitors[pole].newest, frame * FRAME_PERIOD_NS)
         if view is None:
             return Selection(np.zeros(0, np.int64), np.zeros(0, np.int64), b"")
-        self._sent_tokens[pole] = view.encoded.tokens
+        self._sent_tokens[pole] = view.token_bits.view(np.float16)
         return self.selectors[pole].select_tokens(frame, view, grant)
 
     def capture_views(self, frame: int) -> None:

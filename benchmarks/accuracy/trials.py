@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from typing import Any
 
+from benchmarks.accuracy.points import WORLD_KEYS
 from benchmarks.accuracy.recordings import load_recording
 from benchmarks.accuracy.replay import Replay, ReplayResult
 from polefuse.codec.bundle import load_bundle
@@ -32,6 +33,7 @@ class Trial:
     settings: BaselineSettings | None = None  # of a baseline
     scenario_keys: dict[str, Any] = dataclasses.field(default_factory=dict)
     replay_type: type[Replay] = Replay
+    world: str = "field"
 
 
 load_cached_bundle = functools.cache(load_bundle)
@@ -45,6 +47,7 @@ def create_replay(trial: Trial, seed: int) -> Replay:
             "site": {"intersections": 25, "budget_mbit_s": trial.budget_mbit_s},
             "planner": {"policy": trial.policy},
         }
+        | WORLD_KEYS[trial.world]
         | trial.scenario_keys
     )
     bundle = load_cached_bundle(trial.bundle)

@@ -13,16 +13,13 @@ import numpy as np
 
 from benchmarks.accuracy.trials import TUNING_SEEDS, Trial, run_sector, summarize_results
 from polefuse.codec.bundle import load_bundle
-from polefuse.planner.parameters import PARAMETER_TYPES, Fraction, RankingWeights, StandingRules
+from polefuse.planner.parameters import PARAMETER_TYPES, Fraction, GrantRules, StandingRules
 
 FIXED_NAMES = {
-    *("class_weights", "min_gain_per_byte", "protection_gain_per_byte", "negligible_variance_m2"),
-    *("min_retained_information", "radar_half_angle_cosine", "relevant_radius_m"),
-    *("camera_range_m", "small_camera_range_m", "radar_range_m"),
+    *("class_weights", "min_gain_per_byte", "negligible_variance_m2", "min_retained_information"),
+    *("relevant_radius_m", "camera_range_m", "radar_range_m", "datagram_cost"),
     *StandingRules._fields,
-    *(name for name in RankingWeights._fields if name.startswith("staleness_")),
-    "scarce_radar_penalty",
-    *("novelty_range_m", "min_hint_probability", "datagram_cost", "scarce_retained_information"),
+    *(name for name in GrantRules._fields if name.startswith(("scarce_", "window_"))),
 }
 FRACTION_NAMES = {
     name

@@ -9,7 +9,7 @@ from benchmarks.accuracy.trials import Trial, run_trials
 from experiments.planner import variants
 
 SEEDS = range(201, 217)
-NO_REPEATS = {"parameters": {"protection_gain_per_byte": 1e6, "full_repeat_loss": 1.0}}
+NO_REPEATS = {"parameters": {"full_repeat_loss": 1.0}}
 
 
 def zero_parameters(*names: str) -> dict:
@@ -25,14 +25,13 @@ ABLATIONS = {
     "fixed rate (compact 4, dense 112)": fix_rate(0.8),
     "fixed rate (compact 5, dense 144)": fix_rate(0.97),
     "no coverage": {"replay_type": variants.WithoutCoverage},
-    "no repeats": NO_REPEATS,
     "no late feedback": {"replay_type": variants.WithoutLateFeedback},
     "no hazard weighting": zero_parameters("forecast_weight", "proximity_weight"),
     "equal class weights": {"parameters": {"class_weights": [2.0] * 5}},
     "no pending grants": zero_parameters("pending_discount"),
     "no error correlation": {"parameters": {"repeat_independence": 1.0}},
     "no discovery value": zero_parameters("discovery_value"),
-    "no innovation": zero_parameters("innovation_weight", "speed_innovation_weight"),
+    "no innovation": zero_parameters("speed_innovation_weight"),
     "two wildcards": {"replay_type": variants.TwoWildcards},
 }
 CLOSE_RULES = {
@@ -45,10 +44,6 @@ CLOSE_RULES = {
 PROTECTIONS = {
     "none": NO_REPEATS,
     "always repeat": NO_REPEATS | {"replay_type": variants.AlwaysRepeat},
-}
-ROUNDS = {
-    "same-frame round": {"replay_type": variants.SameFrameRound},
-    "same-frame round at no cost": {"replay_type": variants.FreeSameFrameRound},
 }
 MODES = {
     "economy": {"replay_type": variants.EconomyMode},
@@ -63,7 +58,6 @@ STUDIES = {
     "close": ([Trial(20), *STRAGGLER_TRIALS], CLOSE_RULES),
     "protection": (STRAGGLER_TRIALS, PROTECTIONS),
     "modes": ([Trial(20), Trial(1.2), Trial(20, "dense"), Trial(10, "dense")], MODES),
-    "rounds": ([Trial(0.5), Trial(1), Trial(5, "dense"), Trial(20, "dense")], ROUNDS),
 }
 COLUMNS = ("accuracy", "sent_mbit_s", "datagrams_per_frame", "late_percent", "median_close_ms")
 

@@ -7,11 +7,11 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.accuracy.replay import Replay
-from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS, TOKENS_PER_POLE
+from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
 from polefuse.planner import marginal
 from polefuse.planner.allocation import allocate_bytes
 from polefuse.planner.modes import PlanMode
-from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, PROTECTION_REPEAT
+from polefuse.wire.sizes import PROTECTION_REPEAT
 
 
 def _allocate_independently(senders, demands, targets, candidates, *arguments):
@@ -94,38 +94,3 @@ class AlwaysRepeat(Replay):
         plan.protections[:] = PROTECTION_REPEAT * is_affordable
         plan.send_offsets_ns[:] //= 2
         return plan
-
-
-class FreeSameFrameRound(Replay):
-    """An upper bound: every pole reports its live tokens, at no cost in bytes or time."""
-
-    summary_bytes, round_trip_ns = 0, 0
-
-    def plan_ahead(self, frame):
-        """Nothing is granted before capture."""
-
-    def get_plan(self, frame):
-        self.capture_views(frame)
-        is_live = np.array([monitor.newest.view.encoded.salience > 0 for monitor in self.monitors])
-        policy = self.planner._policy
-        for is_detected in (False, True):
-            arguments = self.planner._tracked_tokens, is_live == is_detected, is_detected
-            policy._record_tokens(frame, *arguments, self.fusion.slots)
-        policy._pending["frame"] = -1
-        # Tokens can use the link from the grant's arrival until one delay before the last close.
-        usable_ns = min(LATEST_CLOSE_NS - self.round_trip_ns * 3 // 2, FRAME_PERIOD_NS)
-        summary_bytes = self.summary_bytes * self.layout.pole_count
-        idle_bytes = self.budget_bytes * (FRAME_PERIOD_NS - usable_ns) // FRAME_PERIOD_NS
-        idle_bytes = max(idle_bytes - summary_bytes, 0)
-        plan = self.plan_frame(frame, summary_bytes + idle_bytes)
-        self.totals["sent_bytes"] -= idle_bytes
-        plan.send_offsets_ns[:] = plan.send_offsets_ns * usable_ns // FRAME_PERIOD_NS
-        plan.send_offsets_ns[:] += self.round_trip_ns
-        return plan
-
-
-class SameFrameRound(FreeSameFrameRound):
-    """Each summary is a datagram with a bitmap, and is never lost; grants arrive 50 ms later."""
-
-    summary_bytes = DATAGRAM_OVERHEAD_BYTES + TOKENS_PER_POLE // 8
-    round_trip_ns = 50 * MILLISECOND_NS

@@ -41,6 +41,16 @@ class StaticSector:
         slots.covariances[slot] = variance_m2 * np.eye(4)
         slots.class_probabilities[slot] = np.eye(CLASS_COUNT)[class_index]
         slots.intersection_rows[slot], slots.hazard_forecast[slot] = row, hazard_forecast
+        self._track_slot(slot, row)
+
+    def _track_slot(self, slot, row):
+        """Give slot a token at each pole of intersection row that has a free index."""
+        tracked = self.planner.tracked_tokens
+        for pole in np.flatnonzero(self.layout.pole_intersection_rows == row):
+            if tracked.masks[pole] != -1:
+                index = int(tracked.masks[pole]).bit_count()
+                tracked.masks[pole] |= np.int64(1) << index
+                tracked.tokens[pole, index] = slot, slot + 1, 0, 0, 0, (0.3, 0, 0.3), True
 
     def add_ring(self, row, count, variance_m2, **fields):
         for angle in np.linspace(0, 2 * np.pi, count, endpoint=False):
@@ -65,7 +75,7 @@ class ObservedReplay(Replay):
     def transmit_uploads(self, frame, plan):
         uploads, delivered = super().transmit_uploads(frame, plan)
         self.history.append((plan, uploads))
-        self.saliences.append([item.newest.view.encoded.salience for item in self.monitors])
+        self.saliences.append([item.newest.view.tokens["salience"] for item in self.monitors])
         return uploads, delivered
 
     def get_byte_limits(self):

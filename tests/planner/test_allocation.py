@@ -14,7 +14,6 @@ from polefuse.constants import (
 from polefuse.errors import InputError
 from polefuse.planner.hints import HINT_HEADER_BYTES
 from polefuse.planner.parameters import LossWeights, read_parameters
-from polefuse.planner.predictions import decode_predictions
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.planner.senders import FLOOR_UPLOAD_COUNT
 from polefuse.planner.value import CANDIDATE, NOT_GRANTED, TARGET, evaluate_next_rate
@@ -96,7 +95,7 @@ def test_pedestrian_has_a_higher_priority_than_a_car():
         plan = sector.plan_next_frame(10_000)
         hints = zip(plan.hints, plan.hint_lengths, strict=True)
         content = np.concatenate([hint[HINT_HEADER_BYTES:length] for hint, length in hints])
-        priorities.append(decode_predictions(content)["priority"].max())
+        priorities.append(content.max())
     assert priorities[0] < priorities[1]
 
 
@@ -110,14 +109,6 @@ def test_rates_rise_with_the_budget():
     assert mean_rates[0] < mean_rates[1]
 
 
-@pytest.mark.parametrize("bundle", ["compact", "dense"])
-def test_budget_that_buys_nothing_is_unspent(bundle):
-    sector = StaticSector(bundle=bundle)
-    sector.add_ring(0, 20, 0.1)
-    plan = [sector.plan_next_frame(100_000) for _ in range(5)][-1]
-    assert plan.byte_limits.sum() < 50_000
-
-
 def test_first_plan_without_slots_grants_wildcards_to_every_intersection():
     sector = StaticSector(9)
     plan = sector.plan_next_frame(2250)
@@ -129,6 +120,14 @@ def test_distrusted_pole_does_not_count_toward_the_floor():
     sector.fusion.pole_weights[:3] = 0
     is_granted = [sector.plan_next_frame(60).byte_limits[3] > 0 for _ in range(30)]
     assert np.convolve(is_granted, np.ones(3), "valid").min() >= FLOOR_UPLOAD_COUNT
+
+
+def test_distrusted_pole_sends_many_tokens_once_a_second():
+    sector = StaticSector(9)
+    sector.add_ring(0, 30, 0.3)
+    sector.fusion.pole_weights[0] = 0
+    counts = np.array([sector.plan_next_frame(1100).wildcard_counts[0] for _ in range(30)])
+    assert np.count_nonzero(counts) == 3 and counts[counts > 0].min() >= 12
 
 
 def test_every_intersection_sends_early_once_per_evidence_window():

@@ -7,7 +7,7 @@ from polefuse.planner.close_rule import TARGET_CLOSE_NS
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.wire.sizes import compute_upload_wire_bytes
-from tests.planner.sectors import run_replay
+from tests.planner.sectors import StaticSector, run_replay
 
 
 def select_frames(start_s, end_s):
@@ -43,6 +43,21 @@ def test_silent_poles_lose_their_bytes_within_one_second(bundle, budget_mbit_s):
     is_cut = np.array(replay.downlink.is_cut)
     assert after[is_cut].sum() < 0.1 * before[is_cut].sum()
     assert after[~is_cut].sum() > 0.9 * before[~is_cut].sum()
+
+
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
+def test_ample_budget_gives_repeatable_grants_and_is_mostly_unspent(bundle):
+    replay, result = run_replay(7.2, bundle)
+    assert summarize_results([result])["sent_mbit_s"] < 3.6
+    assert np.mean([plan.is_repeatable for plan, _ in replay.history[WARM_UP_FRAMES:]]) > 0.95
+
+
+@pytest.mark.parametrize("policy", ["filling", "sector_top_k"])
+def test_baselines_name_the_tokens_of_a_forecast_hazard_at_every_pole(policy):
+    sector = StaticSector(9, policy=policy)
+    sector.add_ring(0, 20, 0.3)
+    sector.add_slot(0, (0, 0), 0.3, hazard_forecast=1)
+    assert sector.plan_next_frame(1100).token_rates[:4, 20].all()
 
 
 def test_full_grants_are_one_repeatable_plan_while_nothing_changes():

@@ -12,14 +12,12 @@ from numpy.typing import NDArray
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import MAX_POLES_PER_INTERSECTION, TOKENS_PER_POLE
-from polefuse.fusion.interface import NO_SLOT
 from polefuse.jit import kernel
 from polefuse.planner.hints import (
     HINT_HEADER_BYTES,
     MAX_PRIORITY,
     RANK_BY_CONFIDENCE,
     RANK_BY_SALIENCE,
-    RANK_NAMED_FIRST,
     SALIENCE_QUANTILE_COUNT,
     UNLIMITED_RANGE,
     get_hint_headers,
@@ -27,7 +25,7 @@ from polefuse.planner.hints import (
 )
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.protection import add_repeats
-from polefuse.planner.token_history import compute_query_masks
+from polefuse.planner.tracked_tokens import compute_query_masks, find_present_tokens
 from polefuse.wire.plan import Plan, allocate_plan
 from polefuse.wire.sizes import MAX_DATAGRAM_TOKEN_BYTES, compute_upload_wire_bytes
 
@@ -50,6 +48,9 @@ class BaselineSettings(msgspec.Struct, frozen=True, omit_defaults=True):
     min_token_count: int = 1  # per upload; for `filling` these are wildcards
     cell_size_m: float = 3.0  # `filling` only
     demand: float = 1.5  # `filling` only: the confidence at which a cell is covered
+    # `filling` and `sector_top_k`: tokens of slots with this hazard forecast precede all others.
+    min_hazard_forecast: float = 0.03
+    min_upload_forecast: float = 0.3  # a pole with such a token uploads out of turn
 
 
 SettingsTable = dict[str, dict[str, list[BaselineSettings]]]  # by bundle objective and policy
@@ -82,10 +83,18 @@ def _admit_tokens(
     return token_counts, wire_bytes
 
 
+def _find_hazard_tokens(request: PlanRequest, min_forecast: float) -> NDArray[np.bool_]:
+    """Return [pole, index]: whether the token's slot is forecast to be in a hazard."""
+    tracked = request.tracked_tokens
+    forecasts = request.slots.hazard_forecast[tracked.tokens["slot"]]
+    return np.asarray(find_present_tokens(tracked) & (forecasts >= min_forecast))
+
+
 class EqualSharePolicy(Policy):
     """Gives the poles whose turn it is equal shares, which they fill by confidence."""
 
     ranking = RANK_BY_CONFIDENCE
+    uses_forecast = False
 
     def __init__(
         self, layout: SectorLayout, bundle: ModelBundle, choices: list[BaselineSettings]
@@ -97,10 +106,20 @@ class EqualSharePolicy(Policy):
         settings = select_settings(self._choices, max(request.budget_bytes, 1) / pole_count)
         rates = self._bundle.rates
         rate = int(rates[rates <= settings.rate].max(initial=rates[0]))
+        is_selected = np.zeros(pole_count, np.bool_)
+        is_selected[self._select_poles(request, settings.uploads_per_frame)] = True
+        is_hazard = np.zeros((pole_count, TOKENS_PER_POLE), np.bool_)
+        if self.uses_forecast:
+            is_hazard = _find_hazard_tokens(request, settings.min_hazard_forecast)
+            is_urgent = _find_hazard_tokens(request, settings.min_upload_forecast).any(axis=1)
+            is_selected |= is_urgent & (request.arrival_probabilities > 0)
         # Rolling the poles changes which of them win ties.
-        poles = np.roll(self._select_poles(request, settings.uploads_per_frame), request.frame)
-        scores = self._score_ranks(request, settings, poles)
-        scores[:, : settings.min_token_count] = _FIRST_SCORE - _RANKS[: settings.min_token_count]
+        poles = np.roll(np.flatnonzero(is_selected), request.frame)
+        scores = self._score_ranks(request, settings, poles, is_hazard)
+        # Hazard tokens and each upload's minimum come first, and displace the other ranks.
+        ranks = _RANKS - is_hazard[poles].sum(axis=1)[:, None]
+        scores = np.take_along_axis(scores, np.maximum(ranks, 0), axis=1)
+        scores = np.where(ranks < settings.min_token_count, _FIRST_SCORE - ranks, scores)
         query_masks = compute_query_masks(
             request.tracked_tokens, request.slots.existence, _MAX_QUERY_EXISTENCE
         )
@@ -112,6 +131,7 @@ class EqualSharePolicy(Policy):
             ordered_poles, rate, summary_bytes, request.budget_bytes
         )
         plan.wildcard_rates[:], plan.hint_lengths[:] = rate, HINT_HEADER_BYTES
+        plan.token_rates[is_hazard] = rate
         self._name_tokens(plan, request.frame, settings)
         headers = get_hint_headers(plan.hints)
         headers["ranking"], headers["upload_priority"] = (
@@ -138,7 +158,11 @@ class EqualSharePolicy(Policy):
         return live_poles[np.flatnonzero(is_selected)]
 
     def _score_ranks(
-        self, request: PlanRequest, settings: BaselineSettings, poles: NDArray[np.int64]
+        self,
+        request: PlanRequest,
+        settings: BaselineSettings,
+        poles: NDArray[np.int64],
+        is_hazard: NDArray[np.bool_],
     ) -> NDArray[np.float64]:
         """Return [len(poles), TOKENS_PER_POLE]: the score of each pole's first, second... token."""
         return np.zeros((len(poles), 1)) - _RANKS
@@ -151,6 +175,7 @@ class SectorTopKPolicy(EqualSharePolicy):
     """Admits the sector's most salient tokens, from quantiles in each pole's newest summary."""
 
     ranking = RANK_BY_SALIENCE
+    uses_forecast = True
 
     def __init__(
         self, layout: SectorLayout, bundle: ModelBundle, choices: list[BaselineSettings]
@@ -173,7 +198,11 @@ class SectorTopKPolicy(EqualSharePolicy):
         self._scores[poles] = upper + (lower - upper) * (positions - segments) - excess_ranks
 
     def _score_ranks(
-        self, request: PlanRequest, settings: BaselineSettings, poles: NDArray[np.int64]
+        self,
+        request: PlanRequest,
+        settings: BaselineSettings,
+        poles: NDArray[np.int64],
+        is_hazard: NDArray[np.bool_],
     ) -> NDArray[np.float64]:
         return self._scores[poles]
 
@@ -181,7 +210,7 @@ class SectorTopKPolicy(EqualSharePolicy):
 class FillingPolicy(EqualSharePolicy):
     """Covers each ground cell up to a demand with its most confident tokens."""
 
-    ranking = RANK_NAMED_FIRST
+    uses_forecast = True
 
     def __init__(
         self, layout: SectorLayout, bundle: ModelBundle, choices: list[BaselineSettings]
@@ -205,10 +234,14 @@ class FillingPolicy(EqualSharePolicy):
         self._named_frames[tokens] = np.maximum(self._named_frames[tokens], batch.frame)
 
     def _score_ranks(
-        self, request: PlanRequest, settings: BaselineSettings, poles: NDArray[np.int64]
+        self,
+        request: PlanRequest,
+        settings: BaselineSettings,
+        poles: NDArray[np.int64],
+        is_hazard: NDArray[np.bool_],
     ) -> NDArray[np.float64]:
         is_known = np.zeros(self._confidences.shape, np.bool_)
-        is_known[poles] = request.tracked_tokens["slot"][poles] != NO_SLOT
+        is_known[poles] = (find_present_tokens(request.tracked_tokens) & ~is_hazard)[poles]
         confidences = self._confidences[is_known]
         cells = np.round(self._locations_m[is_known] / settings.cell_size_m)
         ages = request.frame - self._named_frames[is_known]
@@ -225,7 +258,8 @@ class FillingPolicy(EqualSharePolicy):
 
     def _name_tokens(self, plan: Plan, frame: int, settings: BaselineSettings) -> None:
         ranks = (-self._token_scores).argsort(axis=1, kind="stable").argsort(axis=1)
-        named_counts = plan.wildcard_counts[:, None] - settings.min_token_count
+        hazard_counts = np.count_nonzero(plan.token_rates, axis=1)
+        named_counts = (plan.wildcard_counts - hazard_counts)[:, None] - settings.min_token_count
         is_named = (ranks < named_counts) & (self._token_scores > 0)
-        plan.token_rates[:] = is_named * plan.wildcard_rates[:, None]
+        plan.token_rates[is_named] = plan.wildcard_rates[0]
         self._named_frames[is_named] = frame

@@ -1,6 +1,6 @@
-"""Writes an allocation into a plan: named tokens, wildcards and each pole's predictions."""
+"""Writes an allocation into a plan: rates, wildcards and the priority of each tracked token."""
 
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,138 +8,85 @@ from numpy.typing import NDArray
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import HINT_HEADER, HINT_HEADER_BYTES, encode_priority
-from polefuse.planner.predictions import PREDICTION_BYTES, Prediction, encode_prediction
-from polefuse.planner.sightings import NO_TOKEN, claim_sighting
+from polefuse.planner.tracked_tokens import TrackedTokens
 from polefuse.planner.value import NOT_GRANTED, Record, Records, evaluate_next_rate
+from polefuse.wire.body import copy_bytes
 from polefuse.wire.plan import MAX_HINT_BYTES, Plan
 from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES
 
 # A pole may exceed its expected bytes by this factor if the budget is not needed elsewhere.
 MAX_HEADROOM_FACTOR: Final = 2
-_RANGE_MARGIN_M: Final = 2.0  # for the error of a token's range
-_UNLISTED: Final = -1.0  # a gain
-MAX_PREDICTION_COUNT: Final = 94
-assert HINT_HEADER_BYTES + MAX_PREDICTION_COUNT * PREDICTION_BYTES <= MAX_HINT_BYTES
-
-
-class HintRules(NamedTuple):
-    """How a hint values the slots without a grant, and which of them it omits."""
-
-    rate_variance_m2: float
-    identity_fraction: float
-    min_detection_probability: float
-    novelty_range_m: float
-    min_distant_gain: float  # beyond novelty_range_m
+assert HINT_HEADER_BYTES + TOKENS_PER_POLE <= MAX_HINT_BYTES
 
 
 @kernel
 def write_token_rates(
     plan: Plan,
     senders: Records,
-    targets: Records,
     candidates: Records,
     rates: NDArray[np.int64],
-    sightings: Records,
+    tracked: TrackedTokens,
     frame: int,
 ) -> None:
-    """Name each granted token whose index is known; the others need the pole's wildcard rate."""
+    """Give each pole's wildcards the mean rate of its tokens, and name those of a higher rate."""
     for pole, sender in enumerate(senders):
         plan.byte_limits[pole] = sender["wire_bytes"]
-        rate_index_sum, granted_count, named_bytes = 0.0, 1e-6, 0
-        for index in range(sender["first_candidate"], sender["end_candidate"]):
-            candidate = candidates[index]
-            if candidate["rate_index"] == NOT_GRANTED:
-                continue
-            target, rate = targets[candidate["target"]], rates[candidate["rate_index"]]
-            sighting = sightings[target["slot"], candidate["column"]]
-            claim_sighting(sighting, target["object_id"], pole)
-            sighting["granted_frame"] = frame
-            if sighting["token_index"] != NO_TOKEN and named_bytes + rate < sender["wire_bytes"]:
-                plan.token_rates[pole, sighting["token_index"]] = rate
-                named_bytes += rate
-            rate_index_sum += candidate["detection_probability"] * candidate["rate_index"]
-            granted_count += candidate["detection_probability"]
-        plan.wildcard_rates[pole] = rates[int(rate_index_sum / granted_count + 0.5)]
+        pole_candidates = candidates[sender["first_candidate"] : sender["end_candidate"]]
+        rate_index_sum, granted_count = 0.0, 1e-6
+        for candidate in pole_candidates:
+            if candidate["rate_index"] != NOT_GRANTED:
+                tracked.tokens[pole, candidate["token_index"]]["sent_frame"] = frame
+                rate_index_sum += candidate["detection_probability"] * candidate["rate_index"]
+                granted_count += candidate["detection_probability"]
+        mean_rate_index = int(rate_index_sum / granted_count + 0.25)
+        plan.wildcard_rates[pole] = rates[mean_rate_index]
+        for candidate in pole_candidates:
+            if candidate["rate_index"] > mean_rate_index:
+                plan.token_rates[pole, candidate["token_index"]] = rates[candidate["rate_index"]]
 
 
 @internal_kernel
-def _encode_candidate(pose: Record, target: Record, candidate: Record, gain: float) -> int:
-    east_m, north_m = target["x_m"] - pose["x_m"], target["y_m"] - pose["y_m"]
-    gain -= candidate["class_gain"] * candidate["camera_probability"]
-    return encode_prediction(
-        Prediction(
-            pose["cosine"] * east_m + pose["sine"] * north_m,
-            pose["cosine"] * north_m - pose["sine"] * east_m,
-            (east_m * target["vx_m_s"] + north_m * target["vy_m_s"]) / candidate["range_m"],
-            (target["covariance"][0] + target["covariance"][2]) / 2,
-            encode_priority(gain),
-            encode_priority(gain + candidate["class_gain"]),
-        )
-    )
-
-
-@internal_kernel
-def _replace_lowest(codes: NDArray[np.int64], code: int) -> None:
-    lowest = 0
-    for position in range(len(codes)):
-        if codes[position] < codes[lowest]:
-            lowest = position
-    codes[lowest] = max(codes[lowest], code)
-
-
-@internal_kernel
-def _evaluate_listing(
-    target: Record, candidate: Record, arrival_probability: float, rules: HintRules
+def _evaluate_gain(
+    target: Record, candidate: Record, sender: Record, rate: Record, identity_fraction: float
 ) -> float:
-    """Return the gain with which a hint lists candidate, or _UNLISTED."""
+    """Return the gain with which candidate was granted, or else its gain after all grants."""
     if candidate["rate_index"] != NOT_GRANTED:
         return float(candidate["gain"])
-    if candidate["detection_probability"] < rules.min_detection_probability:
-        return _UNLISTED
-    variances_m2 = rules.rate_variance_m2, rules.rate_variance_m2
-    gain = evaluate_next_rate(
-        target, candidate, variances_m2, arrival_probability, rules.identity_fraction, np.inf
+    variances_m2 = rate["variance_m2"], rate["variance_m2"]
+    return evaluate_next_rate(
+        target, candidate, variances_m2, sender["arrival_probability"], identity_fraction, np.inf
     )
-    is_distant = candidate["range_m"] > rules.novelty_range_m + _RANGE_MARGIN_M
-    return _UNLISTED if is_distant and gain < rules.min_distant_gain else gain
 
 
 @kernel
 def write_hints(
     plan: Plan,
-    senders: Records,
-    targets: Records,
-    candidates: Records,
+    allocation: tuple[Records, Records, Records, Records],
+    tracked_masks: NDArray[np.int64],
     header_bytes: NDArray[np.uint8],
-    poses: Records,
-    rules: HintRules,
+    rates: Records,
+    identity_fraction: float,
 ) -> None:
-    """List the slots that each open sender may see, so that it can replace a missing token."""
-    codes = np.empty(MAX_PREDICTION_COUNT, np.int64)
+    """Give each open sender the priorities of its tracked tokens, granted or not.
+
+    allocation holds the senders, the demands, the targets and the candidates.
+    """
+    senders, _, targets, candidates = allocation
     for pole, sender in enumerate(senders):
         if not sender["is_open"]:
             continue
-        for offset in range(HINT_HEADER_BYTES):
-            plan.hints[pole, offset] = header_bytes[offset]
-        header = plan.hints[pole, :HINT_HEADER_BYTES].view(HINT_HEADER)[0]
+        hint, row = plan.hints[pole], sender["first_candidate"]
+        length = copy_bytes(header_bytes, hint)
+        header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
         header["upload_priority"] = encode_priority(sender["value"])
-        count = 0
-        for index in range(sender["first_candidate"], sender["end_candidate"]):
-            candidate = candidates[index]
-            target = targets[candidate["target"]]
-            gain = _evaluate_listing(target, candidate, sender["arrival_probability"], rules)
-            if gain == _UNLISTED:
-                continue
-            code = _encode_candidate(poses[pole], target, candidate, gain)
-            if count < MAX_PREDICTION_COUNT:
-                codes[count], count = code, count + 1
-            else:
-                _replace_lowest(codes, code)
-        for row in range(count):
-            for byte in range(PREDICTION_BYTES):
-                offset = HINT_HEADER_BYTES + row * PREDICTION_BYTES + byte
-                plan.hints[pole, offset] = codes[row] >> 8 * byte
-        plan.hint_lengths[pole] = HINT_HEADER_BYTES + count * PREDICTION_BYTES
+        header["query_mask"] = mask = tracked_masks[pole] * sender["is_trusted"]
+        for index in range(TOKENS_PER_POLE):
+            if row < sender["end_candidate"] and candidates[row]["token_index"] == index and mask:
+                target = targets[candidates[row]["target"]]
+                gain = _evaluate_gain(target, candidates[row], sender, rates[0], identity_fraction)
+                hint[length], row = max(encode_priority(gain), 1), row + 1
+            length += mask >> index & 1
+        plan.hint_lengths[pole] = length
 
 
 @kernel

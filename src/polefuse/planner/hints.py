@@ -8,34 +8,36 @@ from numpy.typing import NDArray
 
 from polefuse.jit import inline_kernel, kernel
 
-# How the pole ranks its tokens. Plans are stored, so only append values.
-RANK_BY_PREDICTIONS: Final = 0
+# How the pole ranks its tokens. Except under RANK_BY_VALUE, named tokens come first.
 RANK_BY_CONFIDENCE: Final = 1
 RANK_BY_SALIENCE: Final = 2
-RANK_NAMED_FIRST: Final = 3
-RANK_BY_STALENESS: Final = 4
+RANK_BY_VALUE: Final = 3
 
-# A hint is one header. With RANK_BY_PREDICTIONS, a prediction per slot in the pole's range follows.
+# A hint is one header. With RANK_BY_VALUE, a priority may follow for each index in query_mask, in
+# ascending order. Priority 0 means that the token's object probably does not exist.
 HINT_HEADER: Final = np.dtype(
     [
         ("query_mask", "<i8"),  # the token indices that the summary reports on
         ("ranking", "u1"),
         ("upload_priority", "u1"),  # of the whole upload, for the close rule of any replica
         ("min_priority", "u1"),  # a token below it is not worth its bytes
-        ("novelty_priority", "u1"),  # of a real object that matches no prediction
+        ("novelty_priority", "u1"),  # of a real object that the pole has never sent
+        ("novelty_range_m", "u1"),  # at which that value is halved
         ("radar_penalty_percent", "u1"),  # of the value of a token without a camera view
         ("max_range_m", "u1"),
-        ("age_bonus_percent", "u1"),  # of a baseline score, per frame since the token was sent
-        ("min_confidence_percent", "u1"),  # of a token that a baseline sends
+        ("age_bonus_percent", "u1"),  # of a token's value, per frame since the token was sent
+        ("min_confidence_percent", "u1"),  # of a token that is sent
         ("skip_mask", "<u2"),  # bit frame % SKIP_PERIOD_FRAMES: the pole leaves that grant unused
     ]
 )
 HINT_HEADER_BYTES: Final = HINT_HEADER.itemsize
 UNLIMITED_RANGE: Final = 255  # as max_range_m
+# A sent token without a priority regains novelty_priority over this many weighted frames.
+UNSENT_STALENESS_FRAMES: Final = 40.0
 SKIP_PERIOD_FRAMES: Final = 12  # whole rotations of 2, 3, 4 or 6 poles
 
 # A summary starts with a prefix that depends on the ranking:
-# - RANK_BY_PREDICTIONS: the highest priority among the tokens that did not fit, or 0.
+# - RANK_BY_VALUE: the highest priority among the tokens that did not fit, or 0.
 # - RANK_BY_SALIENCE: the count of tokens that did not fit, then SALIENCE_QUANTILE_COUNT scores.
 # - Otherwise: the count of tokens that did not fit.
 # One bit follows per index in query_mask that the upload does not contain, in ascending order.

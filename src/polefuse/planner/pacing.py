@@ -5,13 +5,22 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import kernel
 
 # Uploads are paced this much faster than the link's estimated rate, so that they can exceed it.
 PACING_GAIN: Final = 1.25
 _NO_POLE: Final = -1
 _EVIDENCE_GROUP, _BEST_GROUP, _LAST_GROUP = range(3)
+
+
+def estimate_window_bytes(byte_limit: int, pole_count: int) -> NDArray[np.int64]:
+    """Return the expected bytes of each pole under repeatable grants of byte_limit.
+
+    A typical pole fills about half of its grant, or of its first datagram. Repeats and missing
+    poles are ignored, so that one pole's change leaves the other send times equal.
+    """
+    return np.full(pole_count, min(byte_limit, MAX_DATAGRAM_WIRE_BYTES) // 2)
 
 
 @kernel
@@ -39,7 +48,8 @@ def pace_uploads(
             leaders[row] = pole
     byte_ns, sent_bytes = FRAME_PERIOD_NS / (PACING_GAIN * max(link_bytes, 1)), 0
     for group in range(_LAST_GROUP + 1):
-        for pole in poles_by_value[::-1]:
+        is_by_size = group == _EVIDENCE_GROUP
+        for pole in expected_bytes.argsort() if is_by_size else poles_by_value[::-1].copy():
             row = intersection_rows[pole]
             leader_group = (
                 _BEST_GROUP if (frame + row) % EVIDENCE_WINDOW_FRAMES else _EVIDENCE_GROUP

@@ -14,7 +14,7 @@ Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e6)]
 TokenCount = Annotated[int, msgspec.Meta(ge=1, le=TOKENS_PER_POLE)]
-Range = Annotated[float, msgspec.Meta(gt=0, le=600)]  # a hint's coordinates reach 655 m
+Range = Annotated[float, msgspec.Meta(gt=0, le=600)]
 
 
 class LossWeights(NamedTuple):
@@ -46,19 +46,11 @@ class LossWeights(NamedTuple):
 
 
 class SensorPrior(NamedTuple):
-    """What a pole is expected to measure of a slot, before its sightings are considered."""
+    """How far the sensors reach, and how long their detections and errors persist."""
 
     camera_range_m: Range = 70.0
-    small_camera_range_m: Range = 45.0
-    camera_probability: Fraction = 0.85
     radar_range_m: Range = 105.0
-    radar_half_angle_cosine: float = 0.5
-    radar_probability: Fraction = 0.62
-    camera_range_sigma_per_m: NonNegative = 0.043
-    camera_bearing_sigma_rad: NonNegative = 0.01
-    radar_bearing_sigma_rad: NonNegative = 0.024
-    radar_range_sigma_m: Positive = 0.2  # below the true error, because radar also measures speed
-    base_sigma_m: Positive = 0.37
+    detection_probability: Fraction = 0.5  # of a tracked token, long after the last report on it
     sighting_memory_frames: Positive = 14.0  # time constant of a detection or a miss
     error_memory_frames: Positive = 2.0  # time constant of a pole's errors
     repeat_independence: Fraction = 0.34  # of two tokens of one pole with no time between them
@@ -90,10 +82,14 @@ class GrantRules(NamedTuple):
         0.0015  # of an upload, per object and squared frame since the last
     )
     abstain_value: NonNegative = 2.7  # of avoiding an abstain, per object
-    min_hint_probability: Fraction = 0.25  # of detecting a slot that a hint lists without a grant
-    protection_gain_per_byte: NonNegative = (
-        1e-3  # an upload is repeated if the copy gains this much
-    )
+    novelty_range_m: Range = 55.0  # from the pole, at which novelty_value is halved
+    radar_penalty: Fraction = 0.4  # the same loss as scarce_radar_penalty, at larger budgets
+    age_bonus: NonNegative = 0.02  # relative value per frame since the pole sent the token
+    # If an equal share of the budget holds this many tokens, grants cover windows of frames.
+    window_token_count: TokenCount = 14
+    window_retained_information: Fraction = 0.8  # of the one rate
+    window_age_bonus: NonNegative = 1.0
+    window_gain_factor: Positive = 3.0  # on min_gain_per_byte, as gains then ignore other poles
 
 
 class StandingRules(NamedTuple):
@@ -107,6 +103,7 @@ class StandingRules(NamedTuple):
     shedding_retained_information: Fraction = 0.8  # of the one rate
     shedding_upload_fraction: Fraction = 0.5  # of an intersection's poles, in each frame
     shedding_min_staleness: Positive = 1.7  # of a token that is sent: see RankingWeights
+    staleness_range_m: Range = 80.0  # at which a token's value is halved
     # A mode has no effect unless a pole's share of the budget holds this many tokens.
     economy_min_token_count: TokenCount = 16
     minimal_min_token_count: TokenCount = 8
@@ -115,38 +112,38 @@ class StandingRules(NamedTuple):
 class RankingWeights(NamedTuple):
     """How a pole adjusts the granted priorities with what it sees in the frame itself."""
 
-    match_gate: NonNegative = 9.7  # squared Mahalanobis distance between a token and a prediction
-    innovation_weight: NonNegative = 0.2  # relative value per unit of that distance
-    speed_innovation_weight: NonNegative = 0.52  # relative value per (m/s)^2 of radial speed error
+    speed_innovation_weight: NonNegative = 0.3  # relative value per (m/s)^2 of change in speed
     camera_only_weight: NonNegative = 0.65
     radar_only_weight: NonNegative = 0.71
-    reported_weight: NonNegative = 0.51  # of an unmatched token whose candidate was sent before
-    quality_exponent: float = 0.22  # on the token's precision relative to a typical one
-    novelty_exponent: float = 0.3  # the same for an unmatched token
-    duplicate_weight: NonNegative = 0.5  # of a token whose prediction a closer token has taken
-    long_duplicate_weight: NonNegative = 0.11  # the same, if the token may be of a bus or a truck
-    long_log_likelihood: float = -1.2  # above which it may be
+    quality_exponent: float = 0.22  # on the token's precision relative to the last one sent
     datagram_cost: NonNegative = 5.0  # of each datagram after the first, in tokens at min_priority
-    # Beyond it an unmatched token has no value, so a hint omits the slots that are not worth one.
-    novelty_range_m: Range = 60.0
-    novelty_log_odds: float = -1.1  # that an unmatched token is real, before its objectness
-    # Without predictions, a token's value is the frames since it was last sent, weighted by these.
+    doubted_weight: NonNegative = 0.4  # of a token whose object probably does not exist
+    # Without a priority, a token's value is the frames since it was last sent, weighted by these.
     staleness_novelty_weight: NonNegative = 2.5  # divided by how often its candidate has been sent
     staleness_speed_weight: NonNegative = 0.4  # per m/s of radial speed
     staleness_camera_only_weight: NonNegative = 0.55
-    staleness_long_weight: NonNegative = 0.45  # of a bus or a truck, which yields several tokens
-    staleness_range_m: Range = 80.0  # at which the value is halved
+    tentative_view_count: NonNegative = 0.5  # of a track whose value is halved
+    range_exponent: NonNegative = 4.0
     staleness_confidence_exponent: NonNegative = 1.8
 
 
 PARAMETER_TYPES: Final = (LossWeights, SensorPrior, GrantRules, StandingRules, RankingWeights)
+# Bundles of version 0.1.0 may set these, which no longer have an effect.
+_RETIRED_NAMES: Final = {
+    *("small_camera_range_m", "camera_probability", "radar_half_angle_cosine", "radar_probability"),
+    *("camera_range_sigma_per_m", "camera_bearing_sigma_rad", "radar_bearing_sigma_rad"),
+    *("radar_range_sigma_m", "base_sigma_m", "min_hint_probability", "protection_gain_per_byte"),
+    *("match_gate", "innovation_weight", "reported_weight", "novelty_exponent", "duplicate_weight"),
+    *("long_duplicate_weight", "long_log_likelihood", "novelty_log_odds", "staleness_long_weight"),
+}
 
 
 def read_parameters(parameter_type: type[Parameters], values: Mapping[str, Any]) -> Parameters:
     """Return the defaults of parameter_type, overridden by the values of the same names."""
     fields = dict(parameter_type._field_defaults)
     for name, value in values.items():
-        if not any(name in known_type._fields for known_type in PARAMETER_TYPES):
+        is_known = any(name in known_type._fields for known_type in PARAMETER_TYPES)
+        if not is_known and name not in _RETIRED_NAMES:
             raise InputError(f"planner.json: unknown parameter {name!r}")
         if name in fields:
             try:

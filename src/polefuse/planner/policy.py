@@ -7,8 +7,8 @@ from numpy.typing import NDArray
 
 from polefuse.fusion.interface import SlotView
 from polefuse.planner.observations import FrameBatch
-from polefuse.planner.token_history import Summaries
-from polefuse.planner.value import Records
+from polefuse.planner.summaries import Summaries
+from polefuse.planner.tracked_tokens import TrackedTokens
 from polefuse.wire.plan import Plan
 
 
@@ -21,7 +21,7 @@ class PlanRequest(NamedTuple):
     arrival_probabilities: NDArray[np.float64]  # [pole]; 0 for a pole that must get no grant
     pole_weights: NDArray[np.float32]  # [pole], the weight of its tokens in fusion
     slots: SlotView
-    tracked_tokens: Records  # [pole, token], TRACKED_TOKEN
+    tracked_tokens: TrackedTokens
 
 
 class Feedback(NamedTuple):
@@ -29,8 +29,6 @@ class Feedback(NamedTuple):
 
     batch: FrameBatch
     summaries: Summaries
-    slots: SlotView
-    tracked_tokens: Records  # [pole, token], after this frame
 
 
 class Policy(Protocol):
@@ -42,10 +40,4 @@ class Policy(Protocol):
 
     def observe_frame(self, feedback: Feedback) -> None:
         """Learn from a fused frame."""
-        return None
-
-    def observe_late_tokens(
-        self, frame: int, is_received: NDArray[np.bool_], tracked_tokens: Records, slots: SlotView
-    ) -> None:
-        """Learn from the tokens is_received[pole, token] that arrived after frame closed."""
         return None

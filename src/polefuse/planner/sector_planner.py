@@ -11,7 +11,6 @@ from polefuse.constants import (
     FRAME_PERIOD_NS,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
-    TOKENS_PER_POLE,
 )
 from polefuse.errors import InputError
 from polefuse.fusion.interface import Coverage, SlotView
@@ -32,11 +31,12 @@ from polefuse.planner.probes import add_probes, count_reserved_probes, select_pr
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.standing_grants import StandingGrants
-from polefuse.planner.token_history import (
-    Summaries,
+from polefuse.planner.summaries import Summaries, decode_summaries
+from polefuse.planner.tracked_tokens import (
     create_tracked_tokens,
-    decode_summaries,
-    update_tracked_tokens,
+    record_late_tokens,
+    record_tokens,
+    remove_ended_tokens,
 )
 from polefuse.wire.plan import Plan
 from polefuse.wire.reassembly import Arrivals
@@ -96,7 +96,7 @@ class SectorPlanner:
         self._probe_rate = int(bundle.rates[0])
         self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)
         self._next_probe_pole = 0
-        self._tracked_tokens = create_tracked_tokens(layout.pole_count)
+        self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
         is_marginal = isinstance(policy, MarginalPolicy)
         self._standing_grants = StandingGrants(layout, bundle, self.radio) if is_marginal else None
@@ -155,17 +155,11 @@ class SectorPlanner:
         if not self._is_choosing:
             return
         summaries = self._decode_batch(plan, batch)
-        slots = self._fusion.slots
-        self._tracked_tokens = update_tracked_tokens(
-            self._tracked_tokens,
-            batch.pole_rows,
-            batch.token_indices,
-            token_slots,
-            summaries.coverage.absent_tokens,
-            slots.is_active,
-            slots.object_ids,
-        )
-        self._policy.observe_frame(Feedback(batch, summaries, slots, self._tracked_tokens))
+        slots, tracked, frame = self._fusion.slots, self.tracked_tokens, batch.frame
+        tokens = batch.pole_rows, batch.token_indices, token_slots
+        record_tokens(tracked, frame, tokens, batch.measurements, slots.object_ids)
+        remove_ended_tokens(tracked, frame, summaries.coverage, slots.is_active, slots.object_ids)
+        self._policy.observe_frame(Feedback(batch, summaries))
 
     def observe_late(
         self,
@@ -177,11 +171,7 @@ class SectorPlanner:
         """Learn from datagrams and tokens that arrived after frame closed."""
         self.radio.observe_late(frame, arrivals)
         if self._is_choosing:
-            is_received = np.zeros((len(self._tracked_tokens), TOKENS_PER_POLE), np.bool_)
-            is_received[pole_rows, token_indices] = True
-            self._policy.observe_late_tokens(
-                frame, is_received, self._tracked_tokens, self._fusion.slots
-            )
+            record_late_tokens(self.tracked_tokens, frame, pole_rows, token_indices)
 
     def observe_hellos(self, pole_rows: NDArray[np.int64]) -> None:
         """Record that the poles of pole_rows have sent a hello."""
@@ -193,7 +183,7 @@ class SectorPlanner:
     def _choose_tokens(
         self, frame: int, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
     ) -> Plan:
-        radio, slots, tracked_tokens = self.radio, self._fusion.slots, self._tracked_tokens
+        radio, slots, tracked_tokens = self.radio, self._fusion.slots, self.tracked_tokens
         request = PlanRequest(
             frame,
             min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
@@ -205,8 +195,10 @@ class SectorPlanner:
         )
         plan, expected_bytes = self._policy.draft_plan(request)
         order = get_hint_headers(plan.hints)["upload_priority"].argsort(kind="stable")
+        # The windows that cover a frame come from five plans, whose send times must agree.
+        phase = 0 if plan.is_repeatable.any() else frame
         pace_uploads(
-            plan.send_offsets_ns, order, self._intersection_rows, expected_bytes, link_bytes, frame
+            plan.send_offsets_ns, order, self._intersection_rows, expected_bytes, link_bytes, phase
         )
         return plan
 

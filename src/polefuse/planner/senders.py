@@ -9,16 +9,19 @@ from polefuse.constants import EVIDENCE_WINDOW_FRAMES
 from polefuse.jit import kernel
 from polefuse.planner.allocation import DEMAND, MAX_FLOOR_PRIORITY, SENDER
 from polefuse.planner.parameters import GrantRules
-from polefuse.planner.sightings import NEVER
 from polefuse.planner.value import Records
 
+NEVER: Final = -(2**40)  # a frame number
 # An intersection's own poles get this many grants in every evidence window, so that one lost
 # upload causes no abstain.
 FLOOR_UPLOAD_COUNT: Final = MAX_FLOOR_PRIORITY
 # The value of discovery stops growing at this many frames since a pole's last upload.
 MAX_DISCOVERY_AGE: Final = 30
-# A pole that fusion ignores still sends a few tokens, which show when it has recovered.
-MIN_POLE_WEIGHT: Final = 0.05
+# A pole that fusion excludes sends about this many tokens at this period, from which fusion can
+# correct it or see that it has recovered.
+CHECK_TOKEN_COUNT: Final = 20
+CHECK_PERIOD_FRAMES: Final = 10
+MIN_POLE_WEIGHT: Final = 1e-6
 # Objects that an intersection is assumed to have beyond its slots.
 UNKNOWN_OBJECT_COUNT: Final = 3.0
 
@@ -69,6 +72,9 @@ def build_senders(
         sender["arrival_probability"], sender["wildcard_decay"] = probability, decay
         sender["discovery_value"] = rules.discovery_value * probability * exposure * age
         sender["wildcard_value"] = rules.novelty_value * probability * decay
+        if not sender["is_trusted"] and frame - history["granted_frame"] >= CHECK_PERIOD_FRAMES:
+            sender["wildcard_decay"] = 1 - 2 / CHECK_TOKEN_COUNT
+            sender["wildcard_value"] = 2 * rules.novelty_value
         for granted_frame in (history["granted_frame"], history["earlier_granted_frame"]):
             if 0 < frame - granted_frame < EVIDENCE_WINDOW_FRAMES and sender["is_trusted"]:
                 demands[row]["floor_priority"] = max(demands[row]["floor_priority"] - 1, 0)

@@ -13,17 +13,19 @@ from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
     RANK_BY_CONFIDENCE,
-    RANK_BY_STALENESS,
+    RANK_BY_VALUE,
+    UNLIMITED_RANGE,
+    UNSENT_STALENESS_FRAMES,
     encode_priority,
     get_hint_headers,
 )
 from polefuse.planner.modes import PlanMode
-from polefuse.planner.pacing import pace_uploads
+from polefuse.planner.pacing import estimate_window_bytes, pace_uploads
 from polefuse.planner.parameters import SensorPrior, StandingRules, read_parameters
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.radio import RadioEstimate
+from polefuse.planner.summaries import MAX_SUMMARY_BYTES
 from polefuse.planner.thinning import compute_skip_masks
-from polefuse.planner.token_history import MAX_SUMMARY_BYTES
 from polefuse.planner.value import Records
 from polefuse.wire.plan import Plan, allocate_plan
 from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
@@ -63,7 +65,9 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
         retained_information, min_token_count = rules.full_retained_information, TOKENS_PER_POLE
         upload_fraction, repeat_loss = 1.0, rules.full_repeat_loss
     else:
-        header["ranking"] = RANK_BY_STALENESS
+        header["ranking"] = RANK_BY_VALUE
+        header["novelty_priority"] = encode_priority(UNSENT_STALENESS_FRAMES)
+        header["novelty_range_m"] = min(rules.staleness_range_m + 1, UNLIMITED_RANGE)
         header["min_priority"] = encode_priority(rules.shedding_min_staleness)
         retained_information = rules.shedding_retained_information
         is_minimal = mode == PlanMode.MINIMAL
@@ -107,7 +111,7 @@ def _update_copy_counts(
 
 
 class StandingGrants:
-    """Gives each pole an equal share of wildcards, without predictions.
+    """Gives each pole an equal share of wildcards, without priorities.
 
     PlanMode.NORMAL uses them if the share covers every token, and the other modes to save CPU time.
     A silent pole keeps its grant.
@@ -158,9 +162,7 @@ class StandingGrants:
         plan.hints[poles, :HINT_HEADER_BYTES] = terms.hint
         plan.hint_lengths[poles] = HINT_HEADER_BYTES
         get_hint_headers(plan.hints)["skip_mask"] = self._skip_masks
-        # A typical pole fills about half of its grant, or of its first datagram. Send times
-        # ignore repeats and missing poles, so that one pole's change leaves other rows equal.
-        expected_bytes = np.full(len(rows), min(byte_limit, MAX_DATAGRAM_WIRE_BYTES) // 2)
+        expected_bytes = estimate_window_bytes(byte_limit, len(rows))
         # Half of the intersections get their early upload in even frames, and half in odd ones.
         order = (~self._skip_masks >> rows % 2 & 1).argsort(kind="stable")
         pace_uploads(plan.send_offsets_ns, order, rows, expected_bytes, self._link_bytes, 0)

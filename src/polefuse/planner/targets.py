@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CLASS_COUNT, CYCLIST, FRAME_PERIOD_S, PEDESTRIAN, PLAN_LEAD_FRAMES
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PLAN_LEAD_FRAMES
 from polefuse.fusion.interface import SlotView
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.parameters import LossWeights
@@ -61,7 +61,6 @@ def _weigh_target(
     for index in range(CLASS_COUNT):
         class_weight += weights.class_weights[index] * classes[index]
         class_uncertainty += weights.class_weights[index] * classes[index] * (1 - classes[index])
-    target["small_probability"] = classes[PEDESTRIAN] + classes[CYCLIST]
     existence = slots.existence[slot]
     conflict = weights.forecast_weight * slots.hazard_forecast[slot] ** weights.forecast_exponent
     conflict += (
@@ -117,31 +116,18 @@ def build_targets(
     frame: int,
     lead_frames: int,
     weights: LossWeights,
-) -> tuple[Records, NDArray[np.int64], NDArray[np.float64]]:
-    """Return targets grouped by intersection, the groups' offsets and their object counts."""
-    intersection_count = len(intersection_xy_m)
-    offsets = np.zeros(intersection_count + 2, np.int64)
-    is_planned = np.empty(len(slots.is_active), np.bool_)
-    for slot in range(len(slots.is_active)):
-        is_planned[slot] = slots.is_active[slot] and slots.existence[slot] >= weights.min_existence
-        if is_planned[slot]:
-            offsets[slots.intersection_rows[slot] + 2] += 1
-    for row in range(intersection_count):
-        offsets[row + 2] += offsets[row + 1]
-    targets = np.zeros(offsets[-1], TARGET)
-    object_counts = np.zeros(intersection_count)
+) -> tuple[Records, NDArray[np.float64]]:
+    """Return the targets, and the expected object count of each intersection."""
+    is_planned = slots.is_active & (slots.existence >= weights.min_existence)
+    planned_slots = np.flatnonzero(is_planned)
+    targets = np.zeros(len(planned_slots), TARGET)
+    object_counts = np.zeros(len(intersection_xy_m))
     lead_s = lead_frames * FRAME_PERIOD_S
-    for slot in range(len(slots.is_active)):
-        if not is_planned[slot]:
-            continue
-        row, state = slots.intersection_rows[slot], slots.states[slot]
-        target = targets[offsets[row + 1]]
-        offsets[row + 1] += 1
+    for position, slot in enumerate(planned_slots):
+        target, row, state = targets[position], slots.intersection_rows[slot], slots.states[slot]
         target["slot"], target["object_id"] = slot, slots.object_ids[slot]
-        target["x_m"], target["y_m"] = state[0] + lead_s * state[2], state[1] + lead_s * state[3]
-        target["vx_m_s"], target["vy_m_s"] = state[2], state[3]
-        x_m = target["x_m"] - intersection_xy_m[row, 0]
-        y_m = target["y_m"] - intersection_xy_m[row, 1]
+        x_m = state[0] + lead_s * state[2] - intersection_xy_m[row, 0]
+        y_m = state[1] + lead_s * state[3] - intersection_xy_m[row, 1]
         later_x_m = x_m + _RELEVANCE_HORIZON_S * state[2]
         later_y_m = y_m + _RELEVANCE_HORIZON_S * state[3]
         radius_m = math.sqrt(min(x_m**2 + y_m**2, later_x_m**2 + later_y_m**2))
@@ -149,7 +135,7 @@ def build_targets(
         object_counts[row] += relevance * slots.existence[slot]
         _weigh_target(target, slots, relevance, lead_s, weights)
         _add_pending(target, pending[slot], frame, weights.pending_discount)
-    return targets, offsets[:-1], object_counts
+    return targets, object_counts
 
 
 @kernel

@@ -23,11 +23,6 @@ TARGET: Final = np.dtype(
     [
         ("slot", "i8"),
         ("object_id", "i8"),
-        ("x_m", "f8"),  # sector coordinates
-        ("y_m", "f8"),
-        ("vx_m_s", "f8"),
-        ("vy_m_s", "f8"),
-        ("small_probability", "f8"),  # of being a pedestrian or a cyclist
         ("covariance", "f8", 3),  # P
         ("loss_weight", "f8", 3),  # G
         ("information", "f8", 3),  # expected J of the tokens granted so far
@@ -39,16 +34,14 @@ TARGET: Final = np.dtype(
     align=True,
 )
 
-# One per pole and target in its range: the token that the pole may have for that slot.
+# One per tracked token whose slot is a target.
 CANDIDATE: Final = np.dtype(
     [
         ("target", "i4"),
-        ("column", "i2"),  # of the pole in the sighting table
+        ("token_index", "i2"),
         ("rate_index", "i2"),  # or NOT_GRANTED
-        ("range_m", "f4"),
         ("detection_probability", "f4"),
-        ("camera_probability", "f4"),  # given that the pole detects the slot
-        ("class_gain", "f4"),  # given that the camera does
+        ("has_camera", "?"),
         ("covariance", "f4", 3),  # of the unquantized measurement
         ("independence", "f4"),  # fraction of its information that earlier tokens did not carry
         ("gain", "f4"),  # when it was granted, given that the pole detects the slot
@@ -111,8 +104,7 @@ def evaluate_next_rate(
         miss_probability *= 1 - probability
         fraction = identity_fraction * candidate["independence"]
         identity_gain = target["identity_loss"] * probability * fraction
-        class_gain = target["class_loss"] * probability * fraction * candidate["camera_probability"]
-        candidate["class_gain"] = target["class_loss"] * arrival_probability * fraction
+        class_gain = target["class_loss"] * probability * fraction * candidate["has_camera"]
     else:
         current = _compute_information(candidate, rate_variances_m2[0], probability)
         added = added[0] - current[0], added[1] - current[1], added[2] - current[2]

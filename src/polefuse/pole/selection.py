@@ -1,25 +1,19 @@
 """Chooses which tokens a pole sends under its grant, and summarizes the others."""
 
-import math
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
-from polefuse.codec.decoding import measure_tokens
-from polefuse.codec.measurements import Measurements
-from polefuse.codec.tables import TablesReference
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
     RANK_BY_CONFIDENCE,
-    RANK_BY_PREDICTIONS,
     RANK_BY_SALIENCE,
-    RANK_BY_STALENESS,
-    RANK_NAMED_FIRST,
+    RANK_BY_VALUE,
     SALIENCE_QUANTILE_COUNT,
     UNLIMITED_RANGE,
     decode_priority,
@@ -27,10 +21,9 @@ from polefuse.planner.hints import (
     get_summary_prefix_bytes,
 )
 from polefuse.planner.parameters import RankingWeights, read_parameters
-from polefuse.planner.predictions import PREDICTION_BYTES, decode_predictions
 from polefuse.planner.value import Record, Records
-from polefuse.pole.ranking import compute_staleness_value, compute_token_values
-from polefuse.pole.tracker import TrackedView
+from polefuse.pole.ranking import MAX_AGE_FRAMES, NO_PRIORITY, compute_token_value
+from polefuse.pole.tracker import NO_ROW, TOKEN, TrackedView
 from polefuse.wire.grant import Grant
 from polefuse.wire.sizes import (
     MAX_DATAGRAM_TOKEN_BYTES,
@@ -38,14 +31,14 @@ from polefuse.wire.sizes import (
     compute_upload_wire_bytes,
 )
 
-_MAX_AGE_FRAMES: Final = 30
 _PRECEDENCE_FACTOR: Final = 1e4
 
 _TOKEN_STATE: Final = np.dtype(
     [
         ("sent_frame", "i8"),
         ("seen_frame", "i8"),
-        ("track_id", "i8"),
+        ("current", TOKEN),  # in seen_frame
+        ("sent", TOKEN),  # in sent_frame
         ("sent_count", "i4"),  # of this candidate
         ("is_reported", "?"),  # this candidate has been sent
     ],
@@ -64,60 +57,53 @@ class Selection(NamedTuple):
 
 @kernel
 def _list_candidates(
-    states: Records,
-    track_ids: NDArray[np.int64],
-    salience: NDArray[np.float32],
-    location_xy_m: NDArray[np.float32],
-    max_range_m: int,
-    frame: int,
+    states: Records, tokens: Records, max_range_m: int, frame: int
 ) -> NDArray[np.int64]:
-    """Update states with this frame's tracks, and return the indices in use and in range."""
+    """Update states with this frame's tokens, and return the indices in use and in range."""
     indices, count = np.empty(TOKENS_PER_POLE, np.int64), 0
     for index, state in enumerate(states):
-        if salience[index] > 0:
-            x_m, y_m = location_xy_m[index, 0], location_xy_m[index, 1]
-            state["is_reported"] &= state["track_id"] == track_ids[index]
-            state["seen_frame"], state["track_id"] = frame, track_ids[index]
+        token = tokens[index]
+        if token["source_row"] != NO_ROW:
+            state["is_reported"] &= state["sent"]["track_id"] == token["track_id"]
+            state["seen_frame"], state["current"] = frame, token
             indices[count] = index
-            count += min(x_m**2 + y_m**2, UNLIMITED_RANGE**2) <= max_range_m**2
+            count += min(token["range_m"], UNLIMITED_RANGE) <= max_range_m
     return indices[:count]
 
 
 @internal_kernel
-def _compute_baseline_score(
-    header: Record, state: Record, confidence: float, salience: float, is_named: bool
-) -> float:
-    age = state["seen_frame"] - state["sent_frame"] if state["is_reported"] else _MAX_AGE_FRAMES
-    score = salience if header["ranking"] == RANK_BY_SALIENCE else confidence
-    score *= 1 + min(age, _MAX_AGE_FRAMES) * header["age_bonus_percent"] / 100
-    has_precedence = header["ranking"] == RANK_NAMED_FIRST and is_named
-    return float(score * _PRECEDENCE_FACTOR if has_precedence else score)
+def _compute_baseline_score(header: Record, state: Record, is_named: bool) -> float:
+    age = state["seen_frame"] - state["sent_frame"] if state["is_reported"] else MAX_AGE_FRAMES
+    token = state["current"]
+    score = token["salience"] if header["ranking"] == RANK_BY_SALIENCE else token["confidence"]
+    score *= 1 + min(age, MAX_AGE_FRAMES) * header["age_bonus_percent"] / 100
+    return float(score * _PRECEDENCE_FACTOR if is_named else score)
 
 
 @kernel
-def _compute_local_values(
-    header: Record,
+def _compute_values(
+    hint: NDArray[np.uint8],
     states: Records,
     indices: NDArray[np.int64],
-    measurements: Measurements,
-    salience: NDArray[np.float32],
     token_rates: NDArray[np.uint16],
-    object_log_odds: float,
     weights: Record,
 ) -> NDArray[np.float64]:
-    """Return the value of each of indices under a ranking that has no predictions."""
+    """Return the value of each of indices under hint."""
+    header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
+    priorities, offset = np.full(TOKENS_PER_POLE, NO_PRIORITY), HINT_HEADER_BYTES
+    for index in range(TOKENS_PER_POLE):
+        if header["query_mask"] >> index & 1 and offset < len(hint):
+            priorities[index], offset = hint[offset], offset + 1
     values = np.empty(len(indices))
     for row, index in enumerate(indices):
-        log_odds = object_log_odds + measurements.objectness_log_ratio[row]
-        confidence, state = 1 / (1 + math.exp(-log_odds)), states[index]
-        if 100 * confidence < header["min_confidence_percent"]:
+        state = states[index]
+        if 100 * state["current"]["confidence"] < header["min_confidence_percent"]:
             values[row] = 0.0
-        elif header["ranking"] == RANK_BY_STALENESS:
-            values[row] = compute_staleness_value(measurements, row, confidence, state, weights)
+        elif header["ranking"] == RANK_BY_VALUE:
+            values[row] = compute_token_value(state, priorities[index], header, weights)
         else:
-            values[row] = _compute_baseline_score(
-                header, state, confidence, salience[index], token_rates[index] > 0
-            )
+            is_named = token_rates[index] > 0
+            values[row] = _compute_baseline_score(header, state, is_named)
     return values
 
 
@@ -167,7 +153,7 @@ def _write_summary_prefix(
     unsent_count: int,
     cutoff_value: float,
 ) -> None:
-    summary[0] = encode_priority(cutoff_value) if ranking == RANK_BY_PREDICTIONS else unsent_count
+    summary[0] = encode_priority(cutoff_value) if ranking == RANK_BY_VALUE else unsent_count
     if ranking == RANK_BY_SALIENCE and len(values):
         for quantile in range(SALIENCE_QUANTILE_COUNT):
             rank = quantile * (len(values) - 1) // (SALIENCE_QUANTILE_COUNT - 1)
@@ -204,6 +190,7 @@ def _fill_grant(
         state = states[index]
         state["sent_count"] = state["sent_count"] + 1 if state["is_reported"] else 1
         state["sent_frame"], state["is_reported"] = frame, True
+        state["sent"] = state["current"]
         count, payload_bytes = count + 1, payload_bytes + rate
         wildcard_count -= is_wildcard
         query_mask, bit_count = query_mask & ~(1 << index), bit_count - is_queried
@@ -221,38 +208,15 @@ def _fill_grant(
 def _select_tokens(
     states: Records,
     frame: int,
-    encoded: tuple[NDArray[np.uint16], NDArray[np.float32], NDArray[np.float32]],
-    track_ids: NDArray[np.int64],
+    tokens: Records,
     hint: NDArray[np.uint8],
     token_rates: NDArray[np.uint16],
     limits: tuple[int, int, int, int],
-    tables: TablesReference,
-    object_log_odds: float,
     weights: Records,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
-    token_bits, salience, location_xy_m = encoded
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
-    indices = _list_candidates(
-        states, track_ids, salience, location_xy_m, header["max_range_m"], frame
-    )
-    measurements = measure_tokens(tables, token_bits, indices)
-    if header["ranking"] == RANK_BY_PREDICTIONS:
-        predictions = decode_predictions(hint[HINT_HEADER_BYTES:])
-        is_reported = np.empty(len(indices), np.bool_)
-        for row, index in enumerate(indices):
-            is_reported[row] = states[index]["is_reported"]
-        values = compute_token_values(measurements, is_reported, predictions, header, weights[0])
-    else:
-        values = _compute_local_values(
-            header,
-            states,
-            indices,
-            measurements,
-            salience,
-            token_rates,
-            object_log_odds,
-            weights[0],
-        )
+    indices = _list_candidates(states, tokens, header["max_range_m"], frame)
+    values = _compute_values(hint, states, indices, token_rates, weights[0])
     min_value = decode_priority(header["min_priority"]) if header["min_priority"] else 0.0
     count = _sort_by_value(indices, values, min_value)
     if min_value:
@@ -274,7 +238,6 @@ class TokenSelector:
     """One pole's side of the planner. The hint in each grant says how to rank the tokens."""
 
     def __init__(self, bundle: ModelBundle) -> None:
-        self._bundle = bundle
         weights = read_parameters(RankingWeights, bundle.planner_parameters)
         # Numba finds the type of a record array faster than that of a NamedTuple.
         self._weights = np.array([tuple(weights)], _WEIGHTS)
@@ -283,19 +246,16 @@ class TokenSelector:
 
     def select_tokens(self, frame: int, view: TrackedView, grant: Grant) -> Selection:
         """Return tokens and a summary within grant, as compute_upload_wire_bytes counts them."""
-        bundle, hint, encoded = self._bundle, grant.hint, view.encoded
-        if len(hint) < HINT_HEADER_BYTES or (len(hint) - HINT_HEADER_BYTES) % PREDICTION_BYTES:
+        hint = grant.hint
+        if len(hint) < HINT_HEADER_BYTES:
             hint = self._default_hint
         indices, rates, summary = _select_tokens(
             self._states,
             frame,
-            (bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m),
-            view.track_ids,
+            view.tokens,
             hint,
             grant.token_rates,
             (grant.byte_limit, grant.wildcard_count, grant.wildcard_rate, grant.protection),
-            bundle.reference,
-            bundle.object_log_odds,
             self._weights,
         )
         return Selection(indices, rates, summary.tobytes())

@@ -15,7 +15,7 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.codec.decoding import measure_tokens
 from polefuse.codec.measurements import XX, XY, YY, Measurements
 from polefuse.codec.tables import TablesReference
-from polefuse.constants import CLASS_COUNT, SECOND_NS, TOKENS_PER_POLE
+from polefuse.constants import CAMERA, CLASS_COUNT, RADAR, SECOND_NS, TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
 from polefuse.pole.encoder import EncodedFrame
@@ -33,13 +33,16 @@ _MAX_SPEED_COST: Final = 12.0
 _MISS_COST: Final = 4.0  # of a track that the previous view lacked, since misses come in runs
 _CLASS_CONFUSION: Final = 0.02
 _CLASS_SMOOTHING: Final = 0.4
+_OBJECTNESS_SMOOTHING: Final = 0.1
 _TOLERATED_UNREADABLE_SALIENCE: Final = 1.0
 
 # The covariance of position and speed along one axis.
 _AXIS: Final = np.dtype([("position_m2", "f8"), ("cross_m2_s", "f8"), ("speed_m2_s2", "f8")])
 _TRACK: Final = np.dtype(
     [
-        ("track_id", "i8"),  # counts the tracks that the index has held
+        ("track_id", "i4"),  # counts the tracks that the index has held
+        ("view_count", "f4"),
+        ("objectness_log_ratio", "f8"),  # a moving average
         ("unseen_s", "f8"),
         ("is_missed", "?"),  # in the previous view
         ("has_position", "?"),
@@ -55,6 +58,7 @@ _DETECTION: Final = np.dtype(
     [
         ("has_position", "?"),
         ("position_m", "c16"),
+        ("range_m", "f8"),
         ("direction", "c16"),  # unit vector of the line of sight
         ("radial_m2", "f8"),
         ("tangential_m2", "f8"),
@@ -66,13 +70,31 @@ _DETECTION: Final = np.dtype(
 )
 
 
+# What the ranking needs to know about the token at one index.
+TOKEN: Final = np.dtype(
+    [
+        ("source_row", "i4"),  # in the encoder's output; NO_ROW leaves the other fields at 0
+        ("track_id", "i4"),  # it changes with the index's candidate
+        ("salience", "f4"),
+        ("confidence", "f4"),  # that the candidate is real, from its whole track
+        ("view_count", "f4"),  # of its track
+        ("variance_m2", "f4"),  # summed over both axes; infinite without a position
+        ("range_m", "f4"),
+        ("radial_speed_m_s", "f4"),
+        ("has_camera", "?"),
+        ("has_radar", "?"),
+    ],
+    align=True,
+)
+
+
 class TrackedView(NamedTuple):
     """A view whose rows are token indices."""
 
-    encoded: EncodedFrame
-    track_ids: NDArray[np.int64]  # [TOKENS_PER_POLE]; it changes with the index's candidate
-    source_rows: NDArray[np.int64]  # [TOKENS_PER_POLE], in the encoder's output, or NO_ROW
-    is_readable: bool = True  # the token head recognizes the tokens with most of the salience
+    token_bits: NDArray[np.uint16]  # [TOKENS_PER_POLE, token_width]; undefined in unused rows
+    tokens: Records  # [TOKENS_PER_POLE], TOKEN
+    is_readable: bool  # the token head recognizes the tokens with most of the salience
+    is_truncated: bool
 
 
 @internal_kernel
@@ -90,6 +112,7 @@ def _read_detection(
     detection.has_position = is_finite(covariance[XX] + position_m.real + position_m.imag)
     detection.position_m = position_m if detection.has_position else location_m
     range_m = math.sqrt(detection.position_m.real**2 + detection.position_m.imag**2)
+    detection.range_m = range_m
     detection.direction = detection.position_m / range_m if range_m else 1.0
     radial_m2 = tangential_m2 = (1 + _LOCATION_SIGMA_PER_M * range_m) ** 2
     if detection.has_position:
@@ -183,7 +206,8 @@ def _reset_axis(axis: Record, variance_m2: float) -> None:
 
 @internal_kernel
 def _start_track(track: Record, detection: Record) -> None:
-    track.track_id += 1
+    track.track_id, track.view_count = track.track_id + 1, 0
+    track.objectness_log_ratio = 0.0
     track.unseen_s, track.has_position = 0.0, detection.has_position
     track.position_m, track.velocity_m_s = detection.position_m, 0j
     _reset_axis(track.radial, detection.radial_m2)
@@ -218,13 +242,24 @@ def _match_detections(tracks: Records, detections: Records) -> NDArray[np.int64]
     """Return the index of each detection's track, or NO_ROW."""
     costs = np.empty(len(tracks) * len(detections))
     pairs, pair_count = np.empty((len(costs), 2), np.int8), 0
+    # A circular gate on plain arrays vectorizes, and leaves few pairs to evaluate.
+    circles, is_near = np.empty((3, len(detections))), np.empty(len(detections), np.bool_)
+    for row, detection in enumerate(detections):
+        circles[0, row], circles[1, row] = detection.position_m.real, detection.position_m.imag
+        circles[2, row] = max(detection.radial_m2, detection.tangential_m2)
     for index, track in enumerate(tracks):
-        if track.unseen_s <= _TRACK_TIMEOUT_S:
-            for row, detection in enumerate(detections):
-                cost = _compute_cost(track, detection)
-                if cost < math.inf:
-                    costs[pair_count], pairs[pair_count, 0], pairs[pair_count, 1] = cost, index, row
-                    pair_count += 1
+        if track.unseen_s > _TRACK_TIMEOUT_S:
+            continue
+        x_m, y_m = track.position_m.real, track.position_m.imag
+        variance_m2 = max(track.radial.position_m2, track.tangential.position_m2)
+        for row in range(len(detections)):
+            distance_m2 = (circles[0, row] - x_m) ** 2 + (circles[1, row] - y_m) ** 2
+            is_near[row] = distance_m2 < _MATCH_GATE * (circles[2, row] + variance_m2)
+        for row in range(len(detections)):
+            cost = _compute_cost(track, detections[row]) if is_near[row] else math.inf
+            if cost < math.inf:
+                costs[pair_count], pairs[pair_count, 0], pairs[pair_count, 1] = cost, index, row
+                pair_count += 1
     matches, is_matched = np.full(len(detections), NO_ROW), np.zeros(len(tracks), np.bool_)
     for pair in costs[:pair_count].argsort():
         index, row = pairs[pair, 0], pairs[pair, 1]
@@ -234,62 +269,90 @@ def _match_detections(tracks: Records, detections: Records) -> NDArray[np.int64]
 
 
 @internal_kernel
-def _find_free_index(tracks: Records, source_rows: NDArray[np.int64]) -> int:
+def _find_free_index(tracks: Records, tokens: Records) -> int:
     """Return the index without a token that has had none for the longest time."""
     oldest, oldest_s = NO_ROW, -1.0
     for index, track in enumerate(tracks):
-        if source_rows[index] == NO_ROW and track.unseen_s > oldest_s:
+        if tokens[index].source_row == NO_ROW and track.unseen_s > oldest_s:
             oldest, oldest_s = index, track.unseen_s
     return oldest
 
 
-@kernel
-def hash_tokens(token_bits: NDArray[np.uint16], rows: NDArray[np.int64]) -> NDArray[np.float64]:
-    """Return a hash of each of token_bits[rows]: an integer that a float64 holds exactly."""
-    hashes = np.empty(len(rows))
+@internal_kernel
+def _describe_token(
+    token: Record, track: Record, measurements: Measurements, row: int, object_log_odds: float
+) -> None:
+    track.view_count += 1
+    smoothing = max(1 / track.view_count, _OBJECTNESS_SMOOTHING)
+    track.objectness_log_ratio *= 1 - smoothing
+    track.objectness_log_ratio += smoothing * measurements.objectness_log_ratio[row]
+    token.confidence = 1 / (1 + math.exp(-object_log_odds - track.objectness_log_ratio))
+    token.track_id, token.view_count = track.track_id, track.view_count
+    covariance = measurements.position_covariance_m2[row]
+    token.variance_m2 = covariance[XX] + covariance[YY]
+    token.has_camera = measurements.modalities[row, CAMERA]
+    token.has_radar = measurements.modalities[row, RADAR]
+    token.radial_speed_m_s = measurements.radial_speed_m_s[row] if token.has_radar else 0.0
+
+
+@internal_kernel
+def _is_readable(
+    measurements: Measurements, salience: NDArray[np.float32], rows: NDArray[np.int64]
+) -> bool:
+    margin = _TOLERATED_UNREADABLE_SALIENCE
     for position, row in enumerate(rows):
-        total = np.int64(0)
-        for column in range(token_bits.shape[1]):
-            total += np.int64(token_bits[row, column]) * ((column + 1) * 0x9E3779 & 0xFFFFFF)
-        hashes[position] = total
-    return hashes
+        margin += salience[row] if measurements.modalities[position].any() else -salience[row]
+    return margin >= 0
 
 
 @kernel
-def _assign_indices(
+def _update_tracks(
+    tracks: Records, detections: Records, rows: NDArray[np.int64], tokens: Records
+) -> NDArray[np.int64]:
+    """Return each detection's token index, and store its entry of rows as that token's source."""
+    indices = _match_detections(tracks, detections)
+    for position, index in enumerate(indices):
+        if index != NO_ROW:
+            _update_track(tracks[index], detections[position])
+            tokens[index].source_row = rows[position]
+    for position, row in enumerate(rows):
+        if indices[position] == NO_ROW:
+            indices[position] = index = _find_free_index(tracks, tokens)
+            _start_track(tracks[index], detections[position])
+            tokens[index].source_row = row
+    return indices
+
+
+@kernel
+def _track_tokens(
     tracks: Records,
     tables: TablesReference,
     encoded: tuple[NDArray[np.uint16], NDArray[np.float32], NDArray[np.float32]],
+    rows: NDArray[np.int64],
     elapsed_s: float,
-) -> tuple[NDArray[np.int64], bool]:
-    """Update tracks with a view. Return the encoder's row for each index, and is_readable."""
+    object_log_odds: float,
+) -> tuple[NDArray[np.uint16], Records, bool]:
+    """Update tracks with rows of a view, and return the first fields of its TrackedView."""
     token_bits, salience, location_xy_m = encoded
-    rows = np.flatnonzero(salience > 0)
-    rows = rows[hash_tokens(token_bits, rows).argsort()]  # no result depends on the encoder's order
     measurements = measure_tokens(tables, token_bits, rows)
-    detections = np.empty(len(rows), _DETECTION)
-    readable_margin = _TOLERATED_UNREADABLE_SALIENCE
+    detections, tokens = np.empty(len(rows), _DETECTION), np.zeros(len(tracks), TOKEN)
     for position, row in enumerate(rows):
-        readable_margin += salience[row] * (1 if measurements.modalities[position].any() else -1)
         location_m = complex(location_xy_m[row, 0], location_xy_m[row, 1])
         _read_detection(detections[position], measurements, position, location_m)
-    for track in tracks:
-        track.is_missed = track.unseen_s > 0
+    for index, track in enumerate(tracks):
+        tokens[index].source_row, track.is_missed = NO_ROW, track.unseen_s > 0
         track.unseen_s += elapsed_s
         track.position_m += elapsed_s * track.velocity_m_s
         _predict_axis(track.radial, elapsed_s)
         _predict_axis(track.tangential, elapsed_s)
-    matches, source_rows = _match_detections(tracks, detections), np.full(len(tracks), NO_ROW)
-    for position, index in enumerate(matches):
-        if index != NO_ROW:
-            _update_track(tracks[index], detections[position])
-            source_rows[index] = rows[position]
-    for position, row in enumerate(rows):
-        if matches[position] == NO_ROW:
-            index = _find_free_index(tracks, source_rows)
-            _start_track(tracks[index], detections[position])
-            source_rows[index] = row
-    return source_rows, readable_margin >= 0
+    ordered_bits = np.empty_like(token_bits)
+    for position, index in enumerate(_update_tracks(tracks, detections, rows, tokens)):
+        token, row = tokens[index], rows[position]
+        _describe_token(token, tracks[index], measurements, position, object_log_odds)
+        token.salience, token.range_m = salience[row], detections[position].range_m
+        for column in range(token_bits.shape[1]):
+            ordered_bits[index, column] = token_bits[row, column]
+    return ordered_bits, tokens, _is_readable(measurements, salience, rows)
 
 
 class TokenTracker:
@@ -301,14 +364,14 @@ class TokenTracker:
         self._tracks["unseen_s"] = 2 * _TRACK_TIMEOUT_S
         self._capture_ns = 0
 
-    def track_view(self, capture_ns: int, encoded: EncodedFrame) -> TrackedView:
-        """Return a copy of encoded, which was captured at capture_ns, in the order of indices."""
+    def track_view(
+        self, capture_ns: int, encoded: EncodedFrame, rows: NDArray[np.int64]
+    ) -> TrackedView:
+        """Return the used rows of encoded, captured at capture_ns, under their indices."""
         elapsed_s = min(abs(capture_ns - self._capture_ns) / SECOND_NS, 2 * _TRACK_TIMEOUT_S)
         self._capture_ns, bundle = capture_ns, self._bundle
         arrays = bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m
-        rows, is_readable = _assign_indices(self._tracks, bundle.reference, arrays, elapsed_s)
-        salience = encoded.salience.take(rows)
-        salience[rows == NO_ROW] = 0
-        tokens, location_xy_m = encoded.tokens.take(rows, 0), encoded.location_xy_m.take(rows, 0)
-        ordered = EncodedFrame(tokens, salience, location_xy_m, capture_ns, encoded.is_truncated)
-        return TrackedView(ordered, self._tracks["track_id"].copy(), rows, is_readable)
+        fields = _track_tokens(
+            self._tracks, bundle.reference, arrays, rows, elapsed_s, bundle.object_log_odds
+        )
+        return TrackedView(*fields, encoded.is_truncated)

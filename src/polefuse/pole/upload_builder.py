@@ -14,7 +14,7 @@ from polefuse.planner.hints import skips_frame
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
 from polefuse.pole.tracker import TrackedView
-from polefuse.pole.views import ViewMonitor, take_view
+from polefuse.pole.views import Image, ViewMonitor
 from polefuse.wire.body import EMPTY_BODY, assign_datagrams, write_bodies
 from polefuse.wire.grant import Grant, pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
@@ -57,7 +57,7 @@ class UploadBuilder:
         selection = self._selector.select_tokens(frame, view, grant)
         buffer, offsets = _encode_bodies(
             self._bundle.reference,
-            self._bundle.get_token_bits(view.encoded.tokens),
+            view.token_bits,
             selection.indices,
             np.frombuffer(bytearray(selection.summary), np.uint8),
             grant.token_rates,
@@ -78,5 +78,6 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
     grant, monitor = parse_grant(body), ViewMonitor(bundle)
     skips_frame(grant.hint, 0)
     monitor.add_output(encoded, 0)
-    for view in (take_view(monitor.newest, 0)[1], None):
+    assert isinstance(monitor.newest, Image)
+    for view in (monitor.newest.view, None):
         UploadBuilder(bundle).build_bodies(0, view, grant)

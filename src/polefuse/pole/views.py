@@ -1,6 +1,5 @@
 """Classifies an encoder's output as a new image, a repeat, or a failure to see."""
 
-import math
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
@@ -9,12 +8,14 @@ from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import MILLISECOND_NS
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel, kernel
 from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
-from polefuse.pole.tracker import TokenTracker, TrackedView, hash_tokens, is_finite
+from polefuse.pole.tracker import TokenTracker, TrackedView, is_finite
 from polefuse.wire.view_code import MAX_VIEW_AGE_NS, TRUNCATED_FLAG, ViewState, encode_new_image
 
 _FLOAT16_EXPONENT_MASK: Final = 0x7C00  # all set in infinity and NaN
+_HASH_MULTIPLIER: Final = 0x2C1B3C6D
+_NOT_FINITE: Final = -1
 
 
 class EncoderFailure(NamedTuple):
@@ -29,7 +30,7 @@ class Image:
 
     view: TrackedView
     capture_ns: int  # on the group clock
-    checksum: float  # 0 without a used token
+    checksum: int  # 0 without a used token
     is_repeated: bool = False
     is_sent: bool = False
 
@@ -46,36 +47,52 @@ def take_view(source: Image | ViewState, frame_ns: int) -> tuple[int, TrackedVie
     """Return the view code of an upload for frame_ns, and the view if it has not been sent."""
     if isinstance(source, ViewState):
         return source, None
-    is_truncated = source.view.encoded.is_truncated
+    is_truncated = source.view.is_truncated
     if (state := source.get_state(frame_ns)) != ViewState.NEW_IMAGE:
         return state | is_truncated * TRUNCATED_FLAG, None
     source.is_sent = True
     return encode_new_image(frame_ns - source.capture_ns, is_truncated), source.view
 
 
+@internal_kernel
+def _hash_token(bits: NDArray[np.uint16]) -> tuple[int, bool]:
+    """Return a hash of the float16 values in bits, and whether all of them are finite."""
+    total, exponents = 0, 0
+    for column in range(len(bits)):
+        value = int(np.int64(bits[column]))
+        mixed = (value + (column << 16)) * _HASH_MULTIPLIER & 0xFFFFFFFF
+        total += (mixed ^ mixed >> 15) * _HASH_MULTIPLIER & 0xFFFFFFFF
+        exponents = max(exponents, value & _FLOAT16_EXPONENT_MASK)
+    return total, exponents != _FLOAT16_EXPONENT_MASK
+
+
 @kernel
-def _compute_checksum(
+def _list_used_rows(
     token_bits: NDArray[np.uint16],
     salience: NDArray[np.float32],
     location_xy_m: NDArray[np.float32],
-) -> float:
-    """Return a hash of the set of used tokens, or NaN if the view is not finite.
+) -> tuple[NDArray[np.int64], int]:
+    """Return the used rows and their checksum, which is _NOT_FINITE for an invalid view.
 
+    The rows are sorted by a hash of their content, so that nothing depends on the encoder's order.
     Unused tokens may hold anything, unless no token is finite: a threshold on NaN scores yields
     zero salience, which would look like an empty road.
     """
-    finite_count = 0
+    keys, used_count, finite_count, checksum = np.empty(len(token_bits), np.int64), 0, 0, 0
     for row in range(len(token_bits)):
-        is_valid = is_finite(location_xy_m[row, 0] + location_xy_m[row, 1])
-        for column in range(token_bits.shape[1]):
-            is_valid &= token_bits[row, column] & _FLOAT16_EXPONENT_MASK != _FLOAT16_EXPONENT_MASK
-        if not is_finite(salience[row]) or (salience[row] > 0 and not is_valid):
-            return math.nan
+        if not is_finite(salience[row]):
+            return keys[:0], _NOT_FINITE
+        if salience[row] <= 0 and finite_count:
+            continue
+        token_hash, is_valid = _hash_token(token_bits[row])
+        is_valid &= is_finite(location_xy_m[row, 0] + location_xy_m[row, 1])
         finite_count += is_valid
-    checksum = 0
-    for token_hash in hash_tokens(token_bits, np.flatnonzero(salience > 0)):
-        checksum += 1 + int(token_hash)
-    return float(checksum) if finite_count else math.nan
+        if salience[row] > 0:
+            if not is_valid:
+                return keys[:0], _NOT_FINITE
+            keys[used_count] = token_hash * len(token_bits) + row
+            used_count, checksum = used_count + 1, checksum + 1 + token_hash
+    return np.sort(keys[:used_count]) % len(token_bits), checksum if finite_count else _NOT_FINITE
 
 
 class ViewMonitor:
@@ -129,10 +146,10 @@ class ViewMonitor:
 
     def _add_view(self, encoded: EncodedFrame, frame_ns: int, wall_error_ns: int) -> None:
         token_bits, reported_ns = self._bundle.get_token_bits(encoded.tokens), encoded.capture_ns
-        checksum = _compute_checksum(token_bits, encoded.salience, encoded.location_xy_m)
+        rows, checksum = _list_used_rows(token_bits, encoded.salience, encoded.location_xy_m)
         capture_ns = frame_ns if reported_ns is None else reported_ns - wall_error_ns
         has_same_time = reported_ns is not None and reported_ns == self._reported_capture_ns
-        if math.isnan(checksum):
+        if checksum == _NOT_FINITE:
             self._record_failure("encode_frame returns NaN, infinity or a value beyond float16")
         elif capture_ns > frame_ns + MAX_VIEW_AGE_NS:
             self._record_failure("encode_frame returns a capture_ns in the future")
@@ -140,6 +157,6 @@ class ViewMonitor:
         elif self._image and (has_same_time or 0 < checksum == self._image.checksum):
             self._image.is_repeated, self.newest = True, self._image
         else:
-            view = self._tracker.track_view(capture_ns, encoded)
+            view = self._tracker.track_view(capture_ns, encoded, rows)
             self.newest = self._image = Image(view, capture_ns, checksum)
             self._reported_capture_ns = reported_ns

@@ -1,4 +1,4 @@
-"""What the server knows about each token index of each pole, from uploads and summaries."""
+"""Decodes what uploads say about the tokens that they do not contain."""
 
 from typing import Final, NamedTuple
 
@@ -6,25 +6,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.interface import NO_SLOT, Coverage
+from polefuse.fusion.interface import Coverage
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
-    RANK_BY_PREDICTIONS,
+    RANK_BY_VALUE,
     SALIENCE_QUANTILE_COUNT,
     decode_priority,
     get_summary_prefix_bytes,
 )
 from polefuse.planner.observations import FrameBatch
-from polefuse.planner.value import Record, Records
+from polefuse.planner.value import Record
 
 MAX_SUMMARY_BYTES: Final = 1 + SALIENCE_QUANTILE_COUNT + TOKENS_PER_POLE // 8
 # The value of a typical new candidate, relative to that of a certainly real one.
 _TYPICAL_NOVELTY: Final = 0.2
-
-# [pole, TOKENS_PER_POLE]: the newest fused token of that index.
-TRACKED_TOKEN: Final = np.dtype([("slot", "i4"), ("object_id", "u4")])
 
 
 class Summaries(NamedTuple):
@@ -33,13 +30,6 @@ class Summaries(NamedTuple):
     is_valid: NDArray[np.bool_]  # [pole], a well-formed summary arrived with a complete upload
     is_sent: NDArray[np.bool_]  # [pole, TOKENS_PER_POLE], the token is in the batch
     coverage: Coverage
-
-
-def create_tracked_tokens(pole_count: int) -> Records:
-    """Return the TRACKED_TOKEN table of poles that have sent nothing."""
-    tracked = np.zeros((pole_count, TOKENS_PER_POLE), TRACKED_TOKEN)
-    tracked["slot"] = NO_SLOT
-    return tracked
 
 
 @internal_kernel
@@ -60,7 +50,7 @@ def _decode_summary(
         coverage.is_token_alive[pole, index] = is_alive
         coverage.absent_tokens[pole, index] = is_reported - is_alive
         bit += is_reported
-    if header["ranking"] == RANK_BY_PREDICTIONS:
+    if header["ranking"] == RANK_BY_VALUE:
         novelty = _TYPICAL_NOVELTY * decode_priority(header["novelty_priority"])
         coverage.new_candidates[pole] = novelty / (novelty + decode_priority(content[0]))
     else:
@@ -105,40 +95,3 @@ def decode_summaries(hints: NDArray[np.uint8], batch: FrameBatch) -> Summaries:
         batch.is_complete,
     )
     return summaries
-
-
-@kernel
-def update_tracked_tokens(
-    previous: Records,
-    pole_rows: NDArray[np.int64],
-    token_indices: NDArray[np.int64],
-    token_slots: NDArray[np.int64],
-    absent_tokens: NDArray[np.float32],
-    is_slot_active: NDArray[np.bool_],
-    object_ids: NDArray[np.uint32],
-) -> Records:
-    """Return previous with a frame's fused tokens, without those whose candidate or slot ended."""
-    tracked = previous.copy()
-    for row, slot in enumerate(token_slots):
-        token = tracked[pole_rows[row], token_indices[row]]
-        token["slot"], token["object_id"] = slot, object_ids[slot]
-    for pole in range(len(tracked)):
-        for index, token in enumerate(tracked[pole]):
-            slot = token["slot"]
-            is_current = is_slot_active[slot] and object_ids[slot] == token["object_id"]
-            if absent_tokens[pole, index] or not is_current:
-                token["slot"] = NO_SLOT
-    return tracked
-
-
-@kernel
-def compute_query_masks(
-    tracked: Records, existence: NDArray[np.float32], max_existence: float
-) -> NDArray[np.int64]:
-    """Return [pole]: one bit per token index that feeds a slot of at most max_existence."""
-    masks = np.zeros(len(tracked), np.int64)
-    for pole in range(len(tracked)):
-        for index, token in enumerate(tracked[pole]):
-            if token["slot"] != NO_SLOT and existence[token["slot"]] <= max_existence:
-                masks[pole] |= 1 << index
-    return masks
