@@ -5,14 +5,11 @@ import dataclasses
 import numpy as np
 import pytest
 
-from polefuse.codec.bundle import load_bundle
-from polefuse.constants import CAMERA
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario_file import parse_scenario
-from polefuse.training.quality import transcode_tokens
 from tests.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
 
 SETTINGS = {"seed": 11, "site": {"intersections": 9}, "traffic": {"hazards_per_minute": 8}}
@@ -104,19 +101,17 @@ def test_seeding_from_an_abstain_keeps_the_slots(sector):
     assert np.isin(before.object_ids[before.scores > 0.9], after.object_ids).mean() > 0.9
 
 
-@pytest.mark.parametrize("mode", ["frozen", "misaligned"])
-def test_degraded_poles_are_reported_and_cost_no_more_than_cut_poles(mode):
-    event = {"kind": "degrade_poles", "mode": mode, "at_s": 1, "duration_s": 8}
+def test_misaligned_poles_are_reported_and_cost_no_more_than_cut_poles():
+    event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 1, "duration_s": 8}
     scenario = parse_scenario(SETTINGS | {"events": [event]})
     is_degraded = select_poles(scenario, scenario.events[0])
     layout, batches, frames = simulate_sector(scenario, 190)
     fusion, cut_fusion = SectorFusion(layout, BUNDLE), SectorFusion(layout, BUNDLE)
 
     results = fuse_batches(fusion, batches[:120])[40:]
-    np.testing.assert_equal(getattr(fusion.pole_health, f"is_{mode}"), is_degraded)
-    if mode == "misaligned":
-        errors_deg = np.degrees(abs(fusion.pole_health.heading_error_rad[is_degraded]))
-        np.testing.assert_allclose(errors_deg, 5, atol=1)
+    np.testing.assert_equal(fusion.pole_health.is_misaligned, is_degraded)
+    errors_deg = np.degrees(abs(fusion.pole_health.heading_error_rad[is_degraded]))
+    np.testing.assert_allclose(errors_deg, 5, atol=1)
     cut_batches = [select_rows(batch, ~is_degraded[batch[1]]) for batch in batches[40:120]]
     cut_results = fuse_batches(cut_fusion, batches[:40] + cut_batches)[40:]
     cut_ap = score_frames(cut_results, frames[40:120]).mean_ap
@@ -137,19 +132,6 @@ def test_frozen_view_with_fresh_noise_is_detected(sector):
         noisy_view = view._replace(position_xy_m=view.position_xy_m + noise_m)
         fusion.fuse_frame(frame + step, pole_rows, indices, noisy_view)
     assert np.flatnonzero(fusion.pole_health.weights == 0).tolist() == [pole_row]
-
-
-def test_frozen_pole_with_few_coarse_dense_tokens_is_detected_within_three_frames(sector):
-    layout, batches, frames = sector
-    bundle = load_bundle("dense")
-    fusion = SectorFusion(layout, bundle)
-    frame, pole_rows, indices, measurements = batches[0]
-    rows = np.flatnonzero((pole_rows == 0) & measurements.modalities[:, CAMERA])[:4]
-    tokens = frames[0].tokens[0, indices[rows]]
-    view = transcode_tokens(bundle.tables, tokens, bundle.rates[0])
-    for step in range(3):
-        fusion.fuse_frame(frame + step, pole_rows[rows], indices[rows], view)
-    assert np.flatnonzero(fusion.pole_health.is_frozen).tolist() == [0]
 
 
 def test_seeding_from_before_the_newest_frame_is_refused(sector):

@@ -11,9 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
-from polefuse.fusion.alignment import weigh_pole
 from polefuse.fusion.assignment import MIN_PAIR_ODDS, assign_tokens
-from polefuse.fusion.frozen_poles import detect_frozen_pole
 from polefuse.fusion.grid import SlotGrid, find_neighbours, insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot, start_frame
@@ -215,23 +213,18 @@ def fuse_tokens(
     grid: SlotGrid,
     poles: RecordArray,
     tokens: RecordArray,
-    history: RecordArray,
-    frame: int,
     weights: NDArray[np.float32],
     pairs: RecordArray,
     scratch: NDArray[np.float64],
 ) -> None:
-    """Check each pole, write its weight to weights, and fuse its tokens unless that is 0.
+    """Write each pole's weight to weights, and fuse its tokens unless that is 0.
 
     One pass does all of this, so that each token and slot is fetched from memory once. pairs and
     scratch are scratch space.
     """
     for pole_row, pole in enumerate(poles):
         _prefetch_previous_slots(table, pole, tokens)
-        prefetch_rows(history, pole_row + 1, 1)
         own_tokens = tokens[pole.token_start : pole.token_end]
-        detect_frozen_pole(pole, own_tokens, history, frame)
-        weigh_pole(table, grid, pole, own_tokens)
         weights[pole_row] = pole.weight
         if pole.weight > 0:
             _fuse_pole(table, grid, pole, tokens, pairs, scratch)

@@ -5,7 +5,9 @@ from typing import Final
 
 import numpy as np
 
+from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel
+from polefuse.simd.blocks import Block
 from polefuse.simd.functions import compute_exp, compute_log
 from polefuse.simd.vectors import Value, Vector
 
@@ -18,6 +20,15 @@ CLASS_WIDTHS_M: Final = np.array([1.8, 2.5, 2.55, 0.6, 0.6])
 def wrap_angle(angle_rad: Value) -> Value:
     """Return the equivalent angle in [-pi, pi)."""
     return angle_rad - 2 * math.pi * math.floor(angle_rad / (2 * math.pi) + 0.5)
+
+
+@internal_kernel
+def measure_surface_distance(box: Record | Block, unit_x: Value, unit_y: Value) -> Value:
+    """Return the distance from the centre of box to its edge along a unit vector."""
+    along, across = rotate_vector(unit_x, unit_y, box.cosine, -box.sine)
+    length_m, width_m = box.length_m, box.width_m
+    limit = max(max(abs(along) * width_m, abs(across) * length_m), width_m / 2 + 1e-6)
+    return length_m * width_m / (2 * limit)
 
 
 @internal_kernel

@@ -52,8 +52,13 @@ class PoleHealth(NamedTuple):
 
     weights: NDArray[np.float32]  # [pole] in [0, 1]; at 0 its tokens are checked but not fused
     is_frozen: NDArray[np.bool_]  # [pole]
+    is_inconsistent: NDArray[np.bool_]  # [pole], no correction makes it agree with the others
     is_misaligned: NDArray[np.bool_]  # [pole]
-    heading_error_rad: NDArray[np.float32]  # [pole], estimated minus configured heading
+    is_stale: NDArray[np.bool_]  # [pole]
+    # Estimated minus configured values, which include the priors of the bundle.
+    offset_xy_m: NDArray[np.float64]  # [pole, 2]
+    heading_error_rad: NDArray[np.float64]  # [pole]
+    latency_s: NDArray[np.float64]  # [pole]
 
 
 class FusedFrame(NamedTuple):

@@ -1,23 +1,16 @@
 """What fusion knows about each pole: its pose, calibration and health."""
 
-import math
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT, Coverage
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel
-from polefuse.simd.vectors import LANE_COUNT
 
 BEARING_BIN_COUNT: Final = 32
-ROTATION_BIN_COUNT: Final = 25
-
-# The votes are padded to whole vectors with bins that stay 0.
-PADDED_BIN_COUNT: Final = 2 * LANE_COUNT
 
 POLE_DTYPE: Final = np.dtype(
     [
@@ -33,17 +26,7 @@ POLE_DTYPE: Final = np.dtype(
         ("surface_share", np.float32),
         ("view_age_s", np.float32),  # the reported age of this frame's view, plus latency_s
         ("latency_s", np.float32),  # that the pole does not report
-        *((f"configured_{name}", np.float32) for name in ("x_m", "y_m", "heading_rad")),
-        # Estimated minus configured pose.
-        *((name, np.float32) for name in ("offset_x_m", "offset_y_m", "heading_error_rad")),
-        *((name, np.float32) for name in ("offset_information", "rotation_information")),
-        # The rotation with the most votes, and its lead, which is 0 for a small rotation.
-        *((name, np.float32) for name in ("best_rotation_rad", "rotation_lead")),
-        *((name, np.float32) for name in ("repetition_evidence", "standstill_evidence")),
-        ("live_frame", np.int64),  # the newest frame that began with is_frozen false
-        ("is_frozen", np.bool_),
-        ("has_dense_codes", np.bool_),
-        ("rotation_votes", np.float32, PADDED_BIN_COUNT),
+        ("configured_heading_rad", np.float32),
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # see get_visibility
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.
@@ -53,14 +36,12 @@ POLE_DTYPE: Final = np.dtype(
 )
 
 
-def create_poles(layout: SectorLayout, origin_xy_m: NDArray[np.float64]) -> RecordArray:
-    """Return healthy poles at their configured poses."""
+def create_poles(layout: SectorLayout) -> RecordArray:
+    """Return the pole records, in which SectorCalibration sets the estimates."""
     poles = np.zeros(layout.pole_count, POLE_DTYPE)
     poles["intersection_row"] = layout.pole_intersection_rows
-    poles["configured_x_m"], poles["configured_y_m"] = (layout.pole_xy_m - origin_xy_m).T
     poles["configured_heading_rad"] = layout.pole_heading_rad
     poles["weight"], poles["slot_indices"] = 1, NO_SLOT
-    poles["range_scale"] = poles["variance_scale"] = poles["visibilities"] = 1
     return poles
 
 
@@ -76,15 +57,6 @@ def find_bearing_bin(offset_x_m: float, offset_y_m: float) -> int:
 def get_visibility(pole: Record, offset_x_m: float, offset_y_m: float) -> float:
     """Return the probability that the point at this offset from pole is in its camera's field."""
     return float(pole.visibilities[find_bearing_bin(offset_x_m, offset_y_m)])
-
-
-@internal_kernel
-def update_pose(pole: Record) -> None:
-    """Add the estimated errors to the configured pose."""
-    pole.x_m = pole.configured_x_m + pole.offset_x_m
-    pole.y_m = pole.configured_y_m + pole.offset_y_m
-    pole.heading_rad = pole.configured_heading_rad + pole.heading_error_rad
-    pole.cosine, pole.sine = math.cos(pole.heading_rad), math.sin(pole.heading_rad)
 
 
 @internal_kernel

@@ -10,11 +10,11 @@ from polefuse.codec.decoding import require_array
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.alignment import MISALIGNED_RAD, align_poles
 from polefuse.fusion.assignment import CANDIDATE_DTYPE
 from polefuse.fusion.association import fuse_tokens
+from polefuse.fusion.calibration.sector_calibration import SectorCalibration
 from polefuse.fusion.estimates import SlotRecording, estimate_slots
-from polefuse.fusion.frozen_poles import TOKEN_HISTORY_DTYPE
+from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.grid import MAX_NEIGHBOURS, allocate_grid
 from polefuse.fusion.hazards import PAIR_DTYPE, list_pairs, score_pairs
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
@@ -97,11 +97,11 @@ class SectorFusion:
         self.origin_xy_m = np.asarray(layout.intersection_xy_m.mean(axis=0), np.float64)
         centres_xy_m = layout.intersection_xy_m - self.origin_xy_m
         self._centres_xy_m = np.ascontiguousarray(centres_xy_m, np.float32)
-        self._poles = create_poles(layout, self.origin_xy_m)
-        self._poles["has_dense_codes"] = bundle.objective == "dense"
+        self._poles = create_poles(layout)
+        priors = bundle.fusion_parameters.get("calibration", {})
+        self.calibration = SectorCalibration(layout, priors, self._poles, self.origin_xy_m)
         self._pole_order = np.argsort(layout.pole_ids)
         self._own_pole_rows = _tabulate_own_poles(layout)
-        self._token_history = np.zeros((layout.pole_count, TOKENS_PER_POLE), TOKEN_HISTORY_DTYPE)
 
         # Scratch space, which each frame overwrites.
         self._grid = allocate_grid(self._centres_xy_m, self.slot_count)
@@ -127,13 +127,7 @@ class SectorFusion:
 
     @property
     def pole_health(self) -> PoleHealth:
-        poles = self._poles
-        return PoleHealth(
-            weights=self.pole_weights.copy(),
-            is_frozen=poles["is_frozen"].copy(),
-            is_misaligned=abs(poles["heading_error_rad"]) > MISALIGNED_RAD,
-            heading_error_rad=poles["heading_error_rad"].copy(),
-        )
+        return self.calibration.get_health()
 
     @property
     def refused_birth_count(self) -> int:
@@ -157,6 +151,9 @@ class SectorFusion:
         token_indices = require_array(token_indices, np.int64)
         self._validate_batch(frame, len(pole_rows), len(token_indices), measurements, coverage)
         slots, poles = self.table.slots, self._poles
+        for pole_row in self.calibration.take_jumped_rows():
+            forget_pole(self.table, pole_row)
+        poles["view_age_s"] = poles["latency_s"]
         convert_tokens(poles, pole_rows, token_indices, measurements, self._indices, self._tokens)
         self._advance_slots(frame)
         awake_indices = self._update_slots(
@@ -228,13 +225,12 @@ class SectorFusion:
         """Fuse the converted tokens. Return the slots that have a new estimate."""
         table, grid, contexts = self.table, self._grid, self._contexts
         poles, tokens, indices = self._poles, self._tokens, self._indices
-        history, scratch = self._token_history, (self._candidates, self._values)
-        fuse_tokens(table, grid, poles, tokens, history, frame, self.pole_weights, *scratch)
+        fuse_tokens(table, grid, poles, tokens, self.pole_weights, self._candidates, self._values)
         count = describe_misses(table, contexts, poles, self._own_pole_rows, coverage, indices)
         indices = indices[:count]
         relate_slots(table, contexts, grid, indices)
         estimate_slots(table, contexts, indices, self._networks, self._memories, self.recording)
-        align_poles(table, contexts, poles, tokens)
+        self.calibration.observe_frame(frame, table.slots, tokens, coverage)
         return indices
 
     def _allocate_pairs(self, count: int) -> None:

@@ -18,7 +18,6 @@ from polefuse.codec.measurements import (
 from polefuse.constants import CAMERA, CLASS_COUNT, RADAR, TOKENS_PER_POLE
 from polefuse.fusion.geometry import clip_magnitude, rotate_covariance, rotate_vector
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.poles import update_pose
 from polefuse.fusion.slots import CLASS_PRIOR, RecordArray
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
@@ -28,7 +27,6 @@ from polefuse.simd.vectors import (
     LANE_COUNT,
     Vector,
     find_lowest_bit,
-    reinterpret_bits,
     select_lanes,
 )
 
@@ -42,15 +40,12 @@ MAX_VARIANCE: Final = 400.0
 _MIN_VARIANCE: Final = 1e-3
 _MAX_CORRELATION: Final = 0.99
 
-_SIGNATURE_MULTIPLIER: Final = 1_000_003
-
 TOKEN_DTYPE: Final = np.dtype(
     [
         *((name, np.int32) for name in ("pole_row", "index", "slot_index")),
         ("is_repeat", np.int32),  # a further view of a long vehicle from the same pole
         ("probability", np.float32),  # that the token belongs to slot_index
         ("shortcut_odds", np.float32),  # of the slot that last fused this index, or 0
-        ("signature", np.int32),  # equal for equal measurements, whatever the estimated pose
         *((name, np.float32) for name in ("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2")),
         *((name, np.float32) for name in ("range_m", "unit_x", "unit_y")),  # from the pole
         # A heading or a speed that is not measured is 0, with MAX_VARIANCE.
@@ -105,7 +100,6 @@ def _sort_batch(poles: RecordArray, measurements: Measurements, rows: NDArray[np
     position, covariance = measurements.position_xy_m, measurements.position_covariance_m2
     count = 0
     for pole in poles:
-        update_pose(pole)
         pole.token_start, remaining_mask = count, pole.sent_mask
         while remaining_mask:
             index = find_lowest_bit(remaining_mask)
@@ -117,11 +111,6 @@ def _sort_batch(poles: RecordArray, measurements: Measurements, rows: NDArray[np
             count += is_usable
         pole.token_end = count
     return count
-
-
-@internal_kernel
-def _extend_signature(token: Block, value: Vector) -> None:
-    token.signature = token.signature * _SIGNATURE_MULTIPLIER + reinterpret_bits(value)
 
 
 @internal_kernel
@@ -140,21 +129,26 @@ def _convert_evidence(token: Block, measurements: Measurements, rows: Vector) ->
     for index in range(CLASS_COUNT):
         token.class_ratios[index] /= mean_likelihood
         token.class_evidence[index] = log_likelihoods[index] - mean_log_likelihood
-    _extend_signature(token, token.objectness + mean_log_likelihood)
 
 
 @internal_kernel
 def _convert_position(token: Block, pole: Block, measurements: Measurements, rows: Vector) -> None:
     position = load_rows(measurements.position_xy_m, rows, 2)
-    token.range_m = math.sqrt(position[0] ** 2 + position[1] ** 2 + _MIN_VARIANCE)
-    x_m, y_m = rotate_vector(position[0], position[1], pole.cosine, pole.sine)
+    range_m = math.sqrt(position[0] ** 2 + position[1] ** 2 + _MIN_VARIANCE)
+    token.range_m = max(pole.range_scale * range_m + pole.range_offset_m, range_m / 2)
+    scale = token.range_m / range_m
+    x_m, y_m = rotate_vector(scale * position[0], scale * position[1], pole.cosine, pole.sine)
     token.x_m, token.y_m = pole.x_m + x_m, pole.y_m + y_m
     token.unit_x, token.unit_y = x_m / token.range_m, y_m / token.range_m
     covariance = load_rows(measurements.position_covariance_m2, rows, 3)
     xx, yy = max(covariance[XX], _MIN_VARIANCE), max(covariance[YY], _MIN_VARIANCE)
     xy = clip_magnitude(covariance[XY], _MAX_CORRELATION * math.sqrt(xx * yy))
-    token.xx_m2, token.xy_m2, token.yy_m2 = rotate_covariance(xx, xy, yy, pole.cosine, pole.sine)
-    _extend_signature(token, position[0] + 3 * position[1])
+    quantization_m2 = gather_vector(measurements.quantization_variances, 3 * rows + POSITION_COLUMN)
+    sensor_share = max(0.0, 1 - 2 * quantization_m2 / (xx + yy))
+    scale = 1 + sensor_share * (pole.variance_scale - 1)
+    token.position_share = sensor_share * pole.variance_scale / scale
+    xx, xy, yy = rotate_covariance(xx, xy, yy, pole.cosine, pole.sine)
+    token.xx_m2, token.xy_m2, token.yy_m2 = scale * xx, scale * xy, scale * yy
 
 
 @internal_kernel
@@ -168,7 +162,6 @@ def _convert_motion(token: Block, pole: Block, measurements: Measurements, rows:
     has_speed = (abs(speed_m_s) < _MAX_SPEED_M_S) & (variance < MAX_VARIANCE)
     token.radial_speed_m_s = select_lanes(has_speed, speed_m_s, 0.0)
     token.speed_variance = select_lanes(has_speed, variance, MAX_VARIANCE)
-    _extend_signature(token, heading_rad + speed_m_s)
 
 
 @kernel
@@ -193,14 +186,11 @@ def convert_tokens(
         rows = gather_vector(sorted_rows, token_rows)
         token.pole_row = gather_vector(pole_rows, rows)
         token.index, token.slot_index = gather_vector(token_indices, rows), NO_SLOT
-        pole = load_fields(poles, token.pole_row, "x_m", "sine")
+        pole = load_fields(poles, token.pole_row, "x_m", "view_age_s")
         _convert_evidence(token, measurements, rows)
         _convert_position(token, pole, measurements, rows)
         _convert_motion(token, pole, measurements, rows)
         quantization = load_rows(measurements.quantization_variances, rows, 3)
-        token.position_share = max(
-            0.0, 1 - 2 * quantization[POSITION_COLUMN] / (token.xx_m2 + token.yy_m2)
-        )
         token.heading_share = max(0.0, 1 - quantization[HEADING_COLUMN] / token.heading_variance)
         token.speed_share = max(0.0, 1 - quantization[SPEED_COLUMN] / token.speed_variance)
         store_block(out, token_rows, token)

@@ -1,0 +1,141 @@
+"""Tests a search's best hypothesis on later tokens, and adopts it if it keeps its lead.
+
+A search always finds a few coincidences, so only objects that have moved add further evidence.
+"""
+
+import cmath
+from typing import Final
+
+from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
+from polefuse.fusion.calibration.matching import (
+    get_origin,
+    match_sightings,
+    measure_novelty,
+    measure_speed,
+    project_sightings,
+)
+from polefuse.fusion.calibration.priors import Errors, compute_prior_cost
+from polefuse.fusion.calibration.search import copy_errors, measure_row_gain, move_pole
+from polefuse.fusion.calibration.state import COMMON, HEADING, LATENCY
+from polefuse.fusion.geometry import wrap_angle
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.jit import internal_kernel, kernel
+
+# Log-odds against the current errors.
+ADOPTION_LEAD: Final = 14.0
+_MIN_GAIN: Final = 5.0
+_REJECTION_LEAD: Final = -12.0
+_COST_WEIGHT: Final = 0.5
+_MAX_AGE_FRAMES: Final = 150
+# The objects in view count once in total: partly in the search, and the rest in the next updates.
+_SEARCH_WEIGHT: Final = 0.3
+_INITIAL_WEIGHT: Final = 0.35
+_INITIAL_DECAY: Final = 0.6
+# A motion of the whole group is adopted if it raises the log-prior by this much.
+_ANCHOR_GAIN: Final = 3.0
+_MIN_LATENCY_DEVIATION_S: Final = -0.08
+
+
+@internal_kernel
+def propose_candidate(search: Record, group: Record, frame: int) -> None:
+    """Make the best hypothesis of search the group's candidate, unless that has a larger lead."""
+    lead = _SEARCH_WEIGHT * search.best_gain - _COST_WEIGHT * search.best_cost
+    if search.best_gain > _MIN_GAIN and (not group.candidate_mask or lead > group.candidate_lead):
+        group.candidate_mask, group.candidate_frame = search.best_mask, frame
+        group.candidate_lead = lead
+        copy_errors(group.candidate.errors, search.best_errors, -1)
+        reset_estimate(group.candidate, group)
+
+
+@kernel
+def evaluate_candidate(
+    scene: Record, group: Record, sightings: RecordArray, trusted_mask: int, elapsed_s: float
+) -> None:
+    """Add the scene's evidence to the candidate's lead, and refine or reject the candidate.
+
+    The scene must hold the rows and current_scores of group.current, and is overwritten.
+    """
+    candidate, mask = group.candidate, group.candidate_mask
+    all_mask = (1 << group.member_count) - 1
+    copy_errors(candidate.errors, group.current.errors, all_mask & ~mask)
+    project_sightings(scene, group, sightings, candidate.errors, mask)
+    match_sightings(scene, group, all_mask)
+    for row in range(scene.starts[group.member_count]):
+        scene.speeds_m_s[row] = measure_speed(scene, row)
+    # The tokens of an excluded pole have no slot, and so no velocity of their own.
+    for pair in range(scene.pair_count):
+        for side in range(2 * (scene.pair_ratios[pair] > 1)):
+            row, other = scene.pair_rows[pair, side], scene.pair_rows[pair, 1 - side]
+            scene.speeds_m_s[row] = max(scene.speeds_m_s[row], measure_speed(scene, other))
+    initial_weight = _INITIAL_WEIGHT * _INITIAL_DECAY ** min(candidate.update_count, 100)
+    total_gain = 0.0
+    for row in range(scene.starts[group.member_count]):
+        if mask >> scene.members[row] & 1:
+            gain = measure_row_gain(scene, group, row, mask)
+            novelty = measure_novelty(scene.speeds_m_s[row], elapsed_s)
+            group.candidate_lead += gain * (novelty + initial_weight)
+            total_gain += gain
+    refine_estimate(scene, group, sightings, candidate, trusted_mask | mask, mask, elapsed_s)
+    is_expired = scene.frame - group.candidate_frame > _MAX_AGE_FRAMES
+    is_losing = group.candidate_lead < (0.0 if total_gain <= 0 else _REJECTION_LEAD)
+    if is_expired or is_losing:
+        group.candidate_mask = 0
+
+
+@internal_kernel
+def _fit_group_to_anchor(group: Record, errors: Errors, anchor: int) -> None:
+    """Move all members rigidly until anchor is at its prior pose.
+
+    An anchor of member_count instead fits all positions, and leaves a common heading error.
+    """
+    count = group.member_count
+    source_m = target_m = moment = heading_sum = 0j
+    for member in range(count):
+        weight = 1 / count if anchor == count else 1.0 * (member == anchor)
+        source_m += weight * get_origin(group, errors, member)
+        target_m += weight * get_origin(group, group.priors, member)
+        heading_sum += cmath.rect(weight, errors[member, HEADING] - group.priors[member, HEADING])
+    for member in range(count):
+        lever_m = get_origin(group, errors, member) - source_m
+        moment += (get_origin(group, group.priors, member) - target_m) * lever_m.conjugate()
+    turn = cmath.phase(moment) if anchor == count else -cmath.phase(heading_sum)
+    errors[COMMON, HEADING] = wrap_angle(cmath.phase(heading_sum) + turn)
+    for member in range(count):
+        lever_m = get_origin(group, errors, member) - source_m
+        move_pole(group, errors, member, target_m + lever_m * cmath.rect(1.0, turn), turn)
+
+
+@kernel
+def anchor_group(search: Record, group: Record) -> bool:
+    """Move all members together if that makes their errors more probable. Return whether it does.
+
+    Such a motion changes no pair. It matters when a pole was moved to agree with faulty ones.
+    """
+    errors, all_mask = group.current.errors, (1 << group.member_count) - 1
+    least_s = 0.0
+    for member in range(group.member_count):
+        least_s = min(least_s, errors[member, LATENCY] - group.priors[member, LATENCY])
+    # No pole sees the future, so it is the other poles that lag.
+    for member in range(group.member_count * (least_s < _MIN_LATENCY_DEVIATION_S)):
+        errors[member, LATENCY] -= least_s
+    best_cost, is_moved = compute_prior_cost(group, errors, all_mask) - _ANCHOR_GAIN, False
+    for anchor in range(group.member_count + 1 if best_cost > _ANCHOR_GAIN else 0):
+        copy_errors(search.errors, errors, -1)
+        _fit_group_to_anchor(group, search.errors, anchor)
+        cost = compute_prior_cost(group, search.errors, all_mask)
+        if cost < best_cost:
+            best_cost, is_moved = cost, True
+            copy_errors(search.best_errors, search.errors, -1)
+    if is_moved:
+        copy_errors(errors, search.best_errors, -1)
+        reset_estimate(group.current, group)
+    return is_moved
+
+
+@internal_kernel
+def adopt_candidate(search: Record, group: Record) -> None:
+    """Replace the current errors by the candidate's."""
+    copy_errors(group.current.errors, group.candidate.errors, group.candidate_mask | 1 << COMMON)
+    reset_estimate(group.current, group)
+    group.candidate_mask = 0
+    anchor_group(search, group)

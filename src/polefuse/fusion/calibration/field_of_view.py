@@ -1,0 +1,62 @@
+"""Learns the bearings in which each pole's camera detects objects.
+
+A bin's visibility is (seen + c / 2) / (seen + missed + c). `seen` counts the pole's own camera
+tokens, and `missed` counts, with less weight, objects that two other poles agreed on and it lacked.
+"""
+
+import cmath
+import math
+from typing import Final
+
+import numpy as np
+
+from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
+from polefuse.fusion.slots import Record
+from polefuse.jit import internal_kernel
+
+_PRIOR_COUNT: Final = 1.0
+# Inside its field a camera misses about half of the objects, and outside it detects none.
+_MISS_WEIGHT: Final = 0.1
+# Each count decays by this fraction per observation in its bin, so an empty road changes nothing.
+_DECAY: Final = 0.002
+
+
+def _list_bin_directions() -> np.typing.NDArray[np.complex128]:
+    """Return the middle of each bin of find_bearing_bin, which divides a diamond evenly."""
+    turns = (np.arange(BEARING_BIN_COUNT) + 0.5) / BEARING_BIN_COUNT
+    corners = [cmath.rect(1, index * math.pi / 2) for index in range(5)]
+    return np.asarray(np.interp(4 * turns, range(5), corners), np.complex128)
+
+
+_BIN_DIRECTIONS: Final = _list_bin_directions()
+
+
+@internal_kernel
+def add_detection(monitor: Record, direction: complex) -> None:
+    """Count a camera token. direction is in the axes that the survey implies."""
+    index = find_bearing_bin(direction.real, direction.imag)
+    monitor.seen_counts[index] += 1 - _DECAY * monitor.seen_counts[index]
+    monitor.missed_counts[index] *= 1 - 10 * _DECAY
+
+
+@internal_kernel
+def add_miss(monitor: Record, index: int, count: float) -> None:
+    """Count objects in bin index for which the pole has no token."""
+    monitor.missed_counts[index] += count * (_MISS_WEIGHT - _DECAY * monitor.missed_counts[index])
+    monitor.seen_counts[index] *= 1 - count * _DECAY * (monitor.seen_counts[index] > 1e-3)
+
+
+@internal_kernel
+def compute_visibility(monitor: Record, index: int) -> float:
+    """Return the probability that bin index is in the camera's field."""
+    seen, missed = monitor.seen_counts[index], monitor.missed_counts[index]
+    return float((seen + _PRIOR_COUNT / 2) / (seen + missed + _PRIOR_COUNT))
+
+
+@internal_kernel
+def publish_visibilities(monitor: Record, pole: Record, survey_rotation: complex) -> None:
+    """Set pole.visibilities, whose bins are in sector axes."""
+    for index in range(BEARING_BIN_COUNT):
+        direction = _BIN_DIRECTIONS[index] * survey_rotation
+        source = find_bearing_bin(direction.real, direction.imag)
+        pole.visibilities[index] = compute_visibility(monitor, source)

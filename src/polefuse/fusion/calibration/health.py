@@ -1,0 +1,166 @@
+"""Decides which poles to search for large errors, and which cannot be reconciled at all.
+
+The absence of agreement proves nothing, since the road may be empty or the budget small. A pole is
+inconsistent only if its complete uploads keep lacking objects that two other poles agree on,
+in many directions in which it should see them.
+"""
+
+import cmath
+from typing import Final
+
+from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility
+from polefuse.fusion.calibration.matching import (
+    get_origin,
+    get_position,
+    get_sighting,
+    measure_speed,
+)
+from polefuse.fusion.calibration.state import HEADING
+from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.jit import internal_kernel, kernel
+
+_EVEN_RATIO: Final = 2.0  # the likelihood ratio at which a match counts half
+_MAX_RANGE_M: Final = 36.0
+_FAST_SPEED_M_S: Final = 4.0
+# Evidence of inconsistency per second and missed object. A bin holds at most 1, so that one
+# obstruction cannot exclude a pole.
+_MISS_RATE: Final = 1.5
+_MATCH_RATE: Final = 4.0
+_INCONSISTENT_EVIDENCE: Final = 7.0
+_RECOVERED_EVIDENCE: Final = 1.0
+# A pole without any camera token is expected to see at least this far around the centre.
+_CENTRE_RADIUS_M: Final = 13.0
+_MAX_EXCESS: Final = 50.0
+_SEARCH_BACKOFF: Final = 1.4
+
+
+@internal_kernel
+def _sum_ratios(scene: Record, group: Record, row: int, member_mask: int) -> float:
+    total = 0.0
+    for member in range(group.member_count):
+        total += scene.ratio_sums[row, member] * (member_mask >> member & 1)
+    return total
+
+
+@internal_kernel
+def _count_unmatched_rows(
+    scene: Record, group: Record, sightings: RecordArray, member: int
+) -> float:
+    """Return the excess of member's probable sightings without a match over those with one."""
+    excess = 0.0
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        ratio = _sum_ratios(scene, group, row, -1)
+        match = ratio / (ratio + _EVEN_RATIO)
+        excess += (1 - match) * get_sighting(scene, group, sightings, row).is_probable - match
+    return excess
+
+
+@internal_kernel
+def _count_misses(
+    scene: Record,
+    group: Record,
+    monitor: Record,
+    member: int,
+    trusted_mask: int,
+    exposure_s: float,
+) -> tuple[float, float]:
+    """Count the objects of two other poles that member lacks, for exposure_s of complete uploads.
+
+    Return the number that it has, and the excess of fast ones that it lacks over those it has.
+    """
+    origin_m = get_origin(group, group.current.errors, member)
+    rotation = cmath.rect(1.0, -group.current.errors[member, HEADING])
+    witness_mask, match_count, excess = trusted_mask & ~(1 << member), 0.0, 0.0
+    is_empty = scene.starts[member] == scene.starts[member + 1]
+    for row in range(scene.starts[group.member_count]):
+        offset_m = (get_position(scene, row) - origin_m) * rotation
+        witnesses = scene.witness_masks[row] & witness_mask
+        # Of the rows of one object, the one of the first pole counts.
+        own_bit = 1 << scene.members[row]
+        if not witness_mask & own_bit or not witnesses or witnesses & own_bit - 1:
+            continue
+        ratio = scene.ratio_sums[row, member]
+        match = ratio / (ratio + _EVEN_RATIO)
+        match_count += match
+        if offset_m.real**2 + offset_m.imag**2 > _MAX_RANGE_M**2:
+            continue
+        index = find_bearing_bin(offset_m.real, offset_m.imag)
+        is_expected = compute_visibility(monitor, index) > 0.6
+        is_expected |= (
+            is_empty and abs(get_position(scene, row) - group.centre_m) < _CENTRE_RADIUS_M
+        )
+        if is_expected:
+            # A latency displaces only the fast objects.
+            excess += (1 - 1.6 * match) * min(measure_speed(scene, row) / _FAST_SPEED_M_S, 2.0) ** 2
+            evidence = monitor.miss_evidence[index] + _MISS_RATE * exposure_s * (1 - match)
+            monitor.miss_evidence[index] = min(evidence, 1.0)
+        add_miss(monitor, index, 10 * exposure_s * (1 - match) * (trusted_mask >> member & 1))
+    return match_count, excess
+
+
+@internal_kernel
+def _update_consistency(monitor: Record, matched_s: float) -> None:
+    """Remove the evidence that matched_s object-seconds refute, and set is_inconsistent."""
+    total = 0.0
+    for index in range(BEARING_BIN_COUNT):
+        total += monitor.miss_evidence[index]
+    remaining = min(max(0.0, total - _MATCH_RATE * matched_s), 2 * _INCONSISTENT_EVIDENCE)
+    for index in range(BEARING_BIN_COUNT):
+        evidence = monitor.miss_evidence[index] * remaining / (total + 1e-6)
+        monitor.miss_evidence[index] = evidence * (evidence > 1e-4)
+    threshold = _RECOVERED_EVIDENCE if monitor.is_inconsistent else _INCONSISTENT_EVIDENCE
+    monitor.is_inconsistent = remaining > threshold
+
+
+@kernel
+def check_members(
+    scene: Record,
+    group: Record,
+    sightings: RecordArray,
+    monitors: RecordArray,
+    trusted_mask: int,
+    elapsed_s: float,
+) -> None:
+    """Update the monitor of each member that has uploaded since group.compared_frame."""
+    for row in range(scene.starts[group.member_count]):
+        scene.witness_masks[row] = 0
+        for member in range(group.member_count):
+            scene.witness_masks[row] |= (scene.ratio_sums[row, member] > _EVEN_RATIO) << member
+    for member in range(group.member_count):
+        monitor = monitors[group.pole_rows[member]]
+        if monitor.upload_frame <= group.compared_frame or monitor.is_frozen:
+            continue
+        exposure_s = elapsed_s * (monitor.complete_frame == monitor.upload_frame)
+        match_count, excess = _count_misses(scene, group, monitor, member, trusted_mask, exposure_s)
+        _update_consistency(monitor, match_count * elapsed_s)
+        excess = monitor.missed_excess + elapsed_s * excess
+        monitor.missed_excess = min(max(0.0, excess), _MAX_EXCESS)
+        excess = elapsed_s * _count_unmatched_rows(scene, group, sightings, member)
+        monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
+        if monitor.missed_excess + monitor.unmatched_excess == 0:
+            monitor.search_count = max(0.0, monitor.search_count - elapsed_s)
+
+
+@internal_kernel
+def compute_suspicion(monitor: Record) -> float:
+    """Return the disagreement since the pole's last search, less after each fruitless search."""
+    excess = monitor.missed_excess + monitor.unmatched_excess
+    return float(excess / _SEARCH_BACKOFF**monitor.search_count) if excess > 0 else 0.0
+
+
+@internal_kernel
+def record_search(monitor: Record, frame: int) -> None:
+    """Start counting the pole's disagreement again."""
+    monitor.missed_excess = monitor.unmatched_excess = 0.0
+    monitor.search_frame, monitor.search_count = frame, min(monitor.search_count + 1, 12.0)
+
+
+@internal_kernel
+def clear_evidence(monitor: Record) -> None:
+    """Trust a pole whose errors have been replaced."""
+    monitor.miss_evidence[:] = 0.0
+    monitor.missed_counts[:] = 0.0
+    monitor.missed_excess = monitor.unmatched_excess = monitor.search_count = 0.0
+    monitor.log_variance = monitor.variance_information = 0.0
+    monitor.is_inconsistent = False

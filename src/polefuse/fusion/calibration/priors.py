@@ -1,0 +1,95 @@
+"""What is known about a pole's errors before any token: declared means, and their spread."""
+
+import math
+from collections.abc import Mapping
+from typing import Annotated, Any, Final, TypeAlias
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.errors import InputError
+from polefuse.fusion.calibration.state import COMMON, ERROR_COUNT, HEADING
+from polefuse.fusion.geometry import wrap_angle
+from polefuse.fusion.slots import Record
+from polefuse.jit import internal_kernel, kernel
+
+Errors: TypeAlias = NDArray[np.float64]  # of state.ERRORS_SHAPE
+
+# Standard deviations by error column. A deviation from the prior is usual, four times as wide, or
+# gross. The mixture attributes a disagreement to one pole instead of dividing it among all.
+USUAL_SIGMAS: Final = np.array([0.2, 0.2, math.radians(0.4), 0.012, 0.004, 0.05, 0.02])
+_COMMON_SIGMAS: Final = np.array([1e-3, 1e-3, math.radians(0.1), 1e-4, 0.003, 0.03, 0.06])
+_GROSS_SIGMAS: Final = np.array([4.0, 4.0, 1.0, 0.5, 0.08, 1.0, 0.5])
+_WIDE_FACTOR: Final = 4.0
+_WIDE_ODDS: Final = 0.05
+_GROSS_ODDS: Final = 0.02
+
+
+class PolePrior(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A pole's known errors. The first ERROR_COUNT fields are the columns of an error vector."""
+
+    # True minus surveyed pose, in sector axes.
+    x_m: Annotated[float, msgspec.Meta(ge=-50, le=50)] = 0.0
+    y_m: Annotated[float, msgspec.Meta(ge=-50, le=50)] = 0.0
+    heading_rad: Annotated[float, msgspec.Meta(ge=-math.tau, le=math.tau)] = 0.0
+    latency_s: Annotated[float, msgspec.Meta(ge=-0.5, le=0.5)] = 0.0  # that it does not report
+    # True range = measured range * (1 + range_scale_error) + range_offset_m.
+    range_scale_error: Annotated[float, msgspec.Meta(ge=-0.5, le=0.5)] = 0.0
+    range_offset_m: Annotated[float, msgspec.Meta(ge=-50, le=50)] = 0.0
+    surface_share: Annotated[float, msgspec.Meta(ge=-2, le=2)] = 0.0
+    variance_scale: Annotated[float, msgspec.Meta(ge=0.01, le=100)] = 1.0
+
+
+class _CalibrationSection(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    default: dict[str, float] = {}
+    poles: dict[int, dict[str, float]] = {}
+
+
+def read_pole_priors(section: Mapping[str, Any], pole_ids: list[int]) -> list[PolePrior]:
+    """Return the prior of each pole: the section's `default`, overridden by its `poles` entry."""
+    try:
+        values = msgspec.convert(section, _CalibrationSection, str_keys=True)
+        default = msgspec.convert(values.default, PolePrior)
+        priors = {
+            pole_id: msgspec.convert(values.default | fields, PolePrior)
+            for pole_id, fields in values.poles.items()
+        }
+    except msgspec.ValidationError as error:
+        raise InputError(
+            f"the bundle's fusion parameter 'calibration' is invalid: {error}"
+        ) from error
+    return [priors.get(pole_id, default) for pole_id in pole_ids]
+
+
+@internal_kernel
+def measure_deviation(group: Record, errors: Errors, member: int, column: int) -> float:
+    """Return an error minus its prior mean, which for a pole includes the COMMON row."""
+    deviation = errors[member, column] - group.priors[member, column]
+    deviation -= errors[COMMON, column] * (member != COMMON)
+    return float(wrap_angle(deviation) if column == HEADING else deviation)
+
+
+@kernel
+def evaluate_prior(deviation: float, member: int, column: int) -> tuple[float, float]:
+    """Return the mixture's density relative to its peak, and its expected precision."""
+    sigma = _COMMON_SIGMAS[column] if member == COMMON else USUAL_SIGMAS[column]
+    density = weighted_precision = 0.0
+    components = (1.0, sigma), (_WIDE_ODDS, _WIDE_FACTOR * sigma)
+    for odds, width in (*components, (_GROSS_ODDS, _GROSS_SIGMAS[column])):
+        term = odds * sigma / width * math.exp(-0.5 * min((deviation / width) ** 2, 200.0))
+        density += term
+        weighted_precision += term / width**2
+    return density, weighted_precision / density
+
+
+@kernel
+def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float:
+    """Return the negative log-density of the COMMON row and of the members in member_mask."""
+    cost = 0.0
+    for member in range(COMMON + 1):
+        if member == COMMON or member_mask >> member & 1:
+            for column in range(ERROR_COUNT):
+                deviation = measure_deviation(group, errors, member, column)
+                cost -= math.log(evaluate_prior(deviation, member, column)[0])
+    return cost

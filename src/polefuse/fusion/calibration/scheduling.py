@@ -1,0 +1,233 @@
+"""One frame of calibration: which groups are compared, refined and searched, and the result."""
+
+import math
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.constants import FRAME_PERIOD_S
+from polefuse.fusion.calibration.candidates import (
+    ADOPTION_LEAD,
+    adopt_candidate,
+    anchor_group,
+    evaluate_candidate,
+    propose_candidate,
+)
+from polefuse.fusion.calibration.field_of_view import publish_visibilities
+from polefuse.fusion.calibration.health import (
+    check_members,
+    clear_evidence,
+    compute_suspicion,
+    record_search,
+)
+from polefuse.fusion.calibration.least_squares import refine_estimate
+from polefuse.fusion.calibration.matching import (
+    get_origin,
+    match_sightings,
+    project_sightings,
+    score_row,
+)
+from polefuse.fusion.calibration.noise import update_noise
+from polefuse.fusion.calibration.search import search_errors
+from polefuse.fusion.calibration.sightings import (
+    MAX_SIGHTING_AGE_FRAMES,
+    add_sightings,
+    get_survey_rotation,
+    remove_sightings,
+)
+from polefuse.fusion.calibration.standstill import detect_standstill
+from polefuse.fusion.calibration.state import (
+    COMMON,
+    HEADING,
+    LATENCY,
+    RANGE_OFFSET,
+    RANGE_SCALE,
+    SURFACE_SHARE,
+)
+from polefuse.fusion.geometry import clip_magnitude, wrap_angle
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.jit import internal_kernel, kernel
+
+# A pole that lags more than this is excluded, because its objects may have braked or turned since.
+MAX_LATENCY_S: Final = 0.5
+# Sightings reach this far beyond the intersection's centre.
+_RANGE_MARGIN_M: Final = 35.0
+_MIN_COMPLETE_COVERAGE: Final = 0.9
+_COMPARISON_PERIOD_FRAMES: Final = 3
+_REFINEMENT_PERIOD_FRAMES: Final = 9
+_INITIAL_UPDATE_COUNT: Final = 10  # these are made at every comparison
+_MAX_ELAPSED_S: Final = 1.0
+# Searches are paid from a credit, which bounds their mean CPU time but allows a burst.
+_SEARCH_CREDIT_PER_POLE_FRAME: Final = 0.002
+SEARCH_CREDIT_PER_POLE: Final = 4.0
+_MAX_SEARCHES_PER_FRAME: Final = 4
+_MIN_SUSPICION: Final = 0.4
+# A pole without any suspicion is searched once in this many frames.
+_ROUTINE_SEARCH_FRAMES: Final = 1200
+# A pole whose tokens at _TYPICAL_RANGE_M move by more than _JUMP_M loses the slots it alone saw.
+_TYPICAL_RANGE_M: Final = 25.0
+_JUMP_M: Final = 1.5
+_JUMP_S: Final = 0.15
+
+
+class CalibrationState(NamedTuple):
+    """The arrays of one sector. The dtypes are in state.py."""
+
+    sector: RecordArray  # [1]
+    groups: RecordArray  # [intersection]
+    monitors: RecordArray  # [pole]
+    sightings: RecordArray  # [pole, TOKENS_PER_POLE]
+    variance_priors: NDArray[np.float64]  # [pole]
+    has_jumped: NDArray[np.bool_]  # [pole], set when it is excluded or its errors change abruptly
+    scene: RecordArray  # [1], scratch space
+    search: RecordArray  # [1], scratch space
+
+
+@kernel
+def publish_group(state: CalibrationState, group: Record, poles: RecordArray) -> None:
+    """Write the group's estimates to the records that the filter reads."""
+    errors = group.current.errors
+    for member in range(group.member_count):
+        row = group.pole_rows[member]
+        pole, monitor = poles[row], state.monitors[row]
+        origin_m, latency_s = get_origin(group, errors, member), errors[member, LATENCY]
+        heading_rad = pole.configured_heading_rad + errors[member, HEADING]
+        max_latency_s = MAX_LATENCY_S * (1.0 if monitor.is_excluded else 1.1)
+        is_excluded = monitor.is_frozen or monitor.is_inconsistent or latency_s > max_latency_s
+        jump_m = abs(origin_m - complex(pole.x_m, pole.y_m))
+        jump_m += _TYPICAL_RANGE_M * abs(wrap_angle(heading_rad - pole.heading_rad))
+        has_moved = jump_m > _JUMP_M or abs(latency_s - pole.latency_s) > _JUMP_S
+        state.has_jumped[row] |= pole.weight > 0 and (is_excluded or has_moved)
+        monitor.is_excluded, pole.weight = is_excluded, not is_excluded
+        pole.x_m, pole.y_m, pole.heading_rad = origin_m.real, origin_m.imag, heading_rad
+        pole.cosine, pole.sine = math.cos(heading_rad), math.sin(heading_rad)
+        pole.latency_s, pole.surface_share = latency_s, errors[member, SURFACE_SHARE]
+        pole.range_scale = 1 + clip_magnitude(errors[member, RANGE_SCALE], 0.5)
+        pole.range_offset_m = errors[member, RANGE_OFFSET]
+        log_variance = state.sector[0].log_variance + monitor.log_variance
+        pole.variance_scale = state.variance_priors[row] * math.exp(log_variance)
+        publish_visibilities(monitor, pole, get_survey_rotation(pole))
+
+
+@kernel
+def _load_scene(state: CalibrationState, group: Record, frame: int, is_scored: bool) -> int:
+    """Match the group's sightings under its current errors. Return the mask of trusted members."""
+    scene, trusted_mask = state.scene[0], 0
+    scene.frame = frame
+    for member in range(group.member_count):
+        monitor = state.monitors[group.pole_rows[member]]
+        is_usable = not monitor.is_frozen
+        is_usable &= frame - monitor.upload_frame <= MAX_SIGHTING_AGE_FRAMES
+        scene.starts[member + 1] = scene.starts[member] + monitor.sighting_count * is_usable
+        trusted_mask |= (not monitor.is_excluded) << member
+    all_mask = (1 << group.member_count) - 1
+    project_sightings(scene, group, state.sightings, group.current.errors, all_mask)
+    match_sightings(scene, group, all_mask)
+    for row in range(scene.starts[group.member_count] * is_scored):
+        scene.current_scores[row] = score_row(scene, group, row)
+    return trusted_mask
+
+
+@kernel
+def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
+    scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
+    trusted_mask = _load_scene(state, group, frame, group.candidate_mask != 0)
+    elapsed_s = min(frame - group.compared_frame, _COMPARISON_PERIOD_FRAMES) * FRAME_PERIOD_S
+    check_members(scene, group, sightings, monitors, trusted_mask, elapsed_s)
+    group.compared_frame, interval = frame, frame - group.updated_frame
+    current = group.current
+    if interval >= _REFINEMENT_PERIOD_FRAMES or current.update_count < _INITIAL_UPDATE_COUNT:
+        interval_s = min(interval * FRAME_PERIOD_S, _MAX_ELAPSED_S)
+        update_noise(scene, group, sightings, monitors, state.sector[0], trusted_mask)
+        refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
+        anchor_group(state.search[0], group)
+        group.updated_frame = frame
+    if group.candidate_mask:
+        evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
+    if group.candidate_mask and group.candidate_lead > ADOPTION_LEAD:
+        for member in range(group.member_count):
+            if group.candidate_mask >> member & 1:
+                clear_evidence(monitors[group.pole_rows[member]])
+        adopt_candidate(state.search[0], group)
+
+
+@internal_kernel
+def _select_suspect(state: CalibrationState, frame: int) -> tuple[int, int]:
+    """Return the group row and the member with the most suspicion, or -1 and -1."""
+    best_row, best_member, best_suspicion = -1, -1, _MIN_SUSPICION
+    for group_row, group in enumerate(state.groups):
+        is_testing = group.candidate_mask and frame - group.candidate_frame <= 3
+        for member in range(group.member_count * (group.member_count > 1 and not is_testing)):
+            monitor = state.monitors[group.pole_rows[member]]
+            if frame - monitor.upload_frame >= _COMPARISON_PERIOD_FRAMES or monitor.is_frozen:
+                continue
+            routine = _MIN_SUSPICION * (frame - monitor.search_frame) / _ROUTINE_SEARCH_FRAMES
+            suspicion = compute_suspicion(monitor) + min(routine, 1.01 * _MIN_SUSPICION)
+            if suspicion > best_suspicion and monitor.sighting_count:
+                best_row, best_member, best_suspicion = group_row, member, suspicion
+    return best_row, best_member
+
+
+@kernel
+def _search_suspects(state: CalibrationState, frame: int) -> None:
+    sector, search, pole_count = state.sector[0], state.search[0], len(state.monitors)
+    credit = sector.search_credit + _SEARCH_CREDIT_PER_POLE_FRAME * pole_count
+    sector.search_credit = min(credit, SEARCH_CREDIT_PER_POLE * pole_count)
+    for _ in range(min(_MAX_SEARCHES_PER_FRAME, int(sector.search_credit))):
+        group_row, member = _select_suspect(state, frame)
+        if group_row < 0:
+            return
+        group = state.groups[group_row]
+        _load_scene(state, group, frame, member >= 0)
+        search_errors(search, state.scene[0], group, state.sightings, member)
+        propose_candidate(search, group, frame)
+        record_search(state.monitors[group.pole_rows[member]], frame)
+        sector.search_credit -= 1
+        sector.search_count += 1
+
+
+@internal_kernel
+def _pool_surface_shares(groups: RecordArray) -> None:
+    """Pull every group's common surface share to their mean, since the encoder decides it."""
+    total = count = 0.0
+    for group in groups:
+        if group.current.update_count:
+            total, count = total + group.current.errors[COMMON, SURFACE_SHARE], count + 1
+    for group in groups:
+        group.priors[COMMON, SURFACE_SHARE] = total / (count + 0.2)
+
+
+@kernel
+def calibrate_frame(
+    state: CalibrationState,
+    frame: int,
+    slots: RecordArray,
+    poles: RecordArray,
+    tokens: RecordArray,
+    new_candidates: NDArray[np.float32],
+) -> None:
+    """Learn from the tokens of frame, after fusion, and update poles for the next frame."""
+    for group_row, group in enumerate(state.groups):
+        is_due = (state.sector[0].frame_count + group_row) % _COMPARISON_PERIOD_FRAMES == 0
+        is_due |= group.candidate_mask != 0 and frame - group.candidate_frame <= 3
+        for row in group.pole_rows[: group.member_count]:
+            pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
+            own_tokens = tokens[pole.token_start : pole.token_end]
+            is_complete = new_candidates[row] >= _MIN_COMPLETE_COVERAGE
+            if not (len(own_tokens) or is_complete):
+                continue
+            if not monitor.upload_frame:
+                monitor.search_frame = frame - row * _ROUTINE_SEARCH_FRAMES // len(poles) // 2
+            detect_standstill(monitor, pole, own_tokens, frame)
+            first_frame = frame if new_candidates[row] == 1 else frame - MAX_SIGHTING_AGE_FRAMES
+            remove_sightings(monitor, sightings, own_tokens, first_frame)
+            range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
+            add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
+            monitor.complete_frame = frame if is_complete else monitor.complete_frame
+        if is_due:
+            _compare_group(state, group, frame)
+            publish_group(state, group, poles)
+    _search_suspects(state, frame)
+    _pool_surface_shares(state.groups)
+    state.sector[0].frame_count += 1

@@ -1,0 +1,276 @@
+"""Proposes errors that are too large for least squares, whose pairs would never be matched.
+
+Each hypothesis moves one or two of a pole's sightings exactly onto sightings of other poles, and is
+scored on all of them (random sample consensus). No heading measurement is needed.
+"""
+
+import cmath
+import math
+from typing import Final
+
+import numpy as np
+
+from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.calibration.matching import (
+    compute_residual,
+    get_origin,
+    get_position,
+    match_sightings,
+    measure_speed,
+    project_sightings,
+    score_row,
+)
+from polefuse.fusion.calibration.priors import Errors, compute_prior_cost
+from polefuse.fusion.calibration.state import (
+    COMMON,
+    ERROR_COUNT,
+    ERRORS_SHAPE,
+    HEADING,
+    LATENCY,
+    MAX_SCENE_ROWS,
+    SURFACE_SHARE,
+    X,
+    Y,
+)
+from polefuse.fusion.geometry import wrap_angle
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.jit import internal_kernel, kernel
+
+_MAX_OFFSET_M: Final = 12.0
+_MAX_LATENCY_S: Final = 2.5
+_TOLERANCE_M: Final = 1.5
+_MIN_BASELINE_M: Final = 8.0
+_MIN_SPEED_M_S: Final = 0.8
+# A match that a hypothesis loses counts this much more than one that it gains.
+LOSS_WEIGHT: Final = 1.5
+
+_ROTATION, _TRANSLATION, _DELAY, _RIGID_MOTION, _COMMON_ROTATION = range(5)
+# By kind: how many hypotheses are scored at most, and from how many draws.
+_HYPOTHESIS_COUNTS: Final = np.array([40, 20, 16, 50, 10])
+_DRAW_COUNTS: Final = np.array([300, 300, 600, 3000, 400])
+# A larger scene gets fewer hypotheses, so that the time of a search is bounded.
+_FULL_SEARCH_PAIR_COUNT: Final = 2500
+
+SEARCH_DTYPE: Final = np.dtype(
+    [
+        *((name, np.float64, ERRORS_SHAPE) for name in ("errors", "best_errors")),
+        *((name, np.int64) for name in ("best_mask", "random_state", "partner")),
+        *((name, np.float64) for name in ("best_gain", "best_cost")),
+        # Under the current errors, for each of the pole's rows and each row of another pole:
+        # that pole, where each puts the object at the time of the first, and its velocity.
+        ("other_members", np.int32, TOKENS_PER_POLE * MAX_SCENE_ROWS),
+        ("vectors", np.complex64, (TOKENS_PER_POLE * MAX_SCENE_ROWS, 3)),
+    ]
+)
+
+
+@internal_kernel
+def copy_errors(target: Errors, source: Errors, member_mask: int) -> None:
+    """Copy the rows of member_mask. Bit COMMON selects the COMMON row."""
+    for member in range(COMMON + 1):
+        for column in range(ERROR_COUNT * (member_mask >> member & 1)):
+            target[member, column] = source[member, column]
+
+
+@internal_kernel
+def move_pole(group: Record, errors: Errors, member: int, origin_m: complex, turn: float) -> None:
+    """Put member at origin_m, and turn it by turn radians."""
+    offset_m = origin_m - group.origins_m[member]
+    errors[member, X], errors[member, Y] = offset_m.real, offset_m.imag
+    errors[member, HEADING] = wrap_angle(errors[member, HEADING] + turn)
+
+
+@internal_kernel
+def _restore_pole(group: Record, errors: Errors, member: int) -> None:
+    for column in range(ERROR_COUNT):
+        errors[member, column] = group.priors[member, column] + errors[COMMON, column]
+
+
+@internal_kernel
+def _restore_group(group: Record, errors: Errors, common_heading_rad: float) -> int:
+    errors[COMMON, :SURFACE_SHARE] = 0.0
+    errors[COMMON, HEADING] = common_heading_rad
+    for member in range(group.member_count):
+        _restore_pole(group, errors, member)
+    return int((1 << group.member_count) - 1)
+
+
+@internal_kernel
+def _measure_length(vector: complex) -> float:
+    return math.sqrt(vector.real**2 + vector.imag**2)
+
+
+@internal_kernel
+def _find_turn(source: complex, target: complex) -> float:
+    """Return the angle that turns source onto target, or NaN if their lengths do not allow it."""
+    length_m = _measure_length(source)
+    is_possible = length_m > _MIN_BASELINE_M
+    is_possible &= abs(length_m - _measure_length(target)) < _TOLERANCE_M
+    return cmath.phase(target * source.conjugate()) if is_possible else math.nan
+
+
+@internal_kernel
+def _draw_index(search: Record, count: int) -> int:
+    """Return a pseudorandom index below count, from Knuth's 64-bit congruential generator."""
+    search.random_state = search.random_state * 6364136223846793005 + 1442695040888963407
+    return int((search.random_state >> 33 & 0x7FFFFFFF) * count >> 31)
+
+
+@internal_kernel
+def _list_correspondences(search: Record, scene: Record, group: Record, member: int) -> int:
+    """Fill search.vectors with the pairs of about equal range, and count them."""
+    origin_m, count = get_origin(group, group.current.errors, member), 0
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        source_m = get_position(scene, row)
+        for other in range(scene.starts[group.member_count]):
+            x_m, y_m, _, _, _, vx_m_s, vy_m_s = compute_residual(scene, row, other)
+            target_m = source_m - complex(x_m, y_m)
+            search.other_members[count] = scene.members[other]
+            vectors = search.vectors[count]
+            vectors[0], vectors[1], vectors[2] = source_m, target_m, complex(vx_m_s, vy_m_s)
+            gap_m = _measure_length(target_m - origin_m) - _measure_length(source_m - origin_m)
+            count += (scene.members[other] != member) & (abs(gap_m) < _MAX_OFFSET_M)
+    return count
+
+
+@internal_kernel
+def _find_partner(scene: Record, group: Record, member: int) -> int:
+    """Return the member that agrees best with member, mainly on fast objects."""
+    partner, best_agreement = member, 1.0
+    for other in range(group.member_count):
+        agreement = 0.0
+        for row in range(scene.starts[member], scene.starts[member + 1]):
+            agreement += (scene.ratio_sums[row, other] > 2) * (0.5 + measure_speed(scene, row))
+        if agreement > best_agreement:
+            partner, best_agreement = other, agreement
+    return partner
+
+
+@internal_kernel
+def _select_movers(search: Record, member: int, index: int) -> int:
+    """Return the mask of member, in one of three draws together with its partner.
+
+    Two poles with the same error agree with each other, so neither gains by moving alone.
+    """
+    is_joint = _draw_index(search, 3) == 0 and search.partner != search.other_members[index]
+    return int(1 << member | is_joint << search.partner)
+
+
+@internal_kernel
+def _propose_delay(search: Record, group: Record, member: int, index: int) -> int:
+    source_m, target_m, velocity_m_s = search.vectors[index]
+    speed_m_s = _measure_length(velocity_m_s)
+    travel_m2_s = (target_m - source_m) * velocity_m_s.conjugate()
+    is_possible = (speed_m_s > _MIN_SPEED_M_S) & (abs(travel_m2_s.imag) < _TOLERANCE_M * speed_m_s)
+    if not is_possible or abs(travel_m2_s.real) > _MAX_LATENCY_S * speed_m_s**2:
+        return 0
+    mask = _select_movers(search, member, index)
+    for moved in range(group.member_count):
+        search.errors[moved, LATENCY] += (mask >> moved & 1) * travel_m2_s.real / speed_m_s**2
+    return int(mask)
+
+
+@internal_kernel
+def _propose_errors(search: Record, group: Record, member: int, kind: int, count: int) -> int:
+    """Change search.errors by a hypothesis from count correspondences. Return its members, or 0."""
+    index, errors = _draw_index(search, count), search.errors
+    source_m, target_m = complex(search.vectors[index, 0]), complex(search.vectors[index, 1])
+    origin_m = get_origin(group, errors, member)
+    surveyed_m = get_origin(group, group.priors, member)
+    if kind == _DELAY:
+        return _propose_delay(search, group, member, index)
+    if kind == _COMMON_ROTATION:
+        other = search.other_members[index]
+        own_rad = group.priors[member, HEADING] - errors[member, HEADING]
+        other_rad = group.priors[other, HEADING] - errors[other, HEADING]
+        span_m = (source_m - origin_m) * cmath.rect(1.0, own_rad)
+        span_m -= (target_m - get_origin(group, errors, other)) * cmath.rect(1.0, other_rad)
+        turn = _find_turn(span_m, get_origin(group, group.priors, other) - surveyed_m)
+        return 0 if math.isnan(turn) else _restore_group(group, errors, turn)
+    turn = 0.0
+    if kind == _ROTATION:
+        turn = _find_turn(source_m - origin_m, target_m - surveyed_m)
+    elif kind == _RIGID_MOTION:
+        second = search.vectors[_draw_index(search, count)]
+        turn = _find_turn(second[0] - source_m, second[1] - target_m)
+        source_m, target_m = (source_m + second[0]) / 2, (target_m + second[1]) / 2
+    if math.isnan(turn):
+        return 0
+    new_origin_m = target_m - (source_m - origin_m) * cmath.rect(1.0, turn)
+    if _measure_length(new_origin_m - surveyed_m) > _MAX_OFFSET_M:
+        return 0
+    shift_m = (surveyed_m if kind == _ROTATION else new_origin_m) - origin_m
+    mask = _select_movers(search, member, index) if kind == _TRANSLATION else 1 << member
+    for moved in range(group.member_count):
+        if mask >> moved & 1:
+            move_pole(group, errors, moved, get_origin(group, errors, moved) + shift_m, turn)
+    return mask
+
+
+@internal_kernel
+def measure_row_gain(scene: Record, group: Record, row: int, member_mask: int) -> float:
+    """Return what row contributes to the log-likelihood ratio of a hypothesis on member_mask."""
+    gain = score_row(scene, group, row) - scene.current_scores[row]
+    moved_count = 0
+    for member in range(group.member_count):
+        moved_count += member_mask >> member & 1
+    # The rows of several poles show partly the same objects.
+    return float(min(gain, LOSS_WEIGHT * gain) / math.sqrt(moved_count))
+
+
+@kernel
+def _score_hypothesis(
+    search: Record, scene: Record, group: Record, sightings: RecordArray, member: int, mask: int
+) -> None:
+    """Keep search.errors if it is the best so far, and reset it to the current errors."""
+    current = group.current.errors
+    project_sightings(scene, group, sightings, search.errors, mask)
+    match_sightings(scene, group, mask)
+    gain = 0.0
+    for row in range(scene.starts[group.member_count]):
+        if mask >> scene.members[row] & 1:
+            gain += measure_row_gain(scene, group, row, mask)
+    if gain > max(1.0, 0.7 * search.best_gain):
+        cost = compute_prior_cost(group, search.errors, mask)
+        cost = max(0.0, cost - compute_prior_cost(group, current, mask))
+        if gain - cost / 4 > search.best_gain - search.best_cost / 4:
+            search.best_gain, search.best_cost, search.best_mask = gain, cost, mask
+            copy_errors(search.best_errors, search.errors, -1)
+    project_sightings(scene, group, sightings, current, mask & ~(1 << member))
+    copy_errors(search.errors, current, -1)
+
+
+@kernel
+def search_errors(
+    search: Record, scene: Record, group: Record, sightings: RecordArray, member: int
+) -> None:
+    """Set search.best_* to the best hypothesis that moves member. best_mask is 0 without one.
+
+    The scene must hold the rows and current_scores of group.current, and is overwritten.
+    """
+    search.best_gain, search.best_cost, search.best_mask = 0.0, 0.0, 0
+    copy_errors(search.errors, group.current.errors, -1)
+    count = _list_correspondences(search, scene, group, member)
+    if not count:
+        return
+    search.partner = _find_partner(scene, group, member)
+    _restore_pole(group, search.errors, member)
+    _score_hypothesis(search, scene, group, sightings, member, 1 << member)
+    mask = _restore_group(group, search.errors, 0.0)
+    _score_hypothesis(search, scene, group, sightings, member, mask)
+    row_count = scene.starts[member + 1] - scene.starts[member]
+    effort = min(1.0, _FULL_SEARCH_PAIR_COUNT / (row_count * scene.starts[group.member_count]))
+    for kind in range(len(_DRAW_COUNTS)):
+        remaining = effort * _HYPOTHESIS_COUNTS[kind]
+        for _ in range(min(_DRAW_COUNTS[kind], count ** (1 + (kind == _RIGID_MOTION)) * 2)):
+            mask = _propose_errors(search, group, member, kind, count)
+            if mask:
+                _score_hypothesis(search, scene, group, sightings, member, mask)
+                remaining -= 1
+                if remaining <= 0:
+                    break
+    # A rotation that fits most poles need not apply to the others.
+    all_mask = (1 << group.member_count) - 1
+    for kept in range(group.member_count * (search.best_mask == all_mask)):
+        copy_errors(search.errors, search.best_errors, ~(1 << kept))
+        _score_hypothesis(search, scene, group, sightings, member, all_mask)

@@ -1,0 +1,121 @@
+"""The calibration of one sector's poles, as fusion and the server use it."""
+
+import math
+from collections.abc import Mapping
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.config.layout import SectorLayout
+from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
+from polefuse.fusion.calibration.scheduling import (
+    SEARCH_CREDIT_PER_POLE,
+    CalibrationState,
+    calibrate_frame,
+    publish_group,
+)
+from polefuse.fusion.calibration.search import SEARCH_DTYPE
+from polefuse.fusion.calibration.state import (
+    ERROR_COUNT,
+    GROUP_DTYPE,
+    HEADING,
+    LATENCY,
+    MONITOR_DTYPE,
+    SCENE_DTYPE,
+    SECTOR_DTYPE,
+    SIGHTING_DTYPE,
+    X,
+    Y,
+)
+from polefuse.fusion.interface import Coverage, PoleHealth
+from polefuse.fusion.slots import RecordArray
+
+# Smaller errors are corrected without a report. A good survey leaves a fifth of these.
+MISALIGNED_RAD: Final = math.radians(2.5)
+MISALIGNED_M: Final = 1.5
+STALE_S: Final = 0.12
+
+
+class SectorCalibration:
+    """Maintains the pose, latency, biases, noise, field of view and weight in each pole record."""
+
+    def __init__(
+        self,
+        layout: SectorLayout,
+        section: Mapping[str, Any],
+        poles: RecordArray,
+        origin_xy_m: NDArray[np.float64],
+    ) -> None:
+        """section is the bundle's `calibration`. The positions in poles are from origin_xy_m."""
+        self._poles, self._pole_ids = poles, layout.pole_ids.tolist()
+        priors = read_pole_priors(section, self._pole_ids)
+        prior_values = np.array([msgspec.structs.astuple(prior) for prior in priors])
+        groups: RecordArray = np.zeros(layout.intersection_count, GROUP_DTYPE)
+        members = np.zeros(layout.pole_count, np.int64)
+        for pole_row, group_row in enumerate(layout.pole_intersection_rows):
+            members[pole_row] = groups["member_count"][group_row]
+            groups["member_count"][group_row] += 1
+        self._pole_index = layout.pole_intersection_rows, members
+        groups["pole_rows"][self._pole_index] = np.arange(layout.pole_count)
+        groups["origins_m"][self._pole_index] = (layout.pole_xy_m - origin_xy_m) @ [1, 1j]
+        groups["centre_m"] = (layout.intersection_xy_m - origin_xy_m) @ [1, 1j]
+        groups["priors"][self._pole_index] = prior_values[:, :ERROR_COUNT]
+        groups["current"]["errors"] = groups["priors"]
+        self._state = CalibrationState(
+            sector=np.zeros(1, SECTOR_DTYPE),
+            groups=groups,
+            monitors=np.zeros(layout.pole_count, MONITOR_DTYPE),
+            sightings=np.zeros((layout.pole_count, TOKENS_PER_POLE), SIGHTING_DTYPE),
+            variance_priors=prior_values[:, ERROR_COUNT].copy(),
+            has_jumped=np.zeros(layout.pole_count, np.bool_),
+            scene=np.zeros(1, SCENE_DTYPE),
+            search=np.zeros(1, SEARCH_DTYPE),
+        )
+        self._state.sector["search_credit"] = SEARCH_CREDIT_PER_POLE * layout.pole_count
+        self._publish_groups()
+
+    def observe_frame(
+        self, frame: int, slots: RecordArray, tokens: RecordArray, coverage: Coverage
+    ) -> None:
+        """Learn from the tokens of frame, once they are fused."""
+        calibrate_frame(self._state, frame, slots, self._poles, tokens, coverage.new_candidates)
+
+    def take_jumped_rows(self) -> list[int]:
+        """Return the poles whose past tokens have been found misplaced since the previous call."""
+        rows: list[int] = self._state.has_jumped.nonzero()[0].tolist()
+        if rows:
+            self._state.has_jumped[:] = False
+        return rows
+
+    def get_health(self) -> PoleHealth:
+        """Return each pole's faults, and its errors beyond those that the bundle declares."""
+        groups, monitors = self._state.groups, self._state.monitors
+        errors = (groups["current"]["errors"] - groups["priors"])[self._pole_index]
+        heading_rad = np.angle(np.exp(1j * errors[:, HEADING]))
+        is_displaced = np.hypot(errors[:, X], errors[:, Y]) > MISALIGNED_M
+        is_reconciled = ~(monitors["is_frozen"] | monitors["is_inconsistent"])
+        return PoleHealth(
+            weights=self._poles["weight"].copy(),
+            is_frozen=monitors["is_frozen"].copy(),
+            is_inconsistent=monitors["is_inconsistent"] & ~monitors["is_frozen"],
+            is_misaligned=is_reconciled & (is_displaced | (abs(heading_rad) > MISALIGNED_RAD)),
+            is_stale=is_reconciled & (errors[:, LATENCY] > STALE_S),
+            offset_xy_m=errors[:, [X, Y]],
+            heading_error_rad=heading_rad,
+            latency_s=errors[:, LATENCY],
+        )
+
+    def export_priors(self) -> dict[str, Any]:
+        """Return the estimates as the `calibration` section of a bundle's fusion parameters."""
+        errors = self._state.groups["current"]["errors"][self._pole_index]
+        values = np.column_stack([errors, self._poles["variance_scale"]]).round(5).tolist()
+        priors = (msgspec.structs.asdict(PolePrior(*row)) for row in values)
+        return {"poles": dict(zip(map(str, self._pole_ids), priors, strict=True))}
+
+    def _publish_groups(self) -> None:
+        for group in self._state.groups:
+            publish_group(self._state, group, self._poles)
+        self._state.has_jumped[:] = False

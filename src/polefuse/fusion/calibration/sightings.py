@@ -1,0 +1,102 @@
+"""Keeps each pole's newest token of every object, in a form that no estimated error affects.
+
+At a small budget two poles rarely send the same object in the same frame, so a sighting stays until
+the pole sends its slot again or MAX_SIGHTING_AGE_FRAMES have passed.
+"""
+
+import cmath
+from typing import Final
+
+from polefuse.constants import BUS
+from polefuse.fusion.calibration.field_of_view import add_detection
+from polefuse.fusion.geometry import measure_surface_distance, project_covariance
+from polefuse.fusion.interface import NO_SLOT
+from polefuse.fusion.slots import CLASS_PRIOR, Record, RecordArray
+from polefuse.fusion.tokens import CAMERA_MASK
+from polefuse.jit import internal_kernel
+
+MAX_SIGHTING_AGE_FRAMES: Final = 8
+_UNKNOWN_VEHICLE_M2_S2: Final = 30.0
+_UNKNOWN_PEDESTRIAN_M2_S2: Final = 2.0
+_MIN_VELOCITY_M2_S2: Final = 0.1
+_NOMINAL_VEHICLE_SURFACE_M: Final = 1.5
+_NOMINAL_PEDESTRIAN_SURFACE_M: Final = 0.3
+
+
+@internal_kernel
+def get_survey_rotation(pole: Record) -> complex:
+    """Return the factor that removes the pole's estimated heading error from a vector."""
+    return cmath.rect(1.0, pole.configured_heading_rad - pole.heading_rad)
+
+
+@internal_kernel
+def _describe_token(sighting: Record, token: Record, pole: Record, rotation: complex) -> None:
+    sighting.direction = complex(token.unit_x, token.unit_y) * rotation
+    sighting.range_m = (token.range_m - pole.range_offset_m) / pole.range_scale
+    covariance = token.xx_m2, token.xy_m2, token.yy_m2
+    sighting.radial_m2 = project_covariance(*covariance, token.unit_x, token.unit_y)
+    sighting.tangential_m2 = token.xx_m2 + token.yy_m2 - sighting.radial_m2
+    sighting.sensor_share, sighting.slot_index = token.position_share, token.slot_index
+    sighting.reported_age_s = pole.view_age_s - pole.latency_s
+    sighting.is_probable = token.objectness > 0
+    share = 0.0
+    for index in range(BUS + 1):
+        share += CLASS_PRIOR[index] * token.class_ratios[index]
+    sighting.vehicle_probability = share = share if 0 <= share <= 1 else 1.0
+    sighting.velocity_m_s = token.radial_speed_m_s * sighting.direction
+    sighting.velocity_m2_s2 = _UNKNOWN_PEDESTRIAN_M2_S2 + share * _UNKNOWN_VEHICLE_M2_S2
+    sighting.surface_m = _NOMINAL_PEDESTRIAN_SURFACE_M + share * _NOMINAL_VEHICLE_SURFACE_M
+
+
+@internal_kernel
+def _describe_slot(sighting: Record, token: Record, estimate: Record, rotation: complex) -> None:
+    variance = estimate.along_sigma_m_s**2 + _MIN_VELOCITY_M2_S2
+    if estimate.existence > 0.3 and variance < sighting.velocity_m2_s2:
+        sighting.velocity_m_s = complex(estimate.vx_m_s, estimate.vy_m_s) * rotation
+        sighting.velocity_m2_s2 = variance
+        sighting.surface_m = measure_surface_distance(estimate, token.unit_x, token.unit_y)
+
+
+@internal_kernel
+def remove_sightings(
+    monitor: Record, sightings: RecordArray, tokens: RecordArray, first_frame: int
+) -> None:
+    """Remove the sightings from before first_frame, and those that the pole's tokens replace."""
+    count = 0
+    for index in range(monitor.sighting_count):
+        sighting = sightings[index]
+        if sighting.frame < first_frame or (len(tokens) and sighting.slot_index == NO_SLOT):
+            continue
+        is_replaced = False
+        for token in tokens:
+            is_replaced |= token.slot_index == sighting.slot_index
+        sightings[count] = sighting
+        count += not is_replaced
+    monitor.sighting_count = count
+
+
+@internal_kernel
+def add_sightings(
+    monitor: Record,
+    sightings: RecordArray,
+    pole: Record,
+    tokens: RecordArray,
+    slots: RecordArray,
+    frame: int,
+    max_range_m: float,
+) -> None:
+    """Append the pole's tokens of frame, after fusion has assigned them to slots."""
+    count = min(monitor.sighting_count, len(sightings) - len(tokens))
+    rotation = get_survey_rotation(pole)
+    for token in tokens:
+        if token.is_repeat or not token.range_m < max_range_m:
+            continue
+        sighting = sightings[count]
+        sighting.frame = frame
+        _describe_token(sighting, token, pole, rotation)
+        if token.slot_index != NO_SLOT and slots[token.slot_index].is_active:
+            _describe_slot(sighting, token, slots[token.slot_index].estimate, rotation)
+        if token.modality_mask & CAMERA_MASK:
+            add_detection(monitor, sighting.direction)
+        count += 1
+    monitor.sighting_count, monitor.upload_frame = count, frame

@@ -1,0 +1,125 @@
+"""The record layouts of calibration. A point or a vector in the plane is a complex number."""
+
+from typing import Final
+
+import numpy as np
+
+from polefuse.constants import MAX_POLES_PER_INTERSECTION, TOKENS_PER_POLE
+from polefuse.fusion.poles import BEARING_BIN_COUNT
+from polefuse.simd.vectors import LANE_COUNT
+
+# The columns of an error vector, named in priors.PolePrior. Each is true minus assumed.
+ERROR_COUNT: Final = 7
+X, Y, HEADING, LATENCY, RANGE_SCALE, RANGE_OFFSET, SURFACE_SHARE = range(ERROR_COUNT)
+
+# A group is the poles of one intersection, and a member is an index into them.
+MAX_MEMBERS: Final = MAX_POLES_PER_INTERSECTION
+# The row of an error matrix that holds the deviation from their priors which all members share.
+COMMON: Final = MAX_MEMBERS
+ERRORS_SHAPE: Final = (MAX_MEMBERS + 1, ERROR_COUNT)
+MAX_UNKNOWNS: Final = MAX_MEMBERS * ERROR_COUNT
+MAX_SCENE_ROWS: Final = MAX_MEMBERS * TOKENS_PER_POLE
+MAX_PAIRS: Final = 8192
+MAX_FAST_TOKENS: Final = 8
+
+# One token without the estimated errors of its pole, in the axes that the survey implies.
+SIGHTING_DTYPE: Final = np.dtype(
+    [
+        ("direction", np.complex64),  # from the pole, of unit length
+        ("velocity_m_s", np.complex64),  # of its slot, or the radial speed if it has none
+        ("frame", np.int64),
+        ("slot_index", np.int32),
+        *((name, np.float32) for name in ("range_m", "radial_m2", "tangential_m2")),
+        ("sensor_share", np.float32),  # of the position variance; the rest is quantization noise
+        ("velocity_m2_s2", np.float32),  # variance per axis
+        ("reported_age_s", np.float32),
+        ("surface_m", np.float32),  # from the object's centre to its edge, towards the pole
+        ("vehicle_probability", np.float32),
+        ("is_probable", np.bool_),  # more likely to be real than an average candidate
+    ],
+    align=True,
+)
+
+MONITOR_DTYPE: Final = np.dtype(
+    [
+        *((name, np.int64) for name in ("sighting_count", "upload_frame")),
+        ("complete_frame", np.int64),  # the newest whose upload held all of the pole's candidates
+        # The logarithm of the pole's variance scale, minus that of the sector.
+        *((name, np.float32) for name in ("log_variance", "variance_information")),
+        # By bearing, in the axes that the survey implies. See field_of_view.py.
+        *((name, np.float32, BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
+        # See health.py.
+        ("miss_evidence", np.float32, BEARING_BIN_COUNT),
+        *((name, np.float32) for name in ("unmatched_excess", "missed_excess", "search_count")),
+        ("search_frame", np.int64),
+        *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
+        # See standstill.py.
+        *((name, np.int64) for name in ("fast_frame", "fast_count")),
+        ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
+        ("fast_speeds_m_s", np.float32, MAX_FAST_TOKENS),
+        ("standstill_evidence", np.float32),
+    ],
+    align=True,
+)
+
+# The errors of a group, and the normal equations of its past pairs at these errors. Unknown
+# ERROR_COUNT * member + column is errors[member, column].
+ESTIMATE_DTYPE: Final = np.dtype(
+    [
+        ("errors", np.float64, ERRORS_SHAPE),
+        ("update_count", np.int64),
+        ("gradient", np.float64, MAX_UNKNOWNS),
+        # Row-major, with as many columns as the group has unknowns; upper triangle only.
+        ("information", np.float64, MAX_UNKNOWNS**2),
+    ]
+)
+
+GROUP_DTYPE: Final = np.dtype(
+    [
+        *((name, np.int64) for name in ("member_count", "compared_frame", "updated_frame")),
+        ("pole_rows", np.int64, MAX_MEMBERS),
+        ("origins_m", np.complex128, MAX_MEMBERS),  # the surveyed positions
+        ("centre_m", np.complex128),
+        ("priors", np.float64, ERRORS_SHAPE),
+        # The members whose errors the candidate changes, or 0 if there is no candidate.
+        *((name, np.int64) for name in ("candidate_mask", "candidate_frame")),
+        ("candidate_lead", np.float64),  # its log-odds against current
+        ("current", ESTIMATE_DTYPE),
+        ("candidate", ESTIMATE_DTYPE),
+    ]
+)
+
+SECTOR_DTYPE: Final = np.dtype(
+    [
+        *((name, np.float64) for name in ("log_variance", "variance_information")),
+        ("search_credit", np.float64),  # the number of searches that may start
+        *((name, np.int64) for name in ("frame_count", "search_count")),
+    ]
+)
+
+_ROW_NAMES: Final = (
+    *("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2", "vx_m_s", "vy_m_s", "velocity_m2_s2"),
+    *("age_s", "vehicle_probability"),
+)
+_PADDED_ROWS: Final = MAX_SCENE_ROWS + LANE_COUNT
+
+# Scratch space: one group's sightings in sector coordinates, under one matrix of errors.
+SCENE_DTYPE: Final = np.dtype(
+    [
+        *((name, np.float32, _PADDED_ROWS) for name in _ROW_NAMES),
+        ("members", np.int32, _PADDED_ROWS),
+        ("block_ratios", np.float32, LANE_COUNT),
+        ("starts", np.int64, MAX_MEMBERS + 1),  # the rows of member i are starts[i]:starts[i + 1]
+        *((name, np.int64) for name in ("frame", "pair_count")),
+        # Pairs of rows that may be one object, and the likelihood ratio that they are.
+        ("pair_rows", np.int32, (MAX_PAIRS, 2)),
+        ("pair_ratios", np.float32, MAX_PAIRS),
+        ("ratio_sums", np.float32, (MAX_SCENE_ROWS, MAX_MEMBERS)),  # by the other row's member
+        ("current_scores", np.float64, MAX_SCENE_ROWS),  # score_row under group.current
+        ("speeds_m_s", np.float64, MAX_SCENE_ROWS),
+        ("witness_masks", np.int64, MAX_SCENE_ROWS),  # the members that have a match for the row
+        ("jacobian", np.complex128, 2 * ERROR_COUNT),
+        # The normal equations. The next column is their right side, and the next row is scratch.
+        ("system", np.float64, (MAX_UNKNOWNS + 1, MAX_UNKNOWNS + 1)),
+    ]
+)

@@ -1,0 +1,25 @@
+"""Removes what a pole contributed before calibration found its tokens misplaced."""
+
+from typing import Final
+
+from polefuse.fusion.links import find_link
+from polefuse.fusion.slots import MAX_LINKS, NO_LINK, SlotTable, count_frames
+from polefuse.jit import kernel
+
+_MAX_SUPPORT_AGE_FRAMES: Final = 10
+
+
+@kernel
+def forget_pole(table: SlotTable, pole_row: int) -> None:
+    """Remove a pole's links, and those of its slots that no other pole has seen recently."""
+    counters = table.counters[0]
+    for index in range(counters.slot_limit):
+        slot, links = table.slots[index], table.links[index * MAX_LINKS :]
+        link_index = find_link(slot, pole_row)
+        if slot.is_active and link_index != NO_LINK:
+            slot.link_count -= 1
+            slot.link_pole_rows[link_index] = slot.link_pole_rows[slot.link_count]
+            links[link_index], slot.is_active = links[slot.link_count], False
+            for link in links[: slot.link_count]:
+                age = count_frames(link.alive_frame, counters.frame)
+                slot.is_active |= age <= _MAX_SUPPORT_AGE_FRAMES
