@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from polefuse.config.access import derive_pole_keys, hash_token
-from polefuse.config.configuration import Configuration, merge_configurations, validate_change
+from polefuse.config.configuration import Configuration, merge_configurations
 from polefuse.config.geography import LocalProjection, build_layout
 from polefuse.config.pole_file import load_pole_file
 from polefuse.config.revisions import seal_revision
@@ -16,7 +16,7 @@ from polefuse.config.site_builder import build_sectors
 from polefuse.config.site_directory import write_site_directory
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
-from tests.config.sites import build_intersection, build_test_site
+from tests.config.sites import build_test_site
 
 SITE = build_test_site()
 SITE_TEXT = format_site(SITE)
@@ -83,7 +83,7 @@ def test_pole_file_holds_only_its_own_secret(tmp_path):
     assert len(set(keys.values())) == 16
     assert load_pole_file(directory.get_pole_path(5)).key == keys.pop(5)
     text = directory.get_pole_path(5).read_text()
-    assert not any(key.hex() in text for key in [*keys.values(), directory.load_root_key()])
+    assert not any(key.hex() in text for key in [*keys.values(), directory.load_root_keys()[0]])
 
 
 def test_secrets_are_private_and_tokens_are_stored_hashed(tmp_path):
@@ -97,7 +97,7 @@ def test_secrets_are_private_and_tokens_are_stored_hashed(tmp_path):
 
 
 def test_existing_site_is_not_overwritten(tmp_path):
-    root_key = write_site_directory(tmp_path, SITE).load_root_key()
+    root_key = write_site_directory(tmp_path, SITE).load_root_keys()[0]
     with pytest.raises(InputError, match="already exists"):
         write_site_directory(tmp_path, SITE)
     assert (tmp_path / "admin/pole-root.key").read_text() == root_key.hex()
@@ -107,7 +107,7 @@ def test_key_changes_affect_only_their_poles(tmp_path):
     directory = write_site_directory(tmp_path, SITE)
     before = directory.load_pole_keys(range(3))
     access = replace(directory.load_access(), key_generations={0: 1}, revoked_poles={1})
-    after = derive_pole_keys(directory.load_root_key(), access, range(3))
+    after = derive_pole_keys(directory.load_root_keys()[0], access, range(3))
     assert (after[0] != before[0], 1 in after, after[2] == before[2]) == (True, False, True)
 
 
@@ -122,12 +122,3 @@ def test_merge_keeps_the_higher_revisions_and_rejects_a_conflict(tmp_path):
         merge_configurations(
             merged, Configuration(seal_revision(replace(SITE, name="Other"), SITE), access)
         )
-
-
-def test_running_site_accepts_appended_intersections_only():
-    first, second = SITE.sectors
-    appended = replace(first, intersections=(*first.intersections, build_intersection(9)))
-    validate_change(SITE, replace(SITE, sectors=(appended, second)))
-    reordered = replace(first, intersections=first.intersections[::-1])
-    with pytest.raises(InputError, match="appended"):
-        validate_change(SITE, replace(SITE, sectors=(reordered, second)))

@@ -15,7 +15,9 @@ from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from polefuse.errors import InputError
 from polefuse.server.admin.histories import bootstrap_site
+from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.sockets import bind_socket
+from polefuse.server.tls import TlsContexts
 from tests.config.sites import build_test_site
 
 PORTS_PER_NODE = 8
@@ -42,6 +44,11 @@ def find_free_port():
                 for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
                     bind_socket("127.0.0.1", port, kind).close()
             return first_port
+
+
+def load_tls_contexts(directory, node):
+    installed = InstalledCredentials(directory, node)
+    return TlsContexts(node, installed.select_credentials(directory.load_access()))
 
 
 def read_events(response):
@@ -72,6 +79,7 @@ class Cluster:
         self.path = path
         self.directory = SiteDirectory(path / "site")
         self.site = self.directory.load_site()
+        self.installed_path = self.directory.path
         self.token = self.directory.load_token("subscriber")
         self.processes = {}
 
@@ -95,7 +103,7 @@ class Cluster:
             self.kill_node(name)
 
     def start_node(self, name, site_path=None, extra_options=()):
-        options = ["--site", site_path or self.directory.path, "--data", self.path / name]
+        options = ["--site", site_path or self.installed_path, "--data", self.path / name]
         options += extra_options
         with (self.path / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(

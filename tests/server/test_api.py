@@ -91,16 +91,24 @@ def test_responses_match_the_openapi_description(cluster, results):
     url, frame = cluster.get_urls()[0], max(results)
     document = json.loads(cluster.fetch(url, "/openapi.json")[1])
     admin = {"Authorization": f"Bearer {cluster.directory.load_token('admin')}"}
-    values = {"intersection": 0, "sector": 0, "frame": frame}
+    values = {
+        "intersection": 0,
+        "sector": 0,
+        "frame": frame,
+        "hash": json.loads(results[frame])["model_hash"],
+    }
     query = f"?first_frame={frame}&last_frame={frame}&until={frame}"
-    assert list(document["paths"].pop("/v1/admin/proposal")) == ["put"]
+    for name in ("proposal", "permits"):
+        assert list(document["paths"].pop(f"/v1/admin/{name}")) == ["put"]
     for template, operations in document["paths"].items():
         operation = operations["get"]
         cases = [
             (values, admin, 200),
             (values, {"Authorization": ""}, 401 if operation["security"] else 200),
         ]
-        if "{" in template:
+        if "{hash}" in template:
+            cases += [({"hash": "0" * 32}, admin, 404), (values, {}, 403)]
+        elif "{" in template:
             cases += [(dict.fromkeys(values, 99), {}, 404), (dict.fromkeys(values, "x"), {}, 400)]
         for case_values, headers, expected_status in cases:
             path = template.format(**case_values) + query
@@ -110,7 +118,7 @@ def test_responses_match_the_openapi_description(cluster, results):
                 assert response.status == expected_status, path
                 media_type, body = response.headers.get_content_type(), response.read()
             schema = operation["responses"][str(expected_status)]["content"][media_type]["schema"]
-            value = json.loads(body) if media_type == "application/json" else body.decode()
+            value = json.loads(body) if media_type == "application/json" else body.decode("latin-1")
             jsonschema.validate(value, schema | {"components": document["components"]})
 
 

@@ -146,7 +146,7 @@ def test_edited_file_runs_no_sector_and_yields_to_a_lower_decided_revision(tmp_p
     with pytest.raises(InputError, match="site revision 9 was edited by hand"):
         merge_configurations(INITIAL, edited)
     store = ConfigurationStore(tmp_path, SPARES[0], edited)
-    (worker,) = build_worker_configurations(store.configuration, SITE.get_node(SPARES[0]))
+    (worker,) = build_worker_configurations(store.configuration, SITE.get_node(SPARES[0]), None)
     assert worker.site.sectors == ()
     assert store.adopt_configuration(INITIAL)
     assert ConfigurationStore(tmp_path, SPARES[0], edited).configuration == INITIAL

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from polefuse.config.site_directory import write_site_directory
 from polefuse.server.api.listener import serve_application
-from polefuse.server.tls import load_tls_contexts
 from tests.config.sites import build_nodes, build_test_site
+from tests.server.cluster import load_tls_contexts
 
 HANDSHAKE_CPU_S = 0.02
 

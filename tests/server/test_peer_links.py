@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from polefuse.config.site import Replica
 from polefuse.config.site_directory import write_site_directory
 from polefuse.server.peer_links import PeerLinks
-from polefuse.server.tls import load_tls_contexts
 from tests.config.sites import build_nodes, build_test_site
+from tests.server.cluster import load_tls_contexts
 
 SITE = build_test_site(1, 1, build_nodes(3, workers=1))
 CLIENT, SERVER = Replica(0, 0), Replica(1, 0)

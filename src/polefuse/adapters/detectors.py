@@ -3,12 +3,11 @@
 from pathlib import Path
 from typing import Annotated, Final, Literal
 
-import msgspec
 import shapely
 from msgspec import Meta
 from shapely import affinity
 
-from polefuse.config.files import read_file
+from polefuse.config.files import decode_toml, read_file
 from polefuse.config.site import Host, Id, Port, Record
 from polefuse.results.schema import DetectedObject, Result
 
@@ -50,7 +49,7 @@ class ControllerSettings(Record, frozen=True):
 
 def load_controller_settings(path: Path) -> ControllerSettings:
     """Read and validate a controller file."""
-    return read_file(path, lambda text: msgspec.toml.decode(text, type=ControllerSettings))
+    return read_file(path, lambda text: decode_toml(text, ControllerSettings))
 
 
 def _build_footprint(item: DetectedObject) -> shapely.Polygon:

@@ -8,13 +8,14 @@ import time
 from collections.abc import Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
+from http import HTTPStatus
 from typing import Final
 
 import aiomqtt
 import msgspec
 
 from polefuse.adapters.sdsm import SdsmEncoder
-from polefuse.client import Client, Gap, Result
+from polefuse.client import Client, Gap, RequestError, Result
 from polefuse.config.site import Intersection
 
 _RECONNECT_INTERVAL_S: Final = 1.0
@@ -65,6 +66,17 @@ async def _publish_intersection(
                 previous_status = status
 
 
+async def _publish_until_removed(
+    client: Client, broker: aiomqtt.Client, intersection: Intersection, settings: BridgeSettings
+) -> None:
+    try:
+        await _publish_intersection(client, broker, intersection, settings)
+    except RequestError as error:
+        if error.http_status != HTTPStatus.GONE:
+            raise
+        _logger.warning("%s", error)
+
+
 async def _publish_heartbeats(broker: aiomqtt.Client, topic: str) -> None:
     """Repeat "online" on topic, and raise MqttError when the connection has ended.
 
@@ -95,7 +107,7 @@ async def _run_session(
         topics = (f"{settings.topic_prefix}/{item.id}/status" for item in intersections)
         await asyncio.gather(*(_publish_state(broker, topic, "unavailable") for topic in topics))
         tasks = [
-            asyncio.create_task(_publish_intersection(client, broker, intersection, settings))
+            asyncio.create_task(_publish_until_removed(client, broker, intersection, settings))
             for intersection in intersections
         ]
         tasks.append(asyncio.create_task(_publish_heartbeats(broker, will.topic)))

@@ -2,12 +2,13 @@
 
 import contextlib
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.administrator import Administrator
@@ -52,3 +53,11 @@ def connect_administrator(site_directory: Path) -> Iterator[Administrator]:
             f"cannot write to {site_directory}: {error.strerror}; the running site has the change, "
             "so run `polefuse site pull` when the directory is writable"
         ) from None
+
+
+def change_site(site_directory: Path, edit: Callable[[Site], Site]) -> None:
+    """Move the running site to edit(site)."""
+    with connect_administrator(site_directory) as administrator:
+        administrator.require_no_local_edits()
+        administrator.change_site(edit(administrator.site))
+        report_progress(f"The site is at revision {administrator.site.revision}.")

@@ -10,6 +10,7 @@ from polefuse.cli.admin_options import SiteOption, connect_administrator, report
 from polefuse.config.access import create_token, hash_token
 from polefuse.config.site import MAX_NAME_LENGTH
 from polefuse.errors import InputError
+from polefuse.server.admin import rotation
 
 command = typer.Typer(no_args_is_help=True)
 
@@ -23,7 +24,12 @@ def list_credentials(site: SiteOption = Path()) -> None:
     with connect_administrator(site) as administrator:
         access = administrator.access
     for token in access.tokens:
-        typer.echo(f"token {token.name!r}: {token.role}")
+        scope = f" of intersections {list(token.intersections)}" if token.intersections else ""
+        typer.echo(f"token {token.name!r}: {token.role}{scope}")
+    if len(access.root_key_ids) > 1 or access.previous_key_generations:
+        typer.echo("previous pole keys: valid until `polefuse keys retire-pole-keys`")
+    if len(access.authorities) > 1:
+        typer.echo("previous authority: in use until `polefuse keys retire-authority`")
     for pole in sorted(access.revoked_poles | access.key_generations.keys()):
         typer.echo(f"pole {pole}: {'revoked' if pole in access.revoked_poles else 'key replaced'}")
 
@@ -33,11 +39,19 @@ def add_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
     """Issue a new key for a pole, and print the path of its key file. Its old key stops working."""
     with connect_administrator(site) as administrator:
         access, pole_id = administrator.access, administrator.site.get_pole(pole).id
-        administrator.directory.load_root_key()  # fails before the old key stops working
+        administrator.directory.load_pole_keys(
+            [pole_id], access
+        )  # fails before the old key stops working
         generations = access.key_generations | {pole_id: access.key_generations.get(pole_id, 0) + 1}
         revoked_poles = access.revoked_poles - {pole_id}
+        previous = {key: n for key, n in access.previous_key_generations.items() if key != pole_id}
         administrator.change_access(
-            replace(access, key_generations=generations, revoked_poles=revoked_poles)
+            replace(
+                access,
+                key_generations=generations,
+                previous_key_generations=previous,
+                revoked_poles=revoked_poles,
+            )
         )
         typer.echo(administrator.directory.get_pole_path(pole_id))
 
@@ -55,16 +69,24 @@ def revoke_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
 def add_token(
     name: TokenArgument,
     admin: Annotated[bool, typer.Option("--admin", help="Allow it to change the site.")] = False,
+    intersections: Annotated[
+        list[str] | None,
+        typer.Option("--intersection", help="Let it read only this name or ID. May be repeated."),
+    ] = None,
     site: SiteOption = Path(),
 ) -> None:
     """Create an API token and print it. Only its hash is stored, so it cannot be shown again."""
     if not 0 < len(name) <= MAX_NAME_LENGTH:
         raise InputError(f"a token name has 1 to {MAX_NAME_LENGTH} characters, got {len(name)}")
+    if admin and intersections:
+        raise InputError("--intersection limits only a subscriber token, so omit --admin")
     with connect_administrator(site) as administrator:
         access = administrator.access
         if any(entry.name == name for entry in access.tokens):
             raise InputError(f"token {name!r} already exists")
         token, entry = create_token(name, "admin" if admin else "subscriber")
+        scope = {administrator.site.get_intersection(item).id for item in intersections or ()}
+        entry = replace(entry, intersections=tuple(sorted(scope)))
         administrator.change_access(replace(access, tokens=(*access.tokens, entry)))
         typer.echo(token)
 
@@ -85,3 +107,75 @@ def revoke_token(name: TokenArgument, site: SiteOption = Path()) -> None:
             )
         administrator.change_access(replace(access, tokens=tokens))
         report_progress(f"Revoked token {name!r}.")
+
+
+def _report_new_pole_files(site: Path) -> None:
+    report_progress(
+        f"Old and new keys are valid. Install the files from {site / 'poles'} on the poles, "
+        "then run `polefuse keys retire-pole-keys`."
+    )
+
+
+@command.command()
+def rotate_poles(
+    poles: Annotated[
+        list[str] | None, typer.Argument(help="Names or IDs of poles.", show_default="all")
+    ] = None,
+    site: SiteOption = Path(),
+) -> None:
+    """Issue new keys for poles. Their old keys work until retire-pole-keys."""
+    with connect_administrator(site) as administrator:
+        running = administrator.site
+        chosen = [*map(running.get_pole, poles or ())] or [
+            pole for sector in running.sectors for pole in sector.poles
+        ]
+        rotation.rotate_pole_keys(administrator, [pole.id for pole in chosen])
+    _report_new_pole_files(site)
+
+
+@command.command()
+def rotate_root(site: SiteOption = Path()) -> None:
+    """Replace the key from which all pole keys derive. The old keys work until retire-pole-keys."""
+    with connect_administrator(site) as administrator:
+        rotation.rotate_root_key(administrator)
+    _report_new_pole_files(site)
+
+
+@command.command()
+def retire_pole_keys(
+    force: Annotated[
+        bool, typer.Option("--force", help="Lock out poles that lack their new key.")
+    ] = False,
+    site: SiteOption = Path(),
+) -> None:
+    """Finish rotate-poles and rotate-root, once every pole uses its new key."""
+    with connect_administrator(site) as administrator:
+        rotation.retire_pole_keys(administrator, force)
+    report_progress("Only the newest pole keys are valid.")
+
+
+@command.command()
+def renew_certificates(site: SiteOption = Path()) -> None:
+    """Give every node a new private key and certificate, without a restart."""
+    with connect_administrator(site) as administrator:
+        rotation.issue_node_secrets(administrator, administrator.access)
+    report_progress("Every node has a new certificate.")
+
+
+@command.command()
+def rotate_authority(site: SiteOption = Path()) -> None:
+    """Add a new certificate authority to ca.pem. The nodes switch to it at retire-authority."""
+    with connect_administrator(site) as administrator:
+        rotation.rotate_authority(administrator)
+    report_progress(
+        f"Give {administrator.directory.ca_path} to all subscribers, then run "
+        "`polefuse keys retire-authority`."
+    )
+
+
+@command.command()
+def retire_authority(site: SiteOption = Path()) -> None:
+    """Finish rotate-authority. Subscribers that lack the new ca.pem can no longer connect."""
+    with connect_administrator(site) as administrator:
+        rotation.retire_authority(administrator)
+    report_progress("The nodes use and trust only the new authority.")

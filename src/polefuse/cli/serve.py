@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from polefuse.errors import InputError
-from polefuse.server.supervisor import run_node
+from polefuse.server.supervisor import prepare_node, run_node
 
 
 def run_command(
@@ -26,10 +26,19 @@ def run_command(
             show_default="one each on a server with as many cores as workers",
         ),
     ] = "",
+    prepare: Annotated[
+        bool,
+        typer.Option(
+            "--prepare", help="Only check the site files and compile the kernels, for an upgrade."
+        ),
+    ] = False,
 ) -> None:
     """Run one node of a site until SIGINT or SIGTERM. Logs go to standard error as JSON."""
     try:
         core_indices = [int(core) for core in cores.split(",")] if cores else []
     except ValueError:
         raise InputError(f"--cores: expected numbers separated by commas, got {cores!r}") from None
-    run_node(site, node, data, listen_host=listen, cores=core_indices)
+    if prepare:
+        prepare_node(site, node)
+    else:
+        run_node(site, node, data, listen_host=listen, cores=core_indices)

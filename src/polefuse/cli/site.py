@@ -1,13 +1,14 @@
 """polefuse site."""
 
-from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from polefuse.cli import site_poles
 from polefuse.cli.admin_options import (
     SiteOption,
+    change_site,
     connect_administrator,
     exit_on_cluster_error,
     report_progress,
@@ -15,25 +16,28 @@ from polefuse.cli.admin_options import (
 )
 from polefuse.cli.server_addresses import parse_address
 from polefuse.config import site_edits
-from polefuse.config.site import DEFAULT_PORT, Site
+from polefuse.config.site import DEFAULT_PORT, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.histories import DEFAULT_TIMEOUT_S, HistoryOperator, bootstrap_site
+from polefuse.server.admin.rollout import roll_out_bundle
 
 command = typer.Typer(no_args_is_help=True)
+command.add_typer(site_poles.command)
 
 NodeArgument = Annotated[str, typer.Argument(help="Name or ID of a node.")]
 DestroyedOption = Annotated[
     bool,
     typer.Option("--destroyed", help="Declare that the node is down and will never run again."),
 ]
+SectorsOption = Annotated[
+    list[str] | None,
+    typer.Option("--sector", help="Name or ID of a sector. May be repeated.", show_default="all"),
+]
 
 
-def _change_site(site_directory: Path, edit: Callable[[Site], Site]) -> None:
-    with connect_administrator(site_directory) as administrator:
-        administrator.require_no_local_edits()
-        administrator.change_site(edit(administrator.site))
-        report_progress(f"The site is at revision {administrator.site.revision}.")
+def _select_sectors(site: Site, names_or_ids: list[str] | None) -> tuple[Sector, ...]:
+    return tuple(map(site.get_sector, names_or_ids)) if names_or_ids else site.sectors
 
 
 @command.command("bootstrap")
@@ -80,9 +84,7 @@ def add_node(
     """Add a node and create its certificate. It gets sectors from rebalance or replace-node."""
     is_bare_ipv6 = address.count(":") > 1 and "[" not in address
     host, port = parse_address(f"[{address}]" if is_bare_ipv6 else address, "address", port)
-    _change_site(
-        site, lambda current: site_edits.add_node(current, name, host, port, workers, zone)
-    )
+    change_site(site, lambda current: site_edits.add_node(current, name, host, port, workers, zone))
     report_progress(
         f"Copy site.toml, access.json, ca.pem and nodes/{name}/ to {host}, run `polefuse serve "
         f"--node {name} --data DIRECTORY` there, then `polefuse site rebalance` here."
@@ -92,13 +94,13 @@ def add_node(
 @command.command()
 def drain_node(node: NodeArgument, site: SiteOption = Path()) -> None:
     """Move all of a node's replicas, with their history, to the other nodes."""
-    _change_site(site, lambda current: site_edits.set_drained(current, node, True))
+    change_site(site, lambda current: site_edits.set_drained(current, node, True))
 
 
 @command.command()
 def undrain_node(node: NodeArgument, site: SiteOption = Path()) -> None:
     """Let a drained node take replicas again at the next rebalance."""
-    _change_site(site, lambda current: site_edits.set_drained(current, node, False))
+    change_site(site, lambda current: site_edits.set_drained(current, node, False))
 
 
 @command.command()
@@ -106,7 +108,7 @@ def remove_node(
     node: NodeArgument, destroyed: DestroyedOption = False, site: SiteOption = Path()
 ) -> None:
     """Drain a node, and remove it from the site."""
-    _change_site(site, lambda current: site_edits.remove_node(current, node, destroyed=destroyed))
+    change_site(site, lambda current: site_edits.remove_node(current, node, destroyed=destroyed))
 
 
 @command.command()
@@ -117,27 +119,41 @@ def replace_node(
     site: SiteOption = Path(),
 ) -> None:
     """Move all of OLD's replicas to NEW, and remove OLD from the site."""
-    _change_site(
+    change_site(
         site, lambda current: site_edits.replace_node(current, old, new, destroyed=destroyed)
     )
 
 
 @command.command()
-def add_intersections(
-    poles: Annotated[Path, typer.Argument(help="CSV of the new poles, as for `polefuse init`.")],
-    budget_mbit_s: Annotated[float, typer.Option(help="Uplink budget of each new sector.")] = 20.0,
+def set_bundle(
+    bundle: Annotated[
+        str, typer.Argument(help="compact, dense, or a directory from `polefuse fit`.")
+    ],
+    sectors: SectorsOption = None,
+    force: Annotated[
+        bool, typer.Option("--force", help="Lock out poles that lack the bundle now in use.")
+    ] = False,
     site: SiteOption = Path(),
 ) -> None:
-    """Add intersections to existing or new sectors, and write their poles' key files."""
-    # Imported here because the CSV reader loads PyArrow, which the other commands do not need.
-    from polefuse.config.pole_table import add_pole_table
+    """Roll out a model bundle. A pole keeps contributing with the previous one until it has it."""
+    # Imported here because the other commands do not need Numba.
+    from polefuse.codec.bundle import load_bundle
+    from polefuse.codec.bundle_archive import pack_bundle
 
-    def add_rows(current: Site) -> Site:
-        return site_edits.set_sectors(
-            current, add_pole_table(current.sectors, poles, budget_mbit_s)
-        )
+    load_bundle(bundle)
+    with connect_administrator(site) as administrator:
+        administrator.require_no_local_edits()
+        chosen = _select_sectors(administrator.site, sectors)
+        typer.echo(roll_out_bundle(administrator, pack_bundle(bundle), chosen, force))
+        report_progress(f"{len(chosen)} sector(s) use this bundle. Copy the file to their poles.")
 
-    _change_site(site, add_rows)
+
+@command.command()
+def revert_bundle(sectors: SectorsOption = None, site: SiteOption = Path()) -> None:
+    """Return sectors to the bundle that they used before their last set-bundle."""
+    change_site(
+        site, lambda current: site_edits.revert_bundle(current, _select_sectors(current, sectors))
+    )
 
 
 @command.command()
@@ -147,7 +163,7 @@ def set_budget(
     site: SiteOption = Path(),
 ) -> None:
     """Change a sector's uplink budget, from a frame that its replicas agree on."""
-    _change_site(site, lambda current: site_edits.set_budget(current, sector, mbit_s))
+    change_site(site, lambda current: site_edits.set_budget(current, sector, mbit_s))
 
 
 @command.command()
@@ -166,7 +182,7 @@ def rebalance(
         with connect_administrator(site) as administrator:
             administrator.require_no_local_edits()
             load_factors = administrator.measure_load_factors(measure_s)
-    _change_site(site, lambda current: site_edits.rebalance_sectors(current, load_factors))
+    change_site(site, lambda current: site_edits.rebalance_sectors(current, load_factors))
 
 
 @command.command("apply")
@@ -175,7 +191,7 @@ def apply_site_file(
         bool, typer.Option("--force", help="Apply a file that is older than the running site.")
     ] = False,
     is_confirmed: Annotated[
-        bool, typer.Option("--yes", help="Do not ask before saved results are deleted.")
+        bool, typer.Option("--yes", help="Do not ask before deleting results or poles.")
     ] = False,
     site: SiteOption = Path(),
 ) -> None:
@@ -194,6 +210,9 @@ def apply_site_file(
                     f"{problem}, and its retention_days = {target.retention_days:g} would delete "
                     "results; run `polefuse site pull` first"
                 )
+        kept_ids = {pole.id for sector in target.sectors for pole in sector.poles}
+        if lost_ids := {pole.id for sector in running.sectors for pole in sector.poles} - kept_ids:
+            require_confirmation(f"{len(lost_ids)} pole(s) are removed permanently", is_confirmed)
         if deletion := administrator.describe_deletion(target):
             require_confirmation(deletion, is_confirmed)
         if {node.zone for node in set(target.nodes) - set(running.nodes)} - {""}:

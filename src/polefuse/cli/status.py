@@ -1,13 +1,13 @@
 """polefuse status"""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
-from rich.console import Console
-from rich.table import Table
+from rich.cells import cell_len, set_cell_size
 
 from polefuse.cli.admin_options import SiteOption
 from polefuse.config.site_directory import SiteDirectory
@@ -22,6 +22,8 @@ _NODE_HEADERS = (
     "Lag (frames)",
     "Clock (ms)",
     "Disk (%)",
+    "Version",
+    "Zone",
 )
 _SECTOR_HEADERS = (
     "Sector",
@@ -31,36 +33,42 @@ _SECTOR_HEADERS = (
     "Silent poles",
     "Abstaining",
 )
+_LOSS_HEADERS = ("After losing", "Survives", "Sectors stopped", "Busiest worker (%)")
 _MAX_PRINTED_PROBLEM_COUNT = 30
 
 
-def _build_table(headers: Sequence[str], rows: Sequence[msgspec.Struct]) -> Table:
-    table = Table(*headers, box=None, pad_edge=False)
-    for row in rows:
-        table.add_row(
-            *("-" if cell is None else str(cell) for cell in msgspec.structs.astuple(row))
-        )
-    return table
+def _format_cell(value: object) -> str:
+    if isinstance(value, bool):
+        return "yes" if value else "no"
+    return "-" if value is None else str(value)
+
+
+def _format_table(headers: Sequence[str], rows: Sequence[msgspec.Struct]) -> list[str]:
+    cells = [headers, *([*map(_format_cell, msgspec.structs.astuple(row))] for row in rows)]
+    widths = [max(map(cell_len, column)) for column in zip(*cells, strict=True)]
+    return [*("  ".join(map(set_cell_size, row, widths)).rstrip() for row in cells), ""]
 
 
 def _print_summary(summary: SiteSummary) -> None:
     lines = summary.problems[:_MAX_PRINTED_PROBLEM_COUNT] or ["No problems."]
     if len(summary.problems) > len(lines):
         lines.append(f"and {len(summary.problems) - len(lines):,} more; --json lists all")
-    tables = (
-        _build_table(_NODE_HEADERS, summary.nodes),
-        _build_table(_SECTOR_HEADERS, summary.sectors),
-    )
-    # Names come from the user's files, so they are not interpreted as markup.
-    console = Console(markup=False, highlight=False, emoji=False)
-    console.print(tables[0], "", tables[1], "", *lines, sep="\n")
+    for line in (
+        *_format_table(_NODE_HEADERS, summary.nodes),
+        *_format_table(_SECTOR_HEADERS, summary.sectors),
+        *_format_table(_LOSS_HEADERS, summary.losses),
+        *summary.notes,
+        *lines,
+    ):
+        # Names come from the user's files, and must not control the terminal.
+        print(re.sub(r"[\x00-\x1f\x7f-\x9f]", "?", line))
 
 
 def run_command(
     site_directory: SiteOption = Path(),
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
-    """Show nodes, replication lag, clock offsets, silent poles and budget use.
+    """Show nodes, sectors, faulty poles, and which losses the site would survive.
 
     The exit status is 1 if there is a problem.
     """

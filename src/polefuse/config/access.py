@@ -1,14 +1,15 @@
-"""Which pole keys and API tokens are valid. The access list itself holds no secret."""
+"""Which pole keys and API tokens are valid. The access list itself holds no readable secret."""
 
 import hashlib
 import hmac
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Final, Literal
 
 import msgspec
 
-from polefuse.config.site import Name, Record
+from polefuse.config.site import Id, Name, Record
+from polefuse.errors import InputError
 
 POLE_KEY_BYTES: Final = 16
 ROOT_KEY_BYTES: Final = 32
@@ -22,6 +23,7 @@ class ApiToken(Record, frozen=True):
     name: Name
     role: Role
     sha256: str
+    intersections: tuple[Id, ...] = ()  # if not empty, it reads only the results of these
 
 
 class AccessList(Record, frozen=True):
@@ -31,6 +33,14 @@ class AccessList(Record, frozen=True):
     # By pole ID; 0 if absent. Issuing a new key increments it, which invalidates the previous key.
     key_generations: dict[int, int] = msgspec.field(default_factory=dict)
     revoked_poles: frozenset[int] = frozenset()
+    # By pole ID, the generation that stays valid until a rotation is finished.
+    previous_key_generations: dict[int, int] = msgspec.field(default_factory=dict)
+    # The current root key, then the one that it replaces. If empty, the initial key applies.
+    root_key_ids: tuple[str, ...] = ()
+    # PEM certificates: the signing authority, then its successor. If empty, ca.pem applies.
+    authorities: tuple[str, ...] = ()
+    # By node ID; see polefuse.config.node_secrets. If absent, the installed files apply.
+    node_secrets: dict[int, bytes] = msgspec.field(default_factory=dict)
     revision: int = 1
     lineage: tuple[str, ...] = ()  # as in Site
     format_version: Literal[1] = 1
@@ -47,14 +57,42 @@ def create_token(name: str, role: Role) -> tuple[str, ApiToken]:
     return token, ApiToken(name, role, hash_token(token))
 
 
+def compute_key_id(root_key: bytes) -> str:
+    """Return the public name of root_key."""
+    return hmac.digest(root_key, b"polefuse key id", "sha256")[:8].hex()
+
+
+def select_root_keys(known_keys: Sequence[bytes], access: AccessList) -> tuple[bytes, ...]:
+    """Return the valid ones of known_keys, the current key first."""
+    keys = {compute_key_id(key): key for key in known_keys}
+    if missing_ids := set(access.root_key_ids) - keys.keys():
+        raise InputError(
+            f"pole-root.key lacks root key {min(missing_ids)}, which is in the site directory in "
+            "which `polefuse keys rotate-root` ran"
+        )
+    return tuple(keys[key_id] for key_id in access.root_key_ids) or (known_keys[0],)
+
+
+def derive_valid_keys(
+    root_keys: Sequence[bytes], access: AccessList, poles: Iterable[int]
+) -> dict[int, list[bytes]]:
+    """Return by pole ID the AES keys of those of poles that have any, the current key first."""
+    keys = {}
+    for pole in poles:
+        generations = [access.key_generations.get(pole, 0)]
+        if pole in access.previous_key_generations:
+            generations.append(access.previous_key_generations[pole])
+        if root_keys and pole not in access.revoked_poles:
+            keys[pole] = [
+                hmac.digest(key, b"polefuse pole key %d %d" % (pole, generation), "sha256")[
+                    :POLE_KEY_BYTES
+                ]
+                for key in root_keys
+                for generation in generations
+            ]
+    return keys
+
+
 def derive_pole_keys(root_key: bytes, access: AccessList, poles: Iterable[int]) -> dict[int, bytes]:
     """Return the current AES key of each of poles that is not revoked, by pole ID."""
-    return {
-        pole: hmac.digest(
-            root_key,
-            b"polefuse pole key %d %d" % (pole, access.key_generations.get(pole, 0)),
-            "sha256",
-        )[:POLE_KEY_BYTES]
-        for pole in poles
-        if pole not in access.revoked_poles
-    }
+    return {pole: keys[0] for pole, keys in derive_valid_keys([root_key], access, poles).items()}

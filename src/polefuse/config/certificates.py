@@ -1,6 +1,8 @@
 """The site's certificate authority and the node certificates that it signs."""
 
 import ipaddress
+import re
+import secrets
 from datetime import UTC, datetime, timedelta
 from typing import Final, NamedTuple
 
@@ -29,19 +31,49 @@ def format_peer_name(node_id: int) -> str:
     return f"node-{node_id}.polefuse.internal"
 
 
+def load_private_key(pem: str) -> ec.EllipticCurvePrivateKey:
+    """Return the first private key in pem."""
+    key = serialization.load_pem_private_key(pem.encode(), None)
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise InputError("the private key is not an elliptic-curve key")
+    return key
+
+
+def find_private_key(certificate: str, private_keys: str) -> str:
+    """Return the PEM block of private_keys that belongs to certificate."""
+    public_key = x509.load_pem_x509_certificate(certificate.encode()).public_key()
+    for match in re.finditer(r"-----BEGIN[^-]+-----[^-]+-----END[^-]+-----\n?", private_keys):
+        if load_private_key(match[0]).public_key() == public_key:
+            return match[0]
+    raise InputError(
+        "it lacks the key of the authority in use, which is in the site directory in which "
+        "`polefuse keys rotate-authority` ran"
+    )
+
+
+def compute_expiry(pem: str, authorities_pem: str) -> datetime:
+    """Return when the certificate in pem, or its issuer in authorities_pem, expires."""
+    try:
+        certificate = x509.load_pem_x509_certificate(pem.encode())
+    except ValueError:
+        raise InputError("node.pem holds no valid certificate") from None
+    authorities = x509.load_pem_x509_certificates(authorities_pem.encode())
+    issuers = [item for item in authorities if item.subject == certificate.issuer]
+    return min(item.not_valid_after_utc for item in (certificate, *issuers))
+
+
 def create_authority() -> PemPair:
     """Return a new self-signed certificate authority."""
     key = ec.generate_private_key(ec.SECP256R1())
-    name = _build_name("polefuse site CA")
+    # During a rotation, verifiers tell the two authorities apart by name.
+    name = _build_name(f"polefuse site CA {secrets.token_hex(4)}")
     builder = _start_certificate(name, key, is_authority=True).issuer_name(name)
     return _sign_certificate(builder, key, key)
 
 
 def create_node_certificate(authority: PemPair, node: Node) -> PemPair:
     """Return a certificate for node's HTTP API and for both ends of its peer links."""
-    authority_key = serialization.load_pem_private_key(authority.private_key.encode(), None)
-    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
-        raise InputError("the certificate authority's private key is not an elliptic-curve key")
+    authority_key = load_private_key(authority.private_key)
     host_name: x509.GeneralName
     try:
         host_name = x509.IPAddress(ipaddress.ip_address(node.host))

@@ -3,6 +3,7 @@
 import hmac
 
 from polefuse.config.access import AccessList
+from polefuse.config.geography import validate_distances
 from polefuse.config.revisions import (
     choose_revision,
     compute_checksum,
@@ -94,6 +95,11 @@ def validate_change(current: Site, target: Site) -> None:
             raise InputError(f"sector {sector.id} cannot be removed while the site is running")
         _validate_sector_change(sector, target_sectors[sector.id])
     _validate_zone_changes(current, target)
+    previous = {sector.id: sector.intersections for sector in current.sectors}
+    for sector in target.sectors:
+        if sector.intersections != previous.get(sector.id):
+            for item in set(sector.intersections) - set(previous.get(sector.id, ())):
+                validate_distances(item, sector.intersections[0])
 
 
 def _validate_zone_changes(current: Site, target: Site) -> None:
@@ -127,18 +133,8 @@ def _validate_sector_change(current: Sector, target: Sector) -> None:
     for key in ("phase_ms", "hello_period"):
         if getattr(current, key) != getattr(target, key):
             raise InputError(f"sector {current.id}: {key} cannot change")
-    if _list_geometry(current) != _list_geometry(target)[: len(current.intersections)]:
-        raise InputError(
-            f"sector {current.id}: while the site is running, intersections can only be renamed "
-            "or appended"
-        )
-
-
-def _list_geometry(sector: Sector) -> list[object]:
-    return [
-        (
-            (item.id, item.latitude, item.longitude),
-            [(pole.id, pole.latitude, pole.longitude, pole.heading_deg) for pole in item.poles],
-        )
-        for item in sector.intersections
-    ]
+    for key in ("used_intersection_ids", "used_pole_ids"):
+        if lost_ids := set(getattr(current, key)) - set(getattr(target, key)):
+            raise InputError(
+                f"sector {current.id}: {key.replace('used', 'removed')} must keep {min(lost_ids)}"
+            )

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Final, TypeVar
 
 import msgspec
+import tomli
 
 from polefuse.durability import sync_directory, sync_file
 from polefuse.errors import InputError
@@ -28,6 +29,15 @@ def quote_toml_string(text: str) -> str:
         return f"\\{match[0]}" if match[0] in '"\\' else f"\\u{ord(match[0]):04x}"
 
     return f'"{_TOML_ESCAPED.sub(escape_character, text)}"'
+
+
+def decode_toml(text: str, document_type: type[Value]) -> Value:
+    """Return the TOML document text as document_type. Raise InputError if it is invalid."""
+    try:
+        # Unlike tomllib, tomli is compiled, and limits the parts of a dotted key.
+        return msgspec.convert(tomli.loads(text), document_type)
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise InputError(str(error)) from None
 
 
 def read_file(path: Path, parse: Callable[[str], Value], open_hint: str = "") -> Value:
@@ -63,14 +73,14 @@ def create_file(path: Path, text: str, mode: int = PUBLIC_MODE) -> None:
         file.write(text.encode())
 
 
-def replace_file(path: Path, text: str, mode: int = PUBLIC_MODE) -> None:
-    """Replace path durably; a crash leaves either the previous content or text."""
+def replace_file(path: Path, content: str | bytes, mode: int = PUBLIC_MODE) -> None:
+    """Replace path durably; a crash leaves either the previous or the new content."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
     temporary_path = Path(temporary_name)
     try:
         with os.fdopen(descriptor, "wb") as file:
             os.fchmod(descriptor, mode)
-            file.write(text.encode())
+            file.write(content.encode() if isinstance(content, str) else content)
             file.flush()
             sync_file(descriptor)
         temporary_path.replace(path)

@@ -7,11 +7,17 @@ import numpy as np
 
 from polefuse.config.layout import SectorLayout
 from polefuse.config.site import Intersection, Pole, Sector
+from polefuse.errors import InputError
 
 _EQUATORIAL_RADIUS_M: Final = 6_378_137.0
 _ECCENTRICITY_SQUARED: Final = 6.69437999014e-3
 # 1e-9 degrees is 0.1 mm.
 _DEGREE_DECIMALS: Final = 9
+# A larger distance is a mistyped coordinate, or two intersections that share a name.
+MAX_POLE_DISTANCE_M: Final = 200.0
+# A sector has one projection. At this distance from its origin and 60 degrees of latitude, lengths
+# are wrong by 0.4%.
+MAX_SECTOR_RADIUS_M: Final = 16_000.0
 
 
 class LocalProjection:
@@ -35,6 +41,25 @@ class LocalProjection:
         latitude = self._latitude + y_m / self._north_degree_m
         longitude = math.remainder(self._longitude + x_m / self._east_degree_m, 360)
         return round(latitude, _DEGREE_DECIMALS), round(longitude, _DEGREE_DECIMALS)
+
+
+def measure_distance_m(origin: Intersection, other: Intersection | Pole) -> float:
+    """Return the distance from the centre of origin to other."""
+    project = LocalProjection(origin.latitude, origin.longitude).project_position
+    return math.hypot(*project(other.latitude, other.longitude))
+
+
+def validate_distances(intersection: Intersection, sector_origin: Intersection) -> None:
+    """Raise InputError if intersection or one of its poles is implausibly far away."""
+    limits: list[tuple[Intersection, Intersection | Pole, float]] = [
+        (intersection, pole, MAX_POLE_DISTANCE_M) for pole in intersection.poles
+    ]
+    for origin, item, limit_m in [(sector_origin, intersection, MAX_SECTOR_RADIUS_M), *limits]:
+        if (distance_m := measure_distance_m(origin, item)) > limit_m:
+            raise InputError(
+                f"{item.name!r} is {distance_m:.0f} m from the centre of {origin.name!r}, above "
+                f"the limit of {limit_m:.0f} m; check latitude and longitude"
+            )
 
 
 def build_layout(sector: Sector) -> SectorLayout:

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from polefuse.config.access import POLE_KEY_BYTES
-from polefuse.config.files import quote_toml_string, read_file
+from polefuse.config.files import decode_toml, quote_toml_string, read_file
 from polefuse.config.site import HelloPeriod, Host, Id, PhaseMs, Pole, Port, Record, Sector, Site
 
 
@@ -60,7 +60,7 @@ def build_pole_file(site: Site, sector: Sector, pole: Pole, key: bytes) -> PoleF
 
 def load_pole_file(path: Path) -> PoleFile:
     """Read a pole's key file."""
-    return read_file(path, lambda text: msgspec.toml.decode(text, type=PoleFile))
+    return read_file(path, lambda text: decode_toml(text, PoleFile))
 
 
 def format_pole_file(pole_file: PoleFile) -> str:

@@ -14,7 +14,12 @@ from typing import Final
 from msgspec.structs import replace
 
 from polefuse.config.csv_table import CsvTable, read_csv_table
-from polefuse.config.geography import LocalProjection
+from polefuse.config.geography import (
+    MAX_POLE_DISTANCE_M,
+    MAX_SECTOR_RADIUS_M,
+    LocalProjection,
+    measure_distance_m,
+)
 from polefuse.config.site import (
     MAX_ID,
     MAX_NAME_LENGTH,
@@ -43,11 +48,6 @@ _ALIASES: Final = {
 _CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _WHOLE_NUMBER: Final = re.compile(r"([0-9]+)([.,]0{1,2})?")
 _MAX_FILE_BYTES: Final = 64 << 20
-# A larger distance is a mistyped coordinate, or two intersections that share a name.
-_MAX_POLE_DISTANCE_M: Final = 200.0
-# A sector has one projection. At this distance from its origin and 60 degrees of latitude, lengths
-# are wrong by 0.4%.
-_MAX_SECTOR_RADIUS_M: Final = 16_000.0
 # Limits within which poles count as standing around their mean.
 _MAX_ASYMMETRY_M: Final = 5.0
 _MAX_FACING_ERROR_RAD: Final = math.radians(15)
@@ -91,15 +91,54 @@ def add_pole_table(
     return list(by_id.values())
 
 
+def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
+    """Return sectors with the poses in the CSV file at path, whose intersections must exist.
+
+    A row with a new pole name adds a pole. Poles that the file omits are kept, and so is a centre.
+    """
+    required = [column for column in _REQUIRED_COLUMNS if column != "sector"]
+    table = read_csv_table(
+        path, required, ("sector", *_CENTRE_COLUMNS), aliases=_ALIASES, max_bytes=_MAX_FILE_BYTES
+    )
+    poles, centres = _read_poles(table, 0), _read_centres(table)
+    existing = [item for sector in sectors for item in sector.intersections]
+    by_id = {item.id: item for item in existing}
+    indices_by_name = _group_rows([item.name for item in existing])
+    free_ids = itertools.count(_find_free_pole_id(sectors))
+    for key, rows in _group_rows(_read_names(table, "intersection")).items():
+        ids = [existing[index].id for index in indices_by_name.get(key, ())]
+        if not ids and (number := _parse_id(key)) is not None and number in by_id:
+            ids = [number]
+        if len(ids) != 1:
+            problem = "expected the ID or the unique name of an intersection of the site"
+            raise table.build_error(rows[0], "intersection", problem)
+        item = by_id[ids[0]]
+        if centres:
+            latitude, longitude = _get_stated_centre(table, rows, centres)
+            item = replace(item, latitude=latitude, longitude=longitude)
+        surveyed = tuple(poles[row] for row in rows)
+        _validate_poles(table, rows, replace(item, poles=surveyed))
+        pole_ids = {_normalize_name(pole.name): pole.id for pole in item.poles}
+        merged = {pole.id: pole for pole in item.poles}
+        for pole in surveyed:
+            name = _normalize_name(pole.name)
+            pole_id = pole_ids[name] if name in pole_ids else next(free_ids)
+            merged[pole_id] = replace(pole, id=pole_id)
+        by_id[item.id] = replace(item, poles=tuple(merged.values()))
+    return tuple(
+        replace(sector, intersections=tuple(by_id[item.id] for item in sector.intersections))
+        for sector in sectors
+    )
+
+
 def _validate_distance(
     table: CsvTable, row: int, intersection: Intersection, origin: Intersection
 ) -> None:
-    project = LocalProjection(origin.latitude, origin.longitude).project_position
-    distance_m = math.hypot(*project(intersection.latitude, intersection.longitude))
-    if distance_m > _MAX_SECTOR_RADIUS_M:
+    distance_m = measure_distance_m(origin, intersection)
+    if distance_m > MAX_SECTOR_RADIUS_M:
         problem = (
             f"is {distance_m / 1000:.0f} km from {origin.name!r}, the first of its sector, above "
-            f"the limit of {_MAX_SECTOR_RADIUS_M / 1000:.0f} km; check the coordinates of both"
+            f"the limit of {MAX_SECTOR_RADIUS_M / 1000:.0f} km; check the coordinates of both"
         )
         raise table.build_error(row, "intersection", problem)
 
@@ -142,23 +181,34 @@ def _read_poles(table: CsvTable, first_id: int) -> list[Pole]:
     ]
 
 
+def _find_free_pole_id(sectors: Sequence[Sector]) -> int:
+    return max((key for sector in sectors for key in sector.used_pole_ids), default=-1) + 1
+
+
+def _read_centres(table: CsvTable) -> list[tuple[float, float]] | None:
+    has_centres = [table.has_column(column) for column in _CENTRE_COLUMNS]
+    if any(has_centres) != all(has_centres):
+        raise InputError(f"{table.path}: give both or neither of {' and '.join(_CENTRE_COLUMNS)}")
+    return _read_positions(table, *_CENTRE_COLUMNS) if all(has_centres) else None
+
+
+def _group_rows(names: list[str]) -> dict[str, list[int]]:
+    rows_by_name: dict[str, list[int]] = {}
+    for row, name in enumerate(names):
+        rows_by_name.setdefault(_normalize_name(name), []).append(row)
+    return rows_by_name
+
+
 def _read_intersections(
     table: CsvTable, sectors: Sequence[Sector]
 ) -> Iterator[tuple[list[int], Intersection]]:
     """Yield each new intersection with its rows of table."""
     existing = [item for sector in sectors for item in sector.intersections]
-    last_pole_id = max((pole.id for item in existing for pole in item.poles), default=-1)
-    poles = _read_poles(table, last_pole_id + 1)
-    has_centres = [table.has_column(column) for column in _CENTRE_COLUMNS]
-    if any(has_centres) != all(has_centres):
-        raise InputError(f"{table.path}: give both or neither of {' and '.join(_CENTRE_COLUMNS)}")
-    centres = _read_positions(table, *_CENTRE_COLUMNS) if all(has_centres) else None
-    names = _read_names(table, "intersection")
-    rows_by_name: dict[str, list[int]] = {}
-    for row, name in enumerate(names):
-        rows_by_name.setdefault(_normalize_name(name), []).append(row)
+    poles = _read_poles(table, _find_free_pole_id(sectors))
+    centres, names = _read_centres(table), _read_names(table, "intersection")
+    rows_by_name = _group_rows(names)
     named_ids = {key: value for key in rows_by_name if (value := _parse_id(key)) is not None}
-    used_ids = {item.id for item in existing}
+    used_ids = {key for sector in sectors for key in sector.used_intersection_ids}
     used_names = {_normalize_name(item.name) for item in existing}
     free_ids = itertools.count(max([*used_ids, *named_ids.values()], default=-1) + 1)
     for key, rows in rows_by_name.items():
@@ -226,14 +276,13 @@ def _validate_poles(table: CsvTable, rows: list[int], intersection: Intersection
         if name in names[:index]:
             problem = f"appears twice in intersection {intersection.name!r}"
             raise table.build_error(rows[index], "name", problem)
-    project = LocalProjection(intersection.latitude, intersection.longitude).project_position
     distance_m, row = max(
-        (math.hypot(*project(pole.latitude, pole.longitude)), row)
+        (measure_distance_m(intersection, pole), row)
         for row, pole in zip(rows, intersection.poles, strict=True)
     )
-    if distance_m > _MAX_POLE_DISTANCE_M:
+    if distance_m > MAX_POLE_DISTANCE_M:
         problem = (
             f"is {distance_m:.0f} m from the centre of {intersection.name!r}, above the limit of "
-            f"{_MAX_POLE_DISTANCE_M:.0f} m; check latitude and longitude"
+            f"{MAX_POLE_DISTANCE_M:.0f} m; check latitude and longitude"
         )
         raise table.build_error(row, "name", problem)

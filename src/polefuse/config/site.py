@@ -6,7 +6,7 @@ import textwrap
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator, Sequence
 from datetime import datetime
-from typing import Annotated, Final, Literal
+from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -154,6 +154,9 @@ class Sector(Record, frozen=True):
     retiring: tuple[Replica, ...] = ()
     # The model in use, then those that poles may still use. If empty, the site's bundle applies.
     bundle_hashes: tuple[BundleHash, ...] = ()
+    # Saved results refer to these IDs, so they are never reused.
+    removed_intersection_ids: tuple[Id, ...] = ()
+    removed_pole_ids: tuple[Id, ...] = ()
     # Version 0.1.0 wrote this key. Its value is discarded.
     founders: tuple[int, ...] = ()
 
@@ -176,6 +179,14 @@ class Sector(Record, frozen=True):
     @property
     def poles(self) -> list[Pole]:
         return [pole for intersection in self.intersections for pole in intersection.poles]
+
+    @property
+    def used_intersection_ids(self) -> list[int]:
+        return [*(item.id for item in self.intersections), *self.removed_intersection_ids]
+
+    @property
+    def used_pole_ids(self) -> list[int]:
+        return [*(pole.id for pole in self.poles), *self.removed_pole_ids]
 
 
 class Site(Record, frozen=True):
@@ -236,20 +247,12 @@ class Site(Record, frozen=True):
 
     def get_pole(self, name_or_id: str) -> Pole:
         """Return the one pole that has that name or that ID; "id:N" matches the ID only."""
-        matches = [
-            pole
-            for sector in self.sectors
-            for pole in sector.poles
-            if name_or_id in (pole.name, str(pole.id), f"id:{pole.id}")
-        ]
-        if not matches:
-            raise InputError(f"unknown pole {name_or_id!r}")
-        if len(matches) > 1:
-            raise InputError(
-                f"{name_or_id!r} matches {len(matches)} poles; give an ID from the site file, "
-                f"such as id:{matches[0].id}"
-            )
-        return matches[0]
+        poles = (pole for sector in self.sectors for pole in sector.poles)
+        return find_by_name_or_id("pole", poles, name_or_id)
+
+    def get_intersection(self, name_or_id: str) -> Intersection:
+        """Return the one intersection that has that name or that ID, as get_pole does."""
+        return find_by_name_or_id("intersection", self.iterate_intersections(), name_or_id)
 
     def get_replica_urls(self, sector: Sector) -> list[str]:
         """Return the API base URLs of sector's replicas, in priority order."""
@@ -259,6 +262,22 @@ class Site(Record, frozen=True):
         """Yield the intersections of all sectors."""
         for sector in self.sectors:
             yield from sector.intersections
+
+
+_Named = TypeVar("_Named", Pole, Intersection)
+
+
+def find_by_name_or_id(kind: str, items: Iterable[_Named], name_or_id: str) -> _Named:
+    """Return the one of items that has that name or that ID; "id:N" matches the ID only."""
+    matches = [item for item in items if name_or_id in (item.name, str(item.id), f"id:{item.id}")]
+    if not matches:
+        raise InputError(f"unknown {kind} {name_or_id!r}")
+    if len(matches) > 1:
+        raise InputError(
+            f"{name_or_id!r} matches {len(matches)} {kind}s; give an ID from the site file, "
+            f"such as id:{matches[0].id}"
+        )
+    return matches[0]
 
 
 def validate_site(site: Site) -> None:
@@ -271,8 +290,10 @@ def validate_site(site: Site) -> None:
     _require_unique("node id", [*(node.id for node in site.nodes), *site.removed_node_ids])
     _require_unique("node name", (node.name for node in site.nodes))
     _require_unique("sector id", (sector.id for sector in site.sectors))
-    _require_unique("intersection id", (item.id for item in site.iterate_intersections()))
-    _require_unique("pole id", (pole.id for sector in site.sectors for pole in sector.poles))
+    _require_unique(
+        "intersection id", (key for sector in site.sectors for key in sector.used_intersection_ids)
+    )
+    _require_unique("pole id", (key for sector in site.sectors for key in sector.used_pole_ids))
     for node in site.nodes:
         _validate_host(node)
     validate_zones(site.nodes)

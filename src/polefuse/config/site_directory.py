@@ -2,20 +2,35 @@
 
 site.toml, access.json, ca.pem    no secrets; every node needs them
 nodes/NAME/                       secrets of that node
+bundles/HASH.zip                  models from `polefuse site set-bundle`, for the poles
 poles/ID.toml                     secret of that pole
 subscriber.token                  for subscribers, with ca.pem
 admin/                            secrets that stay with the administrator
 admin/bootstrap/sector-ID         exists until that sector's history is started
 """
 
+import fcntl
+import os
 import secrets
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
 import msgspec
 
-from polefuse.config.access import ROOT_KEY_BYTES, AccessList, Role, create_token, derive_pole_keys
-from polefuse.config.certificates import PemPair, create_authority, create_node_certificate
+from polefuse.config.access import (
+    ROOT_KEY_BYTES,
+    AccessList,
+    Role,
+    create_token,
+    derive_pole_keys,
+    select_root_keys,
+)
+from polefuse.config.certificates import (
+    PemPair,
+    create_authority,
+    create_node_certificate,
+    find_private_key,
+)
 from polefuse.config.files import (
     SECRET_DIRECTORY_MODE,
     SECRET_MODE,
@@ -31,6 +46,11 @@ from polefuse.durability import create_directory
 from polefuse.errors import InputError
 
 _SITE_HINT = "; --site selects the site directory"
+
+
+def get_bundle_path(directory: Path, bundle_hash: str) -> Path:
+    """Return the archive of a bundle in a site directory or a data directory."""
+    return directory / "bundles" / f"{bundle_hash}.zip"
 
 
 class SiteDirectory:
@@ -89,20 +109,43 @@ class SiteDirectory:
         """Read the initial bearer token of role."""
         return read_file(self.get_token_path(role), parse_token)
 
-    def load_root_key(self, node: Node | None = None) -> bytes:
-        """Read node's or the administrator's copy of the key from which pole keys are derived."""
-        return read_file(self._get_root_key_path(node), _parse_root_key)
+    def load_root_keys(self, node: Node | None = None) -> tuple[bytes, ...]:
+        """Read node's or the administrator's copy of the keys from which pole keys are derived."""
+        return read_file(self._get_root_key_path(node), _parse_root_keys)
 
-    def load_pole_keys(self, poles: Collection[int]) -> dict[int, bytes]:
+    def load_pole_keys(
+        self, poles: Collection[int], access: AccessList | None = None
+    ) -> dict[int, bytes]:
         """Return the current key of each of poles that is not revoked, by pole ID."""
-        return derive_pole_keys(self.load_root_key(), self.load_access(), poles)
+        access = access or self.load_access()
+        return derive_pole_keys(select_root_keys(self.load_root_keys(), access)[0], access, poles)
+
+    def load_authority(self, access: AccessList) -> PemPair:
+        """Read the certificate authority that signs under access."""
+        certificate = access.authorities[0] if access.authorities else read_file(self.ca_path, str)
+        private_key = read_file(self._ca_key_path, lambda text: find_private_key(certificate, text))
+        return PemPair(certificate, private_key)
+
+    def add_root_key(self) -> bytes:
+        """Save and return a new root key. It is unused until an access list names it."""
+        key = secrets.token_bytes(ROOT_KEY_BYTES)
+        _append_secret(self._get_root_key_path(None), key.hex())
+        return key
+
+    def add_authority(self) -> str:
+        """Save the private key of a new certificate authority, and return its certificate."""
+        authority = create_authority()
+        _append_secret(self._ca_key_path, authority.private_key)
+        return authority.certificate
 
     def save_site(self, site: Site) -> None:
         """Replace site.toml."""
         replace_file(self.site_path, format_site(site))
 
     def save_access(self, access: AccessList) -> None:
-        """Replace access.json."""
+        """Replace access.json, and ca.pem after a rotation of the authority."""
+        if access.authorities:
+            replace_file(self.ca_path, "".join(access.authorities))
         encoded = msgspec.json.encode(access)
         replace_file(self.access_path, msgspec.json.format(encoded).decode() + "\n")
 
@@ -122,18 +165,21 @@ class SiteDirectory:
             entries.append(entry)
         self.save_access(AccessList(tuple(entries)))
 
-    def create_node_secrets(self, node: Node) -> None:
-        """Create node's certificate and its copy of the root key."""
-        authority = PemPair(read_file(self.ca_path, str), read_file(self._ca_key_path, str))
-        pair = create_node_certificate(authority, node)
+    def create_node_secrets(self, node: Node, access: AccessList | None = None) -> None:
+        """Create node's certificate and its copy of the valid root keys."""
+        access = access or self.load_access()
+        pair = create_node_certificate(self.load_authority(access), node)
+        root_keys = select_root_keys(self.load_root_keys(), access)
         path = self.get_certificate_path(node)
         create_directory(path.parent, SECRET_DIRECTORY_MODE)
         replace_file(path, pair.private_key + pair.certificate, SECRET_MODE)
-        replace_file(self._get_root_key_path(node), self.load_root_key().hex(), SECRET_MODE)
+        replace_file(
+            self._get_root_key_path(node), "\n".join(map(bytes.hex, root_keys)), SECRET_MODE
+        )
 
     def write_pole_files(self, site: Site, access: AccessList, poles: Collection[int]) -> None:
         """Write the key files of those of poles that are not revoked."""
-        keys = derive_pole_keys(self.load_root_key(), access, poles)
+        keys = self.load_pole_keys(poles, access)
         (self.path / "poles").mkdir(SECRET_DIRECTORY_MODE, exist_ok=True)
         for sector in site.sectors:
             for pole in sector.poles:
@@ -146,11 +192,23 @@ class SiteDirectory:
                 create_file(path, format_pole_file(pole_file), SECRET_MODE)
 
 
-def _parse_root_key(text: str) -> bytes:
-    key = bytes.fromhex(text)
-    if len(key) != ROOT_KEY_BYTES:
-        raise InputError(f"expected a key of {ROOT_KEY_BYTES} bytes, got {len(key)}")
-    return key
+def _parse_root_keys(text: str) -> tuple[bytes, ...]:
+    keys = tuple(map(bytes.fromhex, text.split()))
+    if {len(key) for key in keys} != {ROOT_KEY_BYTES}:
+        raise InputError(f"expected one key of {ROOT_KEY_BYTES} bytes on each line")
+    return keys
+
+
+def _append_secret(path: Path, text: str) -> None:
+    # The lock keeps a concurrent rotation from overwriting a key that the nodes then use.
+    descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        replace_file(path, f"{read_file(path, str.strip)}\n{text}", SECRET_MODE)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}; nothing was changed") from None
+    finally:
+        os.close(descriptor)
 
 
 def write_site_directory(path: Path, site: Site) -> SiteDirectory:

@@ -1,5 +1,6 @@
 """The edits behind `polefuse site`. Each returns the target site; migration plans the steps."""
 
+import statistics
 from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
@@ -16,7 +17,9 @@ def add_node(site: Site, name: str, host: str, port: int, workers: int, zone: st
 
 
 def set_sectors(site: Site, sectors: Sequence[Sector]) -> Site:
-    """Return site with sectors, of which the unplaced ones get replicas and phases."""
+    """Return site with sectors. Unplaced ones get replicas, phases and the usual model."""
+    hashes = statistics.mode(sector.bundle_hashes for sector in site.sectors)
+    sectors = [item if item.replicas else replace(item, bundle_hashes=hashes) for item in sectors]
     return replace(site, sectors=place_sectors(sectors, site.nodes, site.zone_links))
 
 
@@ -70,6 +73,31 @@ def set_budget(site: Site, name_or_id: str, budget_mbit_s: float) -> Site:
     """Return site with one sector's uplink budget changed."""
     changed = replace(site.get_sector(name_or_id), budget_mbit_s=budget_mbit_s)
     return set_sectors(site, [changed if item.id == changed.id else item for item in site.sectors])
+
+
+def set_bundle(site: Site, sectors: Sequence[Sector], bundle_hash: str, site_hash: str) -> Site:
+    """Return site with bundle_hash as the model of sectors. site_hash is that of site.bundle."""
+    hashes = {
+        sector.id: tuple(dict.fromkeys((bundle_hash, *(sector.bundle_hashes or [site_hash]))))[:2]
+        for sector in sectors
+    }
+    return _set_bundle_hashes(site, hashes)
+
+
+def revert_bundle(site: Site, sectors: Sequence[Sector]) -> Site:
+    """Return site with the previous model in those of sectors that had one."""
+    hashes = {item.id: item.bundle_hashes[::-1] for item in sectors if len(item.bundle_hashes) > 1}
+    if len(set(hashes.values())) != 1:
+        problem = (
+            "have had different bundles; choose with --sector" if hashes else "had no other bundle"
+        )
+        raise InputError(f"the sectors {problem}")
+    return _set_bundle_hashes(site, hashes)
+
+
+def _set_bundle_hashes(site: Site, hashes: Mapping[int, tuple[str, ...]]) -> Site:
+    sectors = (replace(s, bundle_hashes=hashes.get(s.id, s.bundle_hashes)) for s in site.sectors)
+    return replace(site, sectors=tuple(sectors))
 
 
 def rebalance_sectors(site: Site, load_factors: Mapping[int, float]) -> Site:

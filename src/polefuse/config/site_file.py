@@ -1,16 +1,12 @@
 """The commented TOML form of a site."""
 
 from collections.abc import Iterator
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
-import tomli
 
-from polefuse.config.files import quote_toml_string
+from polefuse.config.files import decode_toml, quote_toml_string
 from polefuse.config.site import Node, Replica, Sector, Site, ZoneLink, validate_site
-from polefuse.errors import InputError
-
-Document = TypeVar("Document")
 
 _HEADER = """\
 # polefuse site file. Change a running site with `polefuse site ...`, which rewrites this file.
@@ -56,7 +52,7 @@ _SECTORS_COMMENT = """
 #   replicas       node ID and worker of the three replicas, in priority order
 #   bundle_hashes  the model in use and those that poles may still use; see `site set-bundle`
 # Positions are WGS 84 degrees. heading_deg is the compass bearing of a pole's x axis, clockwise
-# from north. Saved results refer to the IDs, so never reuse one.
+# from true north. Saved results refer to the IDs, so never reuse one.
 """
 
 
@@ -67,17 +63,9 @@ class SiteHeader(msgspec.Struct):
     revision: int = 1
 
 
-def _parse_toml(text: str, document_type: type[Document]) -> Document:
-    try:
-        # tomli is the compiled build of tomllib, and twice as fast on a large site.
-        return msgspec.convert(tomli.loads(text), document_type)
-    except (ValueError, msgspec.DecodeError, RecursionError) as error:
-        raise InputError(str(error)) from None
-
-
 def parse_site(text: str) -> Site:
     """Return the validated site that text describes."""
-    site = _parse_toml(text, Site)
+    site = decode_toml(text, Site)
     validate_site(site)
     return site
 
@@ -85,7 +73,7 @@ def parse_site(text: str) -> Site:
 def parse_header(text: str) -> SiteHeader:
     """Return the header of a site file without parsing the sectors after it, which is slow."""
     end_offset = text.find("\n[[sectors]]", text.rfind("[[nodes]]") + 1)
-    return _parse_toml(text if end_offset < 0 else text[:end_offset], SiteHeader)
+    return decode_toml(text if end_offset < 0 else text[:end_offset], SiteHeader)
 
 
 def format_site(site: Site) -> str:
@@ -138,6 +126,9 @@ def _format_sector(sector: Sector) -> Iterator[str]:
     yield _format_replicas("retiring", sector.retiring)
     if sector.bundle_hashes:
         yield f"bundle_hashes = {_format_strings(sector.bundle_hashes)}\n"
+    for key in ("removed_intersection_ids", "removed_pole_ids"):
+        if ids := getattr(sector, key):
+            yield f"{key} = {list(ids)}\n"
     for item in sector.intersections:
         yield (
             f"\n[[sectors.intersections]]\nid = {item.id}\nname = {quote_toml_string(item.name)}\n"

@@ -12,6 +12,7 @@ class NodeTopology(msgspec.Struct, frozen=True):
     name: str
     drained: bool
     urls: list[str]
+    zone: str = ""
 
 
 class ReplicaUrl(msgspec.Struct, frozen=True):
@@ -27,6 +28,7 @@ class SectorRoute(msgspec.Struct, frozen=True):
     sector: int
     phase_ms: int
     replicas: list[ReplicaUrl]
+    is_removed: bool = False  # the intersection has only saved results
 
 
 class SectorTopology(msgspec.Struct, frozen=True):
@@ -55,7 +57,11 @@ def build_topology(site: Site) -> Topology:
     """Return the subscribers' view of site."""
     nodes = {
         node.id: NodeTopology(
-            node.id, node.name, node.drained, [node.get_api_url(w) for w in range(node.workers)]
+            node.id,
+            node.name,
+            node.drained,
+            [node.get_api_url(w) for w in range(node.workers)],
+            node.zone,
         )
         for node in site.nodes
     }

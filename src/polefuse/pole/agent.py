@@ -20,7 +20,7 @@ from polefuse.pole.encoder import EncoderOutput
 from polefuse.pole.hello_schedule import HelloSchedule, SentHello
 from polefuse.pole.upload_builder import UploadBuilder
 from polefuse.pole.views import EncoderFailure, Image, ViewMonitor, take_view
-from polefuse.wire.crypto import PoleKey
+from polefuse.wire.crypto import PoleKey, tag_boot_id
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     GrantRecord,
@@ -78,6 +78,7 @@ class PoleAgent:
         self.reply_monotonic_ns = now[0]
         self.newest_granted_frame = 0
         self.drop_counts: Counter[DropReason] = Counter()
+        boot_id = tag_boot_id(pole_file.key, boot_id)
         self._pole, self._boot_id, self._key = pole_file.pole, boot_id, PoleKey(pole_file.key)
         self._upload_cipher = self._key.derive_upload_cipher(boot_id)
         self._parse_grant = functools.lru_cache(1)(parse_grant)

@@ -4,14 +4,14 @@ import asyncio
 import os
 import threading
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from enum import Enum
 from http import HTTPStatus
 from multiprocessing.connection import Connection
 from typing import NamedTuple
 
-from polefuse.server.worker_configuration import WorkerConfiguration
+from polefuse.server.worker_configuration import WorkerConfiguration, receive_documents
 
 
 class RequestKind(Enum):
@@ -42,19 +42,26 @@ class SupervisorChannel:
         self._sender = ThreadPoolExecutor(1, "control-send")
         threading.Thread(target=self._receive_messages, name="control", daemon=True).start()
 
-    async def submit_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
-        """Pass body to the supervisor unparsed, since it can be as large as the site."""
+    async def submit_request(self, kind: RequestKind, chunks: Iterable[bytes]) -> ChangeReply:
+        """Pass a body to the supervisor unparsed and in chunks, since it can be megabytes long."""
         reply = self._loop.create_future()
         self._replies.append(reply)
-        self._sender.submit(self._connection.send, kind)
-        self._sender.submit(self._connection.send_bytes, body)
+        self._sender.submit(self._send_request, kind, chunks)
         result: ChangeReply = await asyncio.shield(reply)
         return result
+
+    def _send_request(self, kind: RequestKind, chunks: Iterable[bytes]) -> None:
+        self._connection.send(kind)
+        for chunk in [*filter(None, chunks), b""]:
+            self._connection.send_bytes(chunk)
 
     def _receive_messages(self) -> None:
         try:
             while True:
-                self._loop.call_soon_threadsafe(self._handle_message, self._connection.recv())
+                message = self._connection.recv()
+                if isinstance(message, WorkerConfiguration):
+                    message = receive_documents(self._connection, message)
+                self._loop.call_soon_threadsafe(self._handle_message, message)
         finally:
             os._exit(1)
 

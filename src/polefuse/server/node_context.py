@@ -1,13 +1,13 @@
 """What a worker inherits from its supervisor."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
-from polefuse.codec.bundle import ModelBundle
 from polefuse.config.site import Node
+from polefuse.server.bundle_store import BundleStore
+from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.status_exchange import StatusExchange
-from polefuse.server.tls import TlsContexts
 
 
 @dataclass(frozen=True)
@@ -18,8 +18,7 @@ class NodeContext:
     listen_host: str
     cores: tuple[int, ...]  # by worker; empty if the workers are not pinned
     data_directory: DataDirectory
-    tls: TlsContexts
-    root_key: bytes = field(repr=False)
-    bundle: ModelBundle
+    installed_credentials: InstalledCredentials
+    bundles: BundleStore
     environment: NodeEnvironment
     status: StatusExchange

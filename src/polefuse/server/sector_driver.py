@@ -8,7 +8,6 @@ import time
 from collections.abc import Callable
 from typing import Final
 
-from polefuse.config.access import AccessList, derive_pole_keys
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.file_system import FileSystem
@@ -32,6 +31,7 @@ from polefuse.server.logs import abort_worker
 from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.pole_socket import PoleSocket
+from polefuse.server.rate_meter import RateMeter
 from polefuse.server.scheduler import Scheduler
 from polefuse.server.sector.replica import SectorReplica
 from polefuse.server.sector.settings import build_sector_settings
@@ -72,29 +72,39 @@ class SectorDriver:
         storage = Storage(file_system, location, self._settings.owns_epochs)
         self._disk = DiskThreads(storage, self._complete_storage, scheduler.finish_inputs)
         self._peers: dict[int, Replica] = {}  # by node ID
-        self._pole_keys: dict[int, bytes] = {}
+        self._pole_keys: dict[int, list[bytes]] = {}
         self._reads: dict[int, asyncio.Future[ReadAnswer | None]] = {}
         self._read_ids = itertools.count()
         self._unapplied_effects: list[Effects] = []
         self._poll_ns = self._poll_interval_ns = 0
-        self._busy_ns = 0
+        self._busy_ns, self._busy_meter = 0, RateMeter()
         self._latency_counts = [0] * (len(LATENCY_BOUNDS_S) + 1)
         self._latency_sum_s = 0.0
         self._outcome_bytes = 0
         identity = Owner(context.node.id, secrets.randbits(63))
         self._revision = site.revision
         self._replica = SectorReplica(
-            identity, self._settings, context.bundle, {}, self._read_clocks(), worker_load
+            identity,
+            self._settings,
+            context.bundles.site_bundle,
+            {},
+            self._read_clocks(),
+            worker_load,
         )
 
-    def configure_sector(self, site: Site, sector: Sector, access: AccessList) -> None:
-        """Start the replica, or give it a new target configuration and new keys."""
-        self._sector = sector
-        self._peers.update((peer.node, peer) for peer in sector.replicas + sector.retiring)
-        keys = derive_pole_keys(self._context.root_key, access, (pole.id for pole in sector.poles))
+    def set_pole_keys(self, keys: dict[int, list[bytes]]) -> None:
+        """Accept exactly keys, which is by pole ID with the current key first."""
         if keys != self._pole_keys:
             self._pole_keys = keys
-            self._replica.set_pole_keys(keys)
+            self._replica.set_pole_keys(
+                {pole: valid[0] for pole, valid in keys.items()},
+                {pole: valid[1:] for pole, valid in keys.items()},
+            )
+
+    def configure_sector(self, site: Site, sector: Sector) -> None:
+        """Start the replica, or give it a new target configuration."""
+        self._sector = sector
+        self._peers.update((peer.node, peer) for peer in sector.replicas + sector.retiring)
         if site.revision != self._revision:
             self._revision = site.revision
             self._replica.set_target(build_sector_settings(site, sector))
@@ -148,6 +158,7 @@ class SectorDriver:
             skipped_event_count=self.feed.skipped_event_count,
             failed_datagram_count=self._pole_socket.send_error_count,
             busy_seconds=self._busy_ns / SECOND_NS,
+            busy_share=self._busy_meter.measure_rate(time.monotonic(), self._busy_ns / SECOND_NS),
             latency_counts=list(self._latency_counts),
             latency_sum_seconds=self._latency_sum_s,
             outcome_bytes=self._outcome_bytes,

@@ -1,5 +1,6 @@
 """The body of GET /v1/status."""
 
+from datetime import datetime
 from typing import Final
 
 import msgspec
@@ -23,6 +24,7 @@ class ServingStatus(msgspec.Struct, frozen=True):
     skipped_event_count: int  # not sent because the subscriber was too slow
     failed_datagram_count: int  # refused by the local network stack
     busy_seconds: float  # of the worker's event loop
+    busy_share: float  # of the last 10 s
     latency_counts: list[int]
     latency_sum_seconds: float
     outcome_bytes: int  # the stored size of the frames in latency_counts
@@ -55,6 +57,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     pid: int
     is_ready: bool
     usage: ProcessUsage
+    cpu_share: float  # of one core in the last 10 s
     peer_sent_bytes: int
     peer_dropped_message_count: int
 
@@ -70,6 +73,14 @@ class DiskUsage(msgspec.Struct, frozen=True):
         return round(100 * (1 - self.free_bytes / max(1, self.capacity_bytes)))
 
 
+class CredentialStatus(msgspec.Struct, frozen=True):
+    """A node's certificate and keys. Rotated secrets are encrypted to public_key."""
+
+    public_key: bytes
+    expires_at: datetime  # the certificate or its authority, whichever is first
+    error: str | None
+
+
 class NodeStatus(msgspec.Struct, frozen=True):
     """A whole node. The answering worker's part is current; the others are up to 1 s old.
 
@@ -82,6 +93,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     site_revision: int
     access_revision: int
     configuration_checksum: str  # empty while the node has only an edited site file
+    version: str
+    credentials: CredentialStatus
     disk: DiskUsage
     model_hash: str
     uptime_seconds: float

@@ -9,9 +9,11 @@ from typing import Final
 
 import msgspec
 
+from polefuse import __version__
 from polefuse.config.site import Node
 from polefuse.replication.file_system import compute_headroom_bytes
 from polefuse.server.status import (
+    CredentialStatus,
     DiskUsage,
     HostedSectorStatus,
     NodeStatus,
@@ -29,6 +31,7 @@ class WorkerReport(msgspec.Struct, frozen=True):
     site_revision: int
     access_revision: int
     configuration_checksum: str
+    credentials: CredentialStatus
     worker: WorkerStatus
     sectors: list[HostedSectorStatus]
 
@@ -108,6 +111,8 @@ class StatusExchange:
             site_revision=oldest.site_revision,
             access_revision=oldest.access_revision,
             configuration_checksum=oldest.configuration_checksum,
+            version=__version__,
+            credentials=oldest.credentials,
             disk=supervisor.disk,
             model_hash=self._model_hash,
             uptime_seconds=time.monotonic() - self._start_s,

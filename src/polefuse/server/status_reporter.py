@@ -1,6 +1,7 @@
 """Collection of a worker's status, and logging of the changes that matter to an operator."""
 
 import os
+import time
 from collections.abc import Container, Mapping
 from typing import Final
 
@@ -8,6 +9,7 @@ from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.logs import log_error, log_info, log_warning
 from polefuse.server.peer_links import PeerLinks
+from polefuse.server.rate_meter import RateMeter
 from polefuse.server.scheduler import CHECK_INTERVAL_NS
 from polefuse.server.sector_driver import SectorDriver
 from polefuse.server.status import HostedSectorStatus, NodeStatus, WorkerStatus
@@ -27,6 +29,7 @@ class StatusReporter:
     ) -> None:
         self._is_ready = False
         self._exchange = exchange
+        self._cpu_meter = RateMeter()
         self._links = links
         self._drivers = drivers
         self._statuses: dict[int, HostedSectorStatus] = {}
@@ -51,20 +54,28 @@ class StatusReporter:
                 )
             statuses[sector_id] = status
         self._statuses, sectors = statuses, list(statuses.values())
-        checksum = self.configuration.checksum
-        self._is_ready = bool(checksum) and all(
-            item.id in statuses and statuses[item.id].replication.is_ready for item in site.sectors
+        checksum, credentials = self.configuration.checksum, self.configuration.credentials.status
+        has_credentials = not credentials.error and time.time() < credentials.expires_at.timestamp()
+        usage = measure_usage()
+        self._is_ready = (
+            bool(checksum)
+            and has_credentials
+            and all(
+                item.id in statuses and statuses[item.id].replication.is_ready
+                for item in site.sectors
+            )
         )
         worker = WorkerStatus(
             index=self._links.local.worker,
             pid=os.getpid(),
             is_ready=self._is_ready,
-            usage=measure_usage(),
+            usage=usage,
+            cpu_share=self._cpu_meter.measure_rate(time.monotonic(), usage.cpu_seconds),
             peer_sent_bytes=self._links.sent_bytes,
             peer_dropped_message_count=self._links.dropped_message_count,
         )
         self._exchange.publish_report(
-            WorkerReport(site.revision, access.revision, checksum, worker, sectors)
+            WorkerReport(site.revision, access.revision, checksum, credentials, worker, sectors)
         )
 
     def read_node_status(self) -> NodeStatus:

@@ -20,14 +20,17 @@ from typing import Final
 
 import msgspec
 
+from polefuse import __version__
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.configuration import Configuration
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
 from polefuse.errors import InputError
+from polefuse.server.bundle_store import BundleStore
 from polefuse.server.configuration_store import ConfigurationStore
 from polefuse.server.control import ChangeReply, RequestKind
 from polefuse.server.cores import pin_process, select_cores
+from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.logs import configure_logging, log_error, log_info
@@ -35,9 +38,12 @@ from polefuse.server.node_context import NodeContext
 from polefuse.server.sector.warm_up import compile_kernels
 from polefuse.server.sockets import WorkerListeners, bind_listeners, bind_socket, get_listen_host
 from polefuse.server.status_exchange import StatusExchange
-from polefuse.server.tls import load_tls_contexts
 from polefuse.server.worker import run_worker
-from polefuse.server.worker_configuration import build_worker_configurations
+from polefuse.server.worker_configuration import (
+    WorkerConfiguration,
+    build_worker_configurations,
+    send_configuration,
+)
 
 # A worker that fails at start is restarted at this interval; any other at once.
 _MIN_START_INTERVAL_S: Final = 1.0
@@ -62,7 +68,7 @@ class _Supervisor:
     ) -> None:
         self._context = context
         self._store = store
-        self._worker_configurations = build_worker_configurations(store.configuration, context.node)
+        self._worker_configurations = self._build_worker_configurations()
         self._listeners = listeners
         self._workers: dict[int, _WorkerProcess] = {}
         self._next_start_s = [-math.inf] * context.node.workers
@@ -83,6 +89,11 @@ class _Supervisor:
             for worker in self._workers.values():
                 worker.process.join(_STOP_TIMEOUT_S)
                 worker.process.kill()
+
+    def _build_worker_configurations(self) -> list[WorkerConfiguration]:
+        configuration, context = self._store.configuration, self._context
+        credentials = context.installed_credentials.select_credentials(configuration.access)
+        return build_worker_configurations(configuration, context.node, credentials)
 
     def _start_worker(self, index: int) -> None:
         connection, worker_connection = multiprocessing.Pipe()
@@ -116,7 +127,10 @@ class _Supervisor:
             if worker.connection not in readable:
                 continue
             try:
-                kind, body = worker.connection.recv(), worker.connection.recv_bytes()
+                kind, body = (
+                    worker.connection.recv(),
+                    b"".join(iter(worker.connection.recv_bytes, b"")),
+                )
                 worker.connection.send(self._handle_request(kind, body))
             except (EOFError, OSError):
                 self._remove_worker(index)
@@ -144,10 +158,10 @@ class _Supervisor:
         return ChangeReply(HTTPStatus.OK)
 
     def _distribute_configuration(self, configuration: Configuration) -> None:
-        self._worker_configurations = build_worker_configurations(configuration, self._context.node)
+        self._worker_configurations = self._build_worker_configurations()
         for index, worker in self._workers.items():
             with contextlib.suppress(OSError):
-                worker.connection.send(self._worker_configurations[index])
+                send_configuration(worker.connection, self._worker_configurations[index])
         log_info(
             "configuration_changed",
             site_revision=configuration.site.revision,
@@ -175,17 +189,16 @@ def run_node(
     installed = Configuration(directory.load_site(), directory.load_access())
     local_node = installed.site.get_node(node)
     configure_logging(logging.StreamHandler(), node=local_node.name)
-    bundle = load_bundle(directory.resolve_bundle(installed.site))
+    bundles = BundleStore(directory.resolve_bundle(installed.site), data_directory, site_directory)
     context = NodeContext(
         node=local_node,
         listen_host=get_listen_host(local_node, listen_host),
         cores=select_cores(local_node, cores),
         data_directory=DataDirectory(data_directory),
-        tls=load_tls_contexts(directory, local_node),
-        root_key=directory.load_root_key(local_node),
-        bundle=bundle,
+        installed_credentials=InstalledCredentials(directory, local_node),
+        bundles=bundles,
         environment=environment or NodeEnvironment(),
-        status=StatusExchange(local_node, bundle.hash, data_directory),
+        status=StatusExchange(local_node, bundles.site_bundle.hash, data_directory),
     )
     context.data_directory.acquire_lock()
     context.data_directory.distribute_restored_marker()
@@ -193,13 +206,26 @@ def run_node(
     configuration = store.configuration
     listeners = bind_listeners(context.listen_host, local_node)
     _check_pole_ports(context, configuration)
-    log_info("node_starting", site_revision=configuration.site.revision, model=context.bundle.hash)
-    compile_kernels(context.bundle, configuration.site.policy)
+    log_info(
+        "node_starting",
+        version=__version__,
+        site_revision=configuration.site.revision,
+        model=bundles.site_bundle.hash,
+    )
+    compile_kernels(bundles.site_bundle, configuration.site.policy)
     supervisor = _Supervisor(context, store, listeners)
     # Keeps the collector from visiting, and thereby copying, the pages shared with the workers.
     gc.freeze()
     log_info("node_started", url=local_node.get_api_url(), workers=local_node.workers)
     supervisor.run_workers()
+
+
+def prepare_node(site_directory: Path, node: str | int) -> None:
+    """Check the node's installed files and compile its kernels. The node may be running."""
+    directory = SiteDirectory(site_directory)
+    site = directory.load_site()
+    InstalledCredentials(directory, site.get_node(node)).select_credentials(directory.load_access())
+    compile_kernels(load_bundle(directory.resolve_bundle(site)), site.policy)
 
 
 def raise_descriptor_limit() -> None:

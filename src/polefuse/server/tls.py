@@ -1,39 +1,65 @@
 """TLS contexts of a node."""
 
+import contextlib
+import os
 import ssl
-from typing import NamedTuple
+from collections.abc import Iterator
 
 from polefuse.config.site import Node
-from polefuse.config.site_directory import SiteDirectory
-from polefuse.errors import InputError
+from polefuse.server.credentials import Credentials
 
 
-class TlsContexts(NamedTuple):
-    """api is None on a loopback node, which serves plain HTTP."""
+class TlsContexts:
+    """Present node's certificate and trust only the site's authorities.
 
-    api: ssl.SSLContext | None
-    peer_server: ssl.SSLContext
-    peer_client: ssl.SSLContext
+    api is None on a loopback node, which serves plain HTTP.
+    """
+
+    def __init__(self, node: Node, credentials: Credentials) -> None:
+        self.api = None if node.is_loopback else _create_server_context()
+        # A context cannot stop trusting an authority, so each handshake switches to the newest one.
+        self.peer_server = _require_peer(_create_server_context())
+        self.peer_server.sni_callback = self._select_context
+        self._pems = ("", "")
+        self.set_credentials(credentials)
+
+    def set_credentials(self, credentials: Credentials) -> None:
+        """Use credentials for new connections. Open connections continue."""
+        if (pems := (credentials.secrets.pem, credentials.authorities_pem)) == self._pems:
+            return
+        pem, authorities_pem = self._pems = pems
+        self._newest_peer_server = _require_peer(_create_server_context())
+        self.peer_client = _require_peer(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        for context in (self._newest_peer_server, self.peer_client):
+            context.load_verify_locations(cadata=authorities_pem)
+        for context in filter(None, (self.api, self._newest_peer_server, self.peer_client)):
+            with _open_pipe(pem) as certificate_path, _open_pipe(pem) as key_path:
+                context.load_cert_chain(certificate_path, key_path)
+
+    def _select_context(self, connection: ssl.SSLObject, *_: object) -> None:
+        connection.context = self._newest_peer_server
 
 
-def load_tls_contexts(directory: SiteDirectory, node: Node) -> TlsContexts:
-    """Return contexts that present node's certificate and trust only the site's authority."""
-    certificate_path = directory.get_certificate_path(node)
-    api = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    peer_server = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    peer_client = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+def _create_server_context() -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     # Neither peers nor the client library resume sessions, and tickets take up to a millisecond.
-    api.num_tickets = peer_server.num_tickets = 0
+    context.num_tickets = 0
+    return context
+
+
+def _require_peer(context: ssl.SSLContext) -> ssl.SSLContext:
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+@contextlib.contextmanager
+def _open_pipe(text: str) -> Iterator[str]:
+    """Provide a path from which text can be read once; ssl loads private keys only from paths."""
+    read_descriptor, write_descriptor = os.pipe()
     try:
-        for context in (api, peer_server, peer_client):
-            context.load_cert_chain(certificate_path)
-    except OSError as error:
-        raise InputError(f"{certificate_path}: {error.strerror}") from None
-    try:
-        for context in (peer_server, peer_client):
-            context.minimum_version = ssl.TLSVersion.TLSv1_3
-            context.verify_mode = ssl.CERT_REQUIRED
-            context.load_verify_locations(directory.ca_path)
-    except OSError as error:
-        raise InputError(f"{directory.ca_path}: {error.strerror}") from None
-    return TlsContexts(None if node.is_loopback else api, peer_server, peer_client)
+        with os.fdopen(write_descriptor, "w") as pipe:
+            pipe.write(text)
+        yield f"/dev/fd/{read_descriptor}"
+    finally:
+        os.close(read_descriptor)

@@ -8,6 +8,7 @@ from typing import Final
 
 import uvloop
 
+from polefuse.config.access import derive_valid_keys
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import SECOND_NS
@@ -15,6 +16,7 @@ from polefuse.errors import InputError
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
+from polefuse.server.api.bundle_endpoints import BundleEndpoints
 from polefuse.server.api.listener import serve_application
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.results import ResultEndpoints
@@ -37,6 +39,7 @@ from polefuse.server.scheduler import CHECK_INTERVAL_NS, Scheduler
 from polefuse.server.sector_driver import SectorDriver
 from polefuse.server.sockets import WorkerListeners
 from polefuse.server.status_reporter import StatusReporter
+from polefuse.server.tls import TlsContexts
 from polefuse.server.worker_configuration import WorkerConfiguration
 
 # The longest time for which a disk thread waits for the GIL; the default is 5 ms.
@@ -57,32 +60,39 @@ class _Worker:
         self._context = context
         self._drivers: dict[int, SectorDriver] = {}
         self._reconfigured = asyncio.Event()
-        self._links = PeerLinks(Replica(context.node.id, index), context.tls, self._handle_messages)
+        self._tls = TlsContexts(context.node, configuration.credentials)
+        self._links = PeerLinks(Replica(context.node.id, index), self._tls, self._handle_messages)
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = 0
         self._worker_load, self._cpu_meter = WorkerLoad(), CpuMeter()
         self._reporter = StatusReporter(context.status, self._links, self._drivers)
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
-        self._authorizer = Authorizer(derive_node_token(context.root_key))
+        self._authorizer = Authorizer()
         self._throttle = BackgroundThrottle()
         self._results = ResultEndpoints(self._drivers, self._throttle)
         self._node = NodeEndpoints(configuration, self._reporter, self._supervisor, self._throttle)
+        self._synchronizer = ConfigurationSynchronizer(
+            context, self._tls, self._supervisor, lambda: self._node.configuration
+        )
         self._apply_configuration(configuration)
 
     async def serve_forever(self, listeners: WorkerListeners) -> None:
         await self._links.start_server(listeners.peers)
-        synchronizer = ConfigurationSynchronizer(
-            self._context, self._supervisor, lambda: self._node.configuration
-        )
         # The configuration on disk may predate a revocation, so nothing is served before this.
-        await synchronizer.poll_nodes()
-        application = build_application(self._authorizer, self._node, self._results, self._throttle)
+        await self._synchronizer.poll_nodes()
+        application = build_application(
+            self._authorizer,
+            self._node,
+            self._results,
+            BundleEndpoints(self._context.bundles),
+            self._throttle,
+        )
         tasks = [
             self._maintain_sectors(),
-            serve_application(application, listeners.api, self._context.tls.api),
+            serve_application(application, listeners.api, self._tls.api),
         ]
         if self._links.local.worker == 0:
-            tasks.append(synchronizer.poll_forever())
+            tasks.append(self._synchronizer.poll_forever())
         gc.freeze()
         # A full collection waits for a quarter as many new objects as the previous one counted.
         gc.collect()
@@ -94,7 +104,9 @@ class _Worker:
         self._results.routes = configuration.routes
         self._results.assigned_sectors = {sector.id for sector in site.sectors}
         self._reporter.configuration = configuration
-        self._authorizer.set_access_list(configuration.access)
+        self._tls.set_credentials(configuration.credentials)
+        node_tokens = map(derive_node_token, configuration.credentials.secrets.root_keys)
+        self._authorizer.set_access_list(configuration.access, node_tokens)
         self._node_ids = {node.id for node in site.nodes} - set(site.destroyed_node_ids)
         peers = {peer for sector in site.sectors for peer in sector.replicas + sector.retiring}
         self._links.set_peers({(site.get_node(peer.node), peer.worker) for peer in peers})
@@ -113,14 +125,25 @@ class _Worker:
             await self._reconfigured.wait()
             self._reconfigured.clear()
             site, access = self._node.configuration.site, self._node.configuration.access
+            root_keys = self._node.configuration.credentials.secrets.root_keys
             for sector_id in self._drivers.keys() - {sector.id for sector in site.sectors}:
                 await self._drivers.pop(sector_id).close()
                 log_info("replica_stopped", sector=sector_id)
+            hashes = {item for sector in site.sectors for item in sector.bundle_hashes}
+            missing_hashes = {
+                item for item in hashes if not await self._synchronizer.load_bundle(item)
+            }
             for sector in site.sectors:
-                if sector.id in self._drivers or await self._start_replica(site, sector):
-                    self._drivers[sector.id].configure_sector(site, sector, access)
+                has_bundles = missing_hashes.isdisjoint(sector.bundle_hashes)
+                if sector.id in self._drivers or (
+                    has_bundles and await self._start_replica(site, sector)
+                ):
+                    driver, poles = self._drivers[sector.id], [pole.id for pole in sector.poles]
+                    driver.set_pole_keys(derive_valid_keys(root_keys, access, poles))
+                    if has_bundles:
+                        driver.configure_sector(site, sector)
                 await self._throttle.acquire_slice()
-            if len(self._drivers) < len(site.sectors):
+            if missing_hashes or len(self._drivers) < len(site.sectors):
                 await asyncio.sleep(_START_RETRY_INTERVAL_S)
                 self._reconfigured.set()
 

@@ -3,6 +3,8 @@
 The supervisor parses and serializes the whole site, so that no worker spends frame time on it.
 """
 
+from multiprocessing.connection import Connection
+from multiprocessing.reduction import recv_handle, send_handle
 from typing import NamedTuple
 
 import msgspec
@@ -12,43 +14,77 @@ from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration
 from polefuse.config.site import Node, Replica, Site
 from polefuse.config.topology import SectorRoute, build_topology
+from polefuse.server.credentials import Credentials
+from polefuse.server.shared_document import SharedDocument, create_document
 
 
 class WorkerConfiguration(NamedTuple):
-    """site lists only the sectors that have a replica on the worker."""
+    """site and access cover only the sectors that have a replica on the worker."""
 
     site: Site
     access: AccessList
+    credentials: Credentials
     checksum: str  # empty while the node has only an edited site file, and runs no sector
-    configuration_json: bytes
-    topology_json: bytes
     routes: dict[int, SectorRoute]  # by intersection ID, for the whole site
+    documents: tuple[SharedDocument, ...]
+
+    @property
+    def configuration_json(self) -> memoryview:
+        return self.documents[0].content
+
+    @property
+    def topology_json(self) -> memoryview:
+        return self.documents[1].content
 
 
 def build_worker_configurations(
-    configuration: Configuration, node: Node
+    configuration: Configuration, node: Node, credentials: Credentials
 ) -> list[WorkerConfiguration]:
     """Return the configuration of each of node's workers."""
     site = configuration.site
     topology = build_topology(site)
     routes: dict[int, SectorRoute] = {}
+    removed_ids = {sector.id: sector.removed_intersection_ids for sector in site.sectors}
     for sector in topology.sectors:
         route = SectorRoute(sector.id, sector.phase_ms, sector.replicas)
         routes.update((intersection.id, route) for intersection in sector.intersections)
-    documents = msgspec.json.encode(configuration), msgspec.json.encode(topology)
+        routes |= dict.fromkeys(removed_ids[sector.id], replace(route, is_removed=True))
+    documents = tuple(
+        create_document(msgspec.json.encode(item)) for item in (configuration, topology)
+    )
     checksum = configuration.compute_checksum() if configuration.is_decided else ""
 
-    def select_sectors(worker: Replica) -> Site:
-        sectors = (item for item in site.sectors if worker in item.replicas + item.retiring)
-        return replace(site, sectors=tuple(sectors) if checksum else ())
-
-    return [
-        WorkerConfiguration(
-            select_sectors(Replica(node.id, worker)),
-            configuration.access,
-            checksum,
-            *documents,
-            routes,
+    def select_sectors(worker: Replica) -> WorkerConfiguration:
+        sectors = [item for item in site.sectors if worker in item.replicas + item.retiring]
+        own_site = replace(site, sectors=tuple(sectors) if checksum else ())
+        access = _select_poles(
+            configuration.access, {pole.id for item in sectors for pole in item.poles}
         )
-        for worker in range(node.workers)
-    ]
+        return WorkerConfiguration(own_site, access, credentials, checksum, routes, documents)
+
+    return [select_sectors(Replica(node.id, worker)) for worker in range(node.workers)]
+
+
+def _select_poles(access: AccessList, poles: set[int]) -> AccessList:
+    current, previous = (
+        {pole: generations[pole] for pole in poles if pole in generations}
+        for generations in (access.key_generations, access.previous_key_generations)
+    )
+    return replace(
+        access, key_generations=current, previous_key_generations=previous, node_secrets={}
+    )
+
+
+def send_configuration(connection: Connection, configuration: WorkerConfiguration) -> None:
+    """Send configuration without its documents, and then their descriptors."""
+    connection.send(configuration._replace(documents=()))
+    for document in configuration.documents:
+        send_handle(connection, document.descriptor, 0)
+
+
+def receive_documents(
+    connection: Connection, configuration: WorkerConfiguration
+) -> WorkerConfiguration:
+    """Return configuration, which was just received from connection, with its documents."""
+    documents = SharedDocument(recv_handle(connection)), SharedDocument(recv_handle(connection))
+    return configuration._replace(documents=documents)

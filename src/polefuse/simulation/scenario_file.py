@@ -2,13 +2,13 @@
 
 import difflib
 import re
-import tomllib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, get_args
 
 import msgspec
 
+from polefuse.config.files import decode_toml
 from polefuse.errors import InputError
 from polefuse.simulation.scenario import (
     DegradePoles,
@@ -93,7 +93,7 @@ def _read_document(path: Path) -> Document:
     if len(content) > MAX_SCENARIO_FILE_BYTES:
         raise InputError(f"{path}: exceeds the limit of {MAX_SCENARIO_FILE_BYTES} bytes")
     try:
-        return tomllib.loads(content.decode("utf-8-sig"))
+        return decode_toml(content.decode("utf-8-sig"), dict)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: not valid UTF-8 TOML: {error}") from None
 
@@ -131,7 +131,7 @@ def _apply_override(document: Document, override: str) -> None:
 def _parse_value(text: str) -> Any:
     """Return text as a TOML value, or as a string if it is not one."""
     try:
-        return tomllib.loads(f"value = {text}")["value"]
+        return decode_toml(f"value = {text}", dict)["value"]
     except (ValueError, RecursionError):
         return text
 

@@ -29,7 +29,15 @@ def build_simulated_site(
     """Return the site of scenario, with one node at each (host, first port) of addresses."""
     workers, spare_nodes = scenario.cluster.workers_per_node, list_spare_nodes(scenario)
     nodes = [
-        Node(index, f"node-{index}", host, port, workers, drained=index in spare_nodes)
+        Node(
+            index,
+            f"node-{index}",
+            host,
+            port,
+            workers,
+            drained=index in spare_nodes,
+            zone=f"zone-{scenario.cluster.get_zone(index)}" if scenario.cluster.zones > 1 else "",
+        )
         for index, (host, port) in enumerate(addresses)
     ]
     site = build_site(

@@ -6,6 +6,7 @@ incarnation. A nonce therefore only has to be unique within one run, which needs
 
 import hmac
 import struct
+from collections.abc import Sequence
 from typing import Final
 
 from cryptography.exceptions import InvalidTag
@@ -16,17 +17,37 @@ from polefuse.wire.sizes import UPLOAD_TAG_BYTES
 NONCE_BYTES: Final = 12
 FULL_TAG_BYTES: Final = 16
 _DERIVED_KEY_BYTES: Final = 16
+_BOOT_RANDOM_BITS: Final = 39
 _MAX_CACHED_CIPHERS: Final = 16
 _HELLO, _UPLOAD, _DOWNLINK = range(3)
 _DERIVATION_INPUT: Final = struct.Struct(">Bqq")
 
 
-class PoleKey:
-    """One pole's secret, with a cache of the ciphers derived from it."""
+def tag_boot_id(secret: bytes, boot_id: int) -> int:
+    """Return boot_id with its upper 24 of 63 bits replaced by a checksum that depends on secret."""
+    random_part = boot_id % (1 << _BOOT_RANDOM_BITS)
+    tag = hmac.digest(secret, b"polefuse boot %d" % random_part, "sha256")[:3]
+    return int.from_bytes(tag) << _BOOT_RANDOM_BITS | random_part
 
-    def __init__(self, secret: bytes) -> None:
+
+class PoleKey:
+    """One pole's secret, with a cache of the ciphers derived from it.
+
+    During a rotation, a replica also accepts previous_secrets. A boot ID shows which secret its
+    boot uses, so hellos, uploads and plans need no field for that.
+    """
+
+    def __init__(self, secret: bytes, previous_secrets: Sequence[bytes] = ()) -> None:
         self.secret = secret
+        self._previous_secrets = previous_secrets
         self._ciphers: dict[tuple[int, int, int], AESGCM] = {}
+
+    def get_boot_secret(self, boot_id: int) -> bytes:
+        """Return the previous secret that has tagged boot_id, or else the current one."""
+        for secret in self._previous_secrets:
+            if tag_boot_id(secret, boot_id) == boot_id:
+                return secret
+        return self.secret
 
     def get_hello_cipher(self, boot_id: int) -> AESGCM:
         """Return the cipher of the hellos of boot_id."""
@@ -44,7 +65,7 @@ class PoleKey:
 
     def _derive_key(self, context: tuple[int, int, int]) -> bytes:
         message = b"polefuse wire 2" + _DERIVATION_INPUT.pack(*context)
-        return hmac.digest(self.secret, message, "sha256")[:_DERIVED_KEY_BYTES]
+        return hmac.digest(self.get_boot_secret(context[1]), message, "sha256")[:_DERIVED_KEY_BYTES]
 
     def _derive_cipher(self, context: tuple[int, int, int]) -> AESGCM:
         if len(self._ciphers) >= _MAX_CACHED_CIPHERS:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations, validate_change
 from polefuse.config.migration import plan_next_step
+from polefuse.config.pole_edits import record_removals
 from polefuse.config.revisions import choose_revision, compute_checksum, seal_revision
 from polefuse.config.site import Node, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
@@ -22,6 +23,7 @@ from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Fa
 from polefuse.server.admin.disk_forecast import describe_deletion
 from polefuse.server.admin.histories import HistoryOperator
 from polefuse.server.admin.proposer import ConfigurationProposer
+from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import HostedSectorStatus, NodeStatus
 
 _POLL_INTERVAL_S: Final = 0.25
@@ -103,6 +105,19 @@ class Administrator:
     def _fetch_view(self, site: Site) -> _ClusterView:
         return _ClusterView(self._client.fetch_statuses(site.nodes))
 
+    def fetch_statuses(self) -> dict[Node, NodeStatus]:
+        """Return the status of each node that answers."""
+        return self._fetch_view(self.site).statuses
+
+    def fetch_primary_states(self) -> dict[int, SectorStatus]:
+        """Return by sector ID the status of its primary, which alone judges the poles."""
+        sectors = (sector for node in self.fetch_statuses().values() for sector in node.sectors)
+        return {
+            item.id: item.state
+            for item in sectors
+            if item.state.is_owner and item.replication.is_ready
+        }
+
     def require_no_local_edits(self) -> None:
         """Raise InputError if rewriting the site file would discard an edit."""
         local, running = self.local_site, self.site
@@ -145,6 +160,7 @@ class Administrator:
 
     def change_site(self, target: Site) -> None:
         """Move the running site to target, and update the site file and the pole files."""
+        target = record_removals(self.site, target)
         validate_change(self.site, target)
         # After an interrupted command, the local files are older than the running site.
         initial = min(self.site, self.local_site, key=lambda site: site.revision)
@@ -162,7 +178,7 @@ class Administrator:
 
     def describe_deletion(self, target: Site) -> str | None:
         """Return which saved results a change to target deletes at once, if any."""
-        statuses = self._fetch_view(self.site).statuses.values()
+        statuses = self.fetch_statuses().values()
         return describe_deletion(self.site, target, statuses, datetime.now(UTC))
 
     def _apply_steps(self, target: Site) -> None:
@@ -238,7 +254,7 @@ class Administrator:
         previous_ids = {node.id for node in previous.nodes}
         for node in site.nodes:
             if node.id not in previous_ids or not directory.get_certificate_path(node).exists():
-                directory.create_node_secrets(node)
+                directory.create_node_secrets(node, self.access)
         self._save_credentials(previous)
         # Written last, so that repeating an interrupted command finds the same differences.
         directory.save_site(site)
@@ -247,6 +263,9 @@ class Administrator:
         previous_settings = _list_pole_settings(previous, self.directory.load_access())
         if changed := _list_pole_settings(self.site, self.access) - previous_settings:
             self.directory.write_pole_files(self.site, self.access, [pole for pole, _ in changed])
+        for sector in self.site.sectors:
+            for pole in sector.removed_pole_ids:
+                self.directory.get_pole_path(pole).unlink(missing_ok=True)
         self.directory.save_access(self.access)
 
     def _commit_configuration(self, proposed: Configuration, view: _ClusterView) -> None:
@@ -304,7 +323,15 @@ class Administrator:
 def _list_pole_settings(site: Site, access: AccessList) -> set[tuple[int, Hashable]]:
     """Return the ID of each pole, with those inputs of its key file that can change."""
     return {
-        (pole.id, (pole.name, sector.replicas, access.key_generations.get(pole.id)))
+        (
+            pole.id,
+            (
+                pole.name,
+                sector.replicas,
+                access.key_generations.get(pole.id),
+                access.root_key_ids[:1],
+            ),
+        )
         for sector in site.sectors
         for pole in sector.poles
     }

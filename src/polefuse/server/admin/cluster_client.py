@@ -5,10 +5,11 @@ import urllib.request
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
-from typing import Final, NamedTuple, TypeVar
+from typing import Final, NamedTuple, TypeVar, cast
 
 import msgspec
 
+from polefuse import __version__
 from polefuse.config.access import Role
 from polefuse.config.configuration import Configuration
 from polefuse.config.files import load_client_tls
@@ -23,6 +24,7 @@ Body = TypeVar("Body")
 
 _STATUS_TIMEOUT_S: Final = 2.0
 _DOCUMENT_TIMEOUT_S: Final = 20.0
+_BUNDLES_PATH: Final = "/v1/admin/bundles"
 _CONFIGURATION_PATH: Final = "/v1/admin/configuration"
 
 
@@ -73,6 +75,23 @@ class ClusterClient:
         bodies = self._request_all(nodes, _CONFIGURATION_PATH, dict, _DOCUMENT_TIMEOUT_S, content)
         return {node: body for node, body in bodies.items() if isinstance(body, Failure)}
 
+    def fetch_bundle(self, node: Node, bundle_hash: str) -> bytes:
+        """Return the archive of a bundle that node holds."""
+        body = self._send_request(
+            node, f"{_BUNDLES_PATH}/{bundle_hash}", bytes, _DOCUMENT_TIMEOUT_S
+        )
+        if isinstance(body, Failure):
+            raise ClusterError(f"node {node.name}: {body.message}")
+        return body
+
+    def push_bundle(self, nodes: Sequence[Node], archive: bytes) -> str:
+        """Send archive to nodes, and return its hash. One suffices, since others fetch from it."""
+        answers = self._request_all(nodes, _BUNDLES_PATH, str, _DOCUMENT_TIMEOUT_S, archive)
+        for answer in answers.values():
+            if isinstance(answer, str):
+                return answer
+        raise ClusterError(f"no node accepted the bundle: {[*answers.values()][:1]}")
+
     def request_votes(
         self, nodes: Sequence[Node], proposal: Proposal
     ) -> dict[Node, Vote | Failure]:
@@ -115,11 +134,13 @@ class ClusterClient:
         try:
             try:
                 with self._opener.open(request, timeout=timeout_s) as response:
-                    return msgspec.json.decode(response.read(), type=body_type)
+                    body = response.read()
+                    is_raw = isinstance(body, body_type)
+                    return cast(Body, body) if is_raw else msgspec.json.decode(body, type=body_type)
             except urllib.error.HTTPError as error:
                 text = " ".join(error.read(500).decode(errors="replace").split())
                 return Failure(f"HTTP {error.code} {text}")
         except (OSError, HTTPException) as error:
             return Failure(f"{url}: {getattr(error, 'reason', error)}")
         except (msgspec.DecodeError, UnicodeError) as error:
-            return Failure(f"{url} is not a node of this polefuse version: {error}")
+            return Failure(f"{url} is not a node that polefuse {__version__} can read: {error}")

@@ -2,6 +2,8 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from datetime import UTC, datetime, timedelta
+from typing import Final
 from urllib.parse import urlsplit
 
 import msgspec
@@ -12,8 +14,11 @@ from polefuse.config.topology import NodeTopology, SectorTopology, Topology, bui
 from polefuse.constants import MILLISECOND_NS, REPLICA_COUNT
 from polefuse.server.admin.cluster_client import ClusterClient, Failure
 from polefuse.server.admin.disk_forecast import describe_disk_problem
+from polefuse.server.admin.survival import LossForecast, forecast_losses
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import MAX_CLOCK_OFFSET_MS, NodeStatus
+
+_EXPIRY_WARNING_PERIOD: Final = timedelta(days=180)
 
 
 class NodeSummary(msgspec.Struct):
@@ -27,6 +32,8 @@ class NodeSummary(msgspec.Struct):
     lag_frames: int | None = None
     clock_offset_ms: float | None = None
     disk_use_percent: int | None = None
+    version: str | None = None
+    zone: str | None = None
 
 
 class SectorSummary(msgspec.Struct):
@@ -44,13 +51,17 @@ class SiteSummary(msgspec.Struct):
     nodes: list[NodeSummary]
     sectors: list[SectorSummary]
     problems: list[str]
+    losses: list[LossForecast] = msgspec.field(default_factory=list)
+    notes: list[str] = msgspec.field(default_factory=list)  # maintenance in progress
 
 
 def _add_node(
     summary: SiteSummary, node: Node, status: NodeStatus | Failure, retention_days: float
 ) -> None:
     if isinstance(status, Failure):
-        summary.nodes.append(NodeSummary(node.name, node.host, "unreachable"))
+        summary.nodes.append(
+            NodeSummary(node.name, node.host, "unreachable", zone=node.zone or None)
+        )
         summary.problems.append(f"node {node.name} is unreachable: {status.message}")
         return
     replicas = [sector.replication for sector in status.sectors]
@@ -66,11 +77,19 @@ def _add_node(
             lag_frames=max((replica.missing_frame_count for replica in replicas), default=0),
             clock_offset_ms=offset_ms,
             disk_use_percent=status.disk.used_percent,
+            version=status.version,
+            zone=node.zone or None,
         )
     )
     reasons = {replica.disk_error or replica.unready_reason or "" for replica in replicas} - {""}
     if not status.configuration_checksum:
         reasons.add("its site file was edited by hand, so it waits for the configuration in use")
+    if status.credentials.error:
+        reasons.add(f"{status.credentials.error}; run `polefuse keys renew-certificates`")
+    if status.credentials.expires_at < datetime.now(UTC) + _EXPIRY_WARNING_PERIOD:
+        reasons.add(
+            f"its certificate or authority is valid until {status.credentials.expires_at:%F}"
+        )
     if not (status.is_ready or reasons):
         reasons.add("a worker is starting")
     if abs(offset_ms) > MAX_CLOCK_OFFSET_MS:
@@ -108,20 +127,36 @@ def _describe_configuration_problems(
             )
 
 
+def _describe_site_problems(
+    nodes: Sequence[NodeStatus], losses: Sequence[LossForecast]
+) -> Iterator[str]:
+    if fatal := [loss.lost for loss in losses if not loss.survives]:
+        yield f"the site would not survive the loss of {' or '.join(fatal)}"
+    counts = Counter(node.model_hash for node in nodes)
+    for node in nodes:
+        if node.model_hash != (expected := counts.most_common(1)[0][0]):
+            yield f"node {node.name} has bundle {node.model_hash} installed, not {expected}"
+
+
+def _describe_maintenance(nodes: Sequence[NodeStatus]) -> Iterator[str]:
+    states = [item.state for node in nodes for item in node.sectors if item.state.is_owner]
+    for subject, poles in (
+        ("key", [pole for state in states for pole in state.previous_key_poles]),
+        ("bundle", [pole for state in states for pole in state.lagging_bundle_poles]),
+    ):
+        if poles:
+            yield f"{len(poles):,} pole(s) use the previous {subject}, such as {sorted(poles)[:10]}"
+
+
 def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> Iterator[str]:
     pole_names = {
         pole.id: f"{pole.name} at {item.name}"
         for item in sector.intersections
         for pole in item.poles
     }
-    for fault, poles in (
-        ("is silent", state.silent_poles),
-        ("repeats one view", state.frozen_poles),
-        ("is misaligned", state.misaligned_poles),
-        ("has the wrong model bundle", state.wrong_bundle_poles),
-    ):
-        for pole in poles:
-            yield f"pole {pole} ({pole_names.get(pole, 'being added')}) {fault}"
+    for descriptions in state.list_pole_faults().values():
+        for pole, description in descriptions.items():
+            yield f"pole {pole} ({pole_names.get(pole, 'being changed')}) {description}"
     for intersection in state.intersections:
         if intersection.abstain_reason:
             yield f"intersection {intersection.id} abstains: {intersection.abstain_reason}"
@@ -152,7 +187,9 @@ def _add_sector(
 def _build_node(node: NodeTopology) -> Node:
     address = urlsplit(node.urls[0])
     assert address.hostname and address.port
-    return Node(node.id, node.name, address.hostname, address.port, len(node.urls), node.drained)
+    return Node(
+        node.id, node.name, address.hostname, address.port, len(node.urls), node.drained, node.zone
+    )
 
 
 def _fetch_newest_topology(
@@ -208,4 +245,8 @@ def _summarize_site(
     summary.problems += _describe_configuration_problems(statuses)
     for sector in topology.sectors:
         _add_sector(summary, sector, replicas_by_sector[sector.id])
+    running = [status for status in statuses.values() if isinstance(status, NodeStatus)]
+    summary.losses += forecast_losses(topology, running)
+    summary.problems[:0] = _describe_site_problems(running, summary.losses)
+    summary.notes += _describe_maintenance(running)
     return summary

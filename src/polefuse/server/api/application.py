@@ -7,6 +7,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from polefuse.server.api.authorization import PEER_ROLE, Authorizer
+from polefuse.server.api.bundle_endpoints import BundleEndpoints
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.responses import ApiError
 from polefuse.server.api.results import ResultEndpoints
@@ -53,6 +54,7 @@ def build_application(
     authorizer: Authorizer,
     node: NodeEndpoints,
     results: ResultEndpoints,
+    bundles: BundleEndpoints,
     throttle: BackgroundThrottle,
 ) -> web.Application:
     """Return the HTTP API of one worker."""
@@ -84,6 +86,12 @@ def build_application(
     configuration.add_route("PUT", authorizer.require_role({"admin"}, node.put_configuration))
     router.add_put("/v1/admin/proposal", authorizer.require_role({"admin"}, node.put_proposal))
     router.add_put("/v1/admin/permits", authorizer.require_role({"admin"}, results.put_permits))
+    router.add_put("/v1/admin/bundles", authorizer.require_role({"admin"}, bundles.put_bundle))
+    router.add_route(
+        "GET",
+        "/v1/admin/bundles/{hash}",
+        authorizer.require_role({"admin", PEER_ROLE}, bundles.get_bundle),
+    )
     router.add_get("/healthz", node.get_health)
     router.add_get("/readyz", node.get_readiness)
     router.add_route("GET", "/openapi.json", node.get_openapi)

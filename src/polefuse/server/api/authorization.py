@@ -1,7 +1,7 @@
 """Bearer token checks."""
 
 import asyncio
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from http import HTTPStatus
 from typing import Final
 
@@ -17,15 +17,20 @@ PEER_ROLE: Final = "peer"
 class Authorizer:
     """Maps bearer tokens to roles, and disconnects the open requests of revoked tokens."""
 
-    def __init__(self, node_token: str) -> None:
-        self._node_digest = hash_token(node_token)
+    def __init__(self) -> None:
+        self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
         self._roles: dict[str, str] = {}
         self._open_requests: dict[asyncio.Transport | None, str] = {}
 
-    def set_access_list(self, access: AccessList) -> None:
-        """Accept exactly the tokens of access from now on."""
+    def set_access_list(self, access: AccessList, node_tokens: Iterable[str]) -> None:
+        """Accept exactly the tokens of access and node_tokens from now on."""
         self._roles = {token.sha256: token.role for token in access.tokens}
-        self._roles[self._node_digest] = PEER_ROLE
+        self._roles |= dict.fromkeys(map(hash_token, node_tokens), PEER_ROLE)
+        self._scopes = {
+            token.sha256: set(map(str, token.intersections))
+            for token in access.tokens
+            if token.intersections
+        }
         for transport, digest in list(self._open_requests.items()):
             if transport is not None and digest not in self._roles:
                 transport.abort()
@@ -41,6 +46,10 @@ class Authorizer:
                 raise ApiError(HTTPStatus.UNAUTHORIZED, "missing or invalid bearer token")
             if role not in roles:
                 raise ApiError(HTTPStatus.FORBIDDEN, f"a {role} token may not use this endpoint")
+            scope = self._scopes.get(digest)
+            if scope and request.match_info.get("intersection") not in scope:
+                message = f"this token reads only intersections {', '.join(sorted(scope)):.200}"
+                raise ApiError(HTTPStatus.FORBIDDEN, message)
             transport = request.transport
             self._open_requests[transport] = digest
             try:

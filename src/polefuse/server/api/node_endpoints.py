@@ -87,13 +87,19 @@ class NodeEndpoints:
         return await self._send_document(request, vote_json)
 
     async def _forward_request(self, kind: RequestKind, request: web.Request) -> bytes:
-        reply = await self._supervisor.submit_request(kind, await request.read())
+        chunks, byte_count = [], 0
+        async for chunk in request.content.iter_any():
+            chunks.append(chunk)
+            if (byte_count := byte_count + len(chunk)) > request.client_max_size:
+                raise web.HTTPRequestEntityTooLarge(request.client_max_size, byte_count)
+            await self._throttle.acquire_slice()
+        reply = await self._supervisor.submit_request(kind, chunks)
         if reply.status != HTTPStatus.OK:
             raise ApiError(reply.status, reply.error)
         return reply.body
 
     async def _send_versioned_document(
-        self, request: web.Request, document: bytes
+        self, request: web.Request, document: memoryview
     ) -> web.StreamResponse:
         tag = format_configuration_tag(self.configuration)
         if request.headers.get("If-None-Match") == tag:
@@ -101,7 +107,7 @@ class NodeEndpoints:
         return await self._send_document(request, document, ETag=tag)
 
     async def _send_document(
-        self, request: web.Request, document: bytes, **headers: str
+        self, request: web.Request, document: bytes | memoryview, **headers: str
     ) -> web.StreamResponse:
         response = web.StreamResponse(headers={"Content-Type": "application/json", **headers})
         response.content_length = len(document)

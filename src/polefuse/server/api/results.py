@@ -166,6 +166,8 @@ class ResultEndpoints:
         if last_event_id := request.headers.get("Last-Event-ID"):
             frame = _parse_integer("Last-Event-ID", last_event_id) + 1
             return await self._replay_results(request, driver, intersection, frame)
+        if route.is_removed:
+            raise ApiError(HTTPStatus.GONE, f"intersection {intersection} was removed")
         if "until" in request.query:
             raise ApiError(HTTPStatus.BAD_REQUEST, "until requires the Last-Event-ID header")
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)

@@ -2,6 +2,7 @@
 
 import sys
 from collections import Counter, deque
+from collections.abc import Callable
 from itertools import compress
 from typing import Final
 
@@ -18,6 +19,8 @@ from polefuse.results.tables import (
     AbstainReason,
     ObjectTable,
 )
+from polefuse.server.sector.layout_changes import transfer_objects
+from polefuse.server.sector.settings import SectorSettings
 from polefuse.server.sector.status import IntersectionStatus
 
 FRAME_PERIOD_MS: Final = FRAME_PERIOD_NS // MILLISECOND_NS
@@ -31,7 +34,8 @@ class DecidedOutcomes:
     decoded in batches or on demand, which is several times cheaper than on each wake-up.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, get_settings: Callable[[int], SectorSettings] | None = None) -> None:
+        self._get_settings = get_settings  # of a frame; None if the layout never changes
         self.newest_frame = NO_FRAME
         self.frame_count = 0
         self._unread: list[tuple[int, bytes]] = []  # frames and outcomes
@@ -70,14 +74,17 @@ class DecidedOutcomes:
         keys = intersection_ids.tolist()
         return np.array([ages_ms.get(key, UNKNOWN_EVIDENCE_AGE_MS) for key in keys], np.int64)
 
-    def extract_objects(self, intersection_ids: NDArray[np.int64]) -> ObjectTable | None:
-        """Return the objects of result_frame, if intersection_ids begins with its intersections."""
+    def extract_objects(self, frame: int) -> ObjectTable | None:
+        """Return the objects of result_frame in the layout of frame, if their own is known."""
         outcome = unpack_outcome(self._result_outcome)
-        count, offsets = len(outcome.intersection_ids), outcome.objects.offsets
-        if not np.array_equal(outcome.intersection_ids, intersection_ids[:count]):
+        if self._get_settings is None:
+            return outcome.objects
+        old, new = (
+            self._get_settings(key).sector.intersections for key in (self.result_frame, frame)
+        )
+        if outcome.intersection_ids.tolist() != [item.id for item in old]:
             return None
-        padding = np.full(len(intersection_ids) - count, offsets[-1])
-        return outcome.objects._replace(offsets=np.append(offsets, padding))
+        return outcome.objects if old == new else transfer_objects(outcome.objects, old, new)
 
     def list_intersections(self) -> tuple[IntersectionStatus, ...]:
         """Return the status of the intersections of the newest outcome."""

@@ -146,7 +146,7 @@ class SectorPipeline:
         if outcomes.result_frame >= max(self.fusion.newest_frame, 0) and (
             outcomes.is_result_foreign or fused_frame is None
         ):
-            objects = outcomes.extract_objects(self.layout.intersection_ids)
+            objects = outcomes.extract_objects(frame)
             if objects is not None:
                 self.fusion.seed_slots(outcomes.result_frame, objects)
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:

@@ -9,6 +9,7 @@ from polefuse.server.sector.batching import EARLIEST_BATCH_OFFSET_NS, ClosePredi
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
 from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
+from polefuse.server.sector.layout_changes import transfer_plan
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.receivers import ReceiverMonitor
 from polefuse.server.sector.sessions import Roster, SessionTable
@@ -102,9 +103,6 @@ class PlanBuilder:
         if not is_admitted and (self.shedder.skips_most_frames or not has_windows):
             self._skipped_frame = frame
             return self.build_empty_plan(settings, owner_node)
-        if pipeline.pole_ids != settings.pole_ids[: len(pipeline.pole_ids)]:
-            # Poles were removed or reordered, so the pipeline's rows do not apply to frame.
-            return self.build_empty_plan(settings, owner_node)
         draft = self._run_planner(frame, settings, pipeline)
         # A window must not reach into another epoch, or cover frames that the shedder will skip.
         is_skipping = frame - self._skipped_frame <= GRANT_WINDOW_FRAMES
@@ -152,6 +150,9 @@ class PlanBuilder:
             self._sessions.take_hello_poles(),
             self.shedder.plan_mode,
         )
+        if pipeline.pole_ids != settings.pole_ids:
+            plan = transfer_plan(plan, pipeline.pole_ids, settings.pole_ids)
+            roster = self._sessions.get_roster(settings.pole_ids)
         draft = self._draft
         if not (
             draft and draft.plan is plan and draft.settings is settings and draft.roster is roster

@@ -38,7 +38,7 @@ class FrameProposer:
         counters: SectorCounters,
     ) -> None:
         self.deadline_ns = NEVER_NS
-        self.outcomes = DecidedOutcomes()
+        self.outcomes = DecidedOutcomes(self.get_settings)
         self._replica, self._bundle = replica, bundle
         self._plans, self._ingest, self._counters = plans, ingest, counters
         self._is_takeover: dict[int, bool] = {}  # by requested frame

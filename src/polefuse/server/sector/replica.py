@@ -131,9 +131,11 @@ class SectorReplica:
         self._replica.apply_permit(now, permit)
         self._collect_effects(now)
 
-    def set_pole_keys(self, pole_keys: Mapping[int, bytes]) -> None:
-        """Replace the valid keys, by pole ID, with immediate effect."""
-        self._sessions.set_keys(pole_keys)
+    def set_pole_keys(
+        self, pole_keys: Mapping[int, bytes], previous_keys: Mapping[int, Sequence[bytes]] = {}
+    ) -> None:
+        """Replace the current keys and those that stay valid, by pole ID, with immediate effect."""
+        self._sessions.set_keys(pole_keys, previous_keys)
         for newest in self._ingest.open_collections[-1:]:
             for window in self._ledger.list_windows(newest.frame + 1):
                 self._sessions.merge_boots(newest.pole_ids, window.grants.boots)
@@ -200,6 +202,7 @@ class SectorReplica:
             blind_poles=tuple(blindness_causes),
             blindness_causes=tuple(blindness_causes.values()),
             misaligned_poles=tuple(pole_ids[health.is_misaligned & is_owner].tolist()),
+            previous_key_poles=self._sessions.list_previous_key_poles() if is_owner else (),
             wrong_bundle_poles=tuple(
                 key for key, item in sessions.items() if item.has_wrong_bundle
             ),

@@ -39,6 +39,10 @@ class PoleSession:
     unverified_hello_frame: int = 0
     reply_frame: int = 0
 
+    @property
+    def boot_secret(self) -> bytes:
+        return self.key.get_boot_secret(self.boot_id)
+
 
 class Roster(NamedTuple):
     """The boots of a layout's poles that can be granted."""
@@ -68,16 +72,22 @@ class SessionTable:
         self._row_sessions: tuple[Sequence[int], list[PoleSession | None]] | None = None
         self._merged_boots = b""
 
-    def set_keys(self, pole_keys: Mapping[int, bytes]) -> None:
-        """Replace the valid keys. A pole whose key is unchanged keeps its session."""
+    def set_keys(
+        self, pole_keys: Mapping[int, bytes], previous_keys: Mapping[int, Sequence[bytes]] = {}
+    ) -> None:
+        """Replace the valid keys. A pole whose key in use stays valid keeps its session."""
         self._roster, self._row_sessions, self._merged_boots = None, None, b""
-        previous = self.by_pole
-        self.by_pole = {
-            pole: previous[pole]
-            if pole in previous and previous[pole].key.secret == secret
-            else PoleSession(PoleKey(secret))
-            for pole, secret in pole_keys.items()
-        }
+        sessions, self.by_pole = self.by_pole, {}
+        for pole, secret in pole_keys.items():
+            key, session = PoleKey(secret, previous_keys.get(pole, ())), sessions.get(pole)
+            if not session or session.boot_secret != key.get_boot_secret(session.boot_id):
+                session = PoleSession(key)
+            session.key, self.by_pole[pole] = key, session
+
+    def list_previous_key_poles(self) -> tuple[int, ...]:
+        """Return the poles whose newest boot uses a key that is being replaced."""
+        sessions = self.by_pole.items()
+        return tuple(pole for pole, item in sessions if item.boot_secret != item.key.secret)
 
     def accept_hello(self, hello: Hello, address: Address, current_frame: int) -> DropReason | None:
         """Apply an authentic hello from address, or return why it has no effect."""

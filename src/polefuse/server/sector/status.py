@@ -39,6 +39,22 @@ class IntersectionStatus(msgspec.Struct, frozen=True):
     alarm_frame: int | None = None  # the newest with a hazard at the default alarm threshold
 
 
+class PoseCorrection(msgspec.Struct, frozen=True):
+    """The pose that fusion has estimated for a pole, minus the one in the site file."""
+
+    pole: int
+    east_m: float
+    north_m: float
+    heading_deg: float  # clockwise
+
+    def describe_offsets(self) -> str:
+        """Return the offsets as text for operators."""
+        return (
+            f"{self.east_m:+.2f} m east, {self.north_m:+.2f} m north, "
+            f"{self.heading_deg:+.2f} degrees clockwise"
+        )
+
+
 class SectorStatus(msgspec.Struct, frozen=True):
     """A snapshot of one replica. Only the owner lists the poles' sensor faults and silence."""
 
@@ -54,6 +70,24 @@ class SectorStatus(msgspec.Struct, frozen=True):
     frozen_poles: tuple[int, ...]
     misaligned_poles: tuple[int, ...]
     wrong_bundle_poles: tuple[int, ...]
+    previous_key_poles: tuple[int, ...] = ()  # their key is valid, but a newer one was issued
+    lagging_bundle_poles: tuple[int, ...] = ()  # they use the sector's previous bundle
+    pose_corrections: tuple[PoseCorrection, ...] = ()  # of misaligned poles
     blind_poles: tuple[int, ...] = ()
     blindness_causes: tuple[str, ...] = ()  # of each of blind_poles
     refused_birth_count: int = 0  # objects that found no free slot in this replica's fusion
+
+    def list_pole_faults(self) -> dict[str, dict[int, str]]:
+        """Return by the name of each fault, and then by pole ID, a description for operators."""
+        blind = zip(self.blind_poles, self.blindness_causes, strict=True)
+        return {
+            "silent": dict.fromkeys(self.silent_poles, "is silent"),
+            "blind": {pole: f"cannot see: {cause}" for pole, cause in blind},
+            "frozen": dict.fromkeys(self.frozen_poles, "repeats one view"),
+            "misaligned": dict.fromkeys(self.misaligned_poles, "is misaligned")
+            | {
+                item.pole: f"is misaligned by {item.describe_offsets()}"
+                for item in self.pose_corrections
+            },
+            "wrong_bundle": dict.fromkeys(self.wrong_bundle_poles, "has the wrong model bundle"),
+        }

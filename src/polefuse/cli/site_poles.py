@@ -1,0 +1,138 @@
+"""The commands of `polefuse site` that change poles and intersections."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from polefuse.cli.admin_options import (
+    SiteOption,
+    change_site,
+    connect_administrator,
+    report_progress,
+)
+from polefuse.config import pole_edits, site_edits
+from polefuse.config.site import Site
+from polefuse.errors import InputError
+
+command = typer.Typer()
+
+
+@command.command()
+def add_intersections(
+    poles: Annotated[Path, typer.Argument(help="CSV of the new poles, as for `polefuse init`.")],
+    budget_mbit_s: Annotated[float, typer.Option(help="Uplink budget of each new sector.")] = 20.0,
+    site: SiteOption = Path(),
+) -> None:
+    """Add intersections to existing or new sectors, and write their poles' key files."""
+    # Imported here because the CSV reader loads PyArrow, which the other commands do not need.
+    from polefuse.config.pole_table import add_pole_table
+
+    def add_rows(current: Site) -> Site:
+        return site_edits.set_sectors(
+            current, add_pole_table(current.sectors, poles, budget_mbit_s)
+        )
+
+    change_site(site, add_rows)
+
+
+@command.command()
+def update_poles(
+    poles: Annotated[Path, typer.Argument(help="CSV of surveyed poles, as for `polefuse init`.")],
+    site: SiteOption = Path(),
+) -> None:
+    """Apply a survey of existing intersections. A row with a new pole name adds that pole."""
+    from polefuse.config.pole_table import apply_survey
+
+    change_site(
+        site, lambda current: replace(current, sectors=apply_survey(current.sectors, poles))
+    )
+
+
+@command.command()
+def move_pole(
+    pole: Annotated[str, typer.Argument(help="Name or ID of a pole.")],
+    latitude: Annotated[float | None, typer.Option(help="WGS 84 degrees.")] = None,
+    longitude: Annotated[float | None, typer.Option(help="WGS 84 degrees.")] = None,
+    heading: Annotated[
+        float | None, typer.Option(help="Degrees clockwise from true north.")
+    ] = None,
+    intersection: Annotated[
+        str | None, typer.Option(help="Name or ID of another intersection of its sector.")
+    ] = None,
+    site: SiteOption = Path(),
+) -> None:
+    """Change a pole's position, heading or intersection. It keeps its ID and key."""
+    values = {"latitude": latitude, "longitude": longitude, "heading_deg": heading}
+    changes = {key: value for key, value in values.items() if value is not None}
+    if not (changes or intersection):
+        raise InputError("give --latitude, --longitude, --heading or --intersection")
+
+    def edit_site(current: Site) -> Site:
+        moved = replace(current.get_pole(pole), **changes)
+        if intersection:
+            return pole_edits.reassign_pole(
+                current, moved, current.get_intersection(intersection).id
+            )
+        return pole_edits.replace_poles(current, [moved])
+
+    change_site(site, edit_site)
+
+
+@command.command()
+def adopt_corrections(
+    poles: Annotated[
+        list[str] | None, typer.Argument(help="Names or IDs of poles.", show_default="all")
+    ] = None,
+    site: SiteOption = Path(),
+) -> None:
+    """Write the pose corrections that `polefuse status` shows into the site file."""
+    with connect_administrator(site) as administrator:
+        administrator.require_no_local_edits()
+        running = administrator.site
+        by_id = {pole.id: pole for sector in running.sectors for pole in sector.poles}
+        corrections = {
+            correction.pole: correction
+            for state in administrator.fetch_primary_states().values()
+            # An estimate from before a pending change may already be part of that change.
+            if not state.replica.is_reconfiguring
+            for correction in state.pose_corrections
+        }
+        corrected = []
+        for pole_id in [running.get_pole(pole).id for pole in poles or ()] or corrections:
+            if (item := corrections.get(pole_id)) is None:
+                raise InputError(f"fusion has no correction for pole {pole_id}")
+            report_progress(f"Pole {pole_id}: {item.describe_offsets()}")
+            corrected.append(
+                pole_edits.correct_pose(by_id[pole_id], item.east_m, item.north_m, item.heading_deg)
+            )
+        administrator.change_site(pole_edits.replace_poles(running, corrected))
+        report_progress(f"Adopted {len(corrected)} correction(s).")
+
+
+@command.command()
+def remove_poles(
+    poles: Annotated[list[str], typer.Argument(help="Names or IDs of poles.")],
+    site: SiteOption = Path(),
+) -> None:
+    """Remove poles. Their keys stop working, and their IDs are never used again."""
+
+    def edit_site(current: Site) -> Site:
+        return pole_edits.remove_poles(current, {current.get_pole(pole).id for pole in poles})
+
+    change_site(site, edit_site)
+
+
+@command.command()
+def remove_intersections(
+    intersections: Annotated[list[str], typer.Argument(help="Names or IDs of intersections.")],
+    site: SiteOption = Path(),
+) -> None:
+    """Remove intersections with their poles. Their results stay readable until they expire."""
+
+    def edit_site(current: Site) -> Site:
+        ids = {current.get_intersection(item).id for item in intersections}
+        return pole_edits.remove_intersections(current, ids)
+
+    change_site(site, edit_site)

@@ -1,0 +1,84 @@
+"""The edits that move and remove poles and intersections. Each returns the target site."""
+
+from collections.abc import Callable, Container, Iterable
+
+from msgspec.structs import replace
+
+from polefuse.config.geography import LocalProjection
+from polefuse.config.site import Intersection, Pole, Site
+from polefuse.errors import InputError
+
+
+def _edit_intersections(site: Site, edit: Callable[[Intersection], Intersection | None]) -> Site:
+    sectors = []
+    for sector in site.sectors:
+        intersections = tuple(filter(None, map(edit, sector.intersections)))
+        if not intersections:
+            raise InputError(
+                f"sector {sector.name} must keep an intersection, since it holds history"
+            )
+        for item in intersections:
+            if not item.poles:
+                raise InputError(
+                    f"intersection {item.name!r} would have no pole; use `polefuse site "
+                    "remove-intersections`"
+                )
+        sectors.append(replace(sector, intersections=intersections))
+    return replace(site, sectors=tuple(sectors))
+
+
+def replace_poles(site: Site, poles: Iterable[Pole]) -> Site:
+    """Return site with each of poles instead of the pole that has its ID."""
+    by_id = {pole.id: pole for pole in poles}
+    return _edit_intersections(
+        site, lambda item: replace(item, poles=tuple(by_id.get(old.id, old) for old in item.poles))
+    )
+
+
+def reassign_pole(site: Site, pole: Pole, intersection_id: int) -> Site:
+    """Return site with pole as the last pole of an intersection, and of no other."""
+
+    def edit_intersection(item: Intersection) -> Intersection:
+        others = tuple(other for other in item.poles if other.id != pole.id)
+        return replace(item, poles=(*others, pole) if item.id == intersection_id else others)
+
+    return _edit_intersections(site, edit_intersection)
+
+
+def remove_poles(site: Site, pole_ids: Container[int]) -> Site:
+    """Return site without the poles with pole_ids."""
+    return _edit_intersections(
+        site, lambda item: replace(item, poles=tuple(p for p in item.poles if p.id not in pole_ids))
+    )
+
+
+def remove_intersections(site: Site, intersection_ids: Container[int]) -> Site:
+    """Return site without the intersections with intersection_ids, and without their poles."""
+    return _edit_intersections(site, lambda item: None if item.id in intersection_ids else item)
+
+
+def correct_pose(pole: Pole, east_m: float, north_m: float, heading_deg: float) -> Pole:
+    """Return pole, moved by the offsets and turned clockwise by heading_deg."""
+    projection = LocalProjection(pole.latitude, pole.longitude)
+    latitude, longitude = projection.unproject_position(east_m, north_m)
+    heading_deg = round((pole.heading_deg + heading_deg) % 360, 3)
+    return replace(pole, latitude=latitude, longitude=longitude, heading_deg=heading_deg)
+
+
+def record_removals(current: Site, target: Site) -> Site:
+    """Return target, in which each sector lists the IDs that it has ever lost."""
+    previous, sectors = {sector.id: sector for sector in current.sectors}, []
+    for sector in target.sectors:
+        old = previous.get(sector.id, sector)
+        lost_ids = {item.id for item in old.intersections} - {
+            item.id for item in sector.intersections
+        }
+        lost_pole_ids = {pole.id for pole in old.poles} - {pole.id for pole in sector.poles}
+        sectors.append(
+            replace(
+                sector,
+                removed_intersection_ids=(*old.removed_intersection_ids, *sorted(lost_ids)),
+                removed_pole_ids=(*old.removed_pole_ids, *sorted(lost_pole_ids)),
+            )
+        )
+    return replace(target, sectors=tuple(sectors))

@@ -1,0 +1,61 @@
+"""Rollout of a model bundle to the sectors of a running site."""
+
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+from polefuse.config.files import replace_file
+from polefuse.config.site import Sector
+from polefuse.config.site_directory import get_bundle_path
+from polefuse.config.site_edits import set_bundle
+from polefuse.durability import create_directory
+from polefuse.server.admin.administrator import Administrator
+from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
+
+
+def upload_bundle(administrator: Administrator, archive: bytes) -> str:
+    """Save archive on the running nodes and in the site directory, and return its hash."""
+    client = ClusterClient(administrator.directory, "admin")
+    bundle_hash = client.push_bundle(list(administrator.fetch_statuses()), archive)
+    path = get_bundle_path(administrator.directory.path, bundle_hash)
+    create_directory(path.parent)
+    replace_file(path, archive)
+    return bundle_hash
+
+
+def roll_out_bundle(
+    administrator: Administrator, archive: bytes, sectors: Sequence[Sector], force: bool
+) -> Path:
+    """Make archive the model of sectors, and return the file that their poles need.
+
+    A sector also accepts the model that it used before. Without force, the command fails if a pole
+    still uses the one before that.
+    """
+    bundle_hash = upload_bundle(administrator, archive)
+    states = administrator.fetch_primary_states()
+    for sector in sectors:
+        state = states.get(sector.id)
+        if (
+            state
+            and state.lagging_bundle_poles
+            and bundle_hash not in sector.bundle_hashes
+            and not force
+        ):
+            raise ClusterError(
+                f"poles {list(state.lagging_bundle_poles[:10])} of sector {sector.name} still lack "
+                f"bundle {sector.bundle_hashes[0]}; install it, or pass --force to lock them out"
+            )
+    site_hash = (
+        "" if all(item.bundle_hashes for item in sectors) else _preserve_site_bundle(administrator)
+    )
+    administrator.change_site(set_bundle(administrator.site, sectors, bundle_hash, site_hash))
+    return get_bundle_path(administrator.directory.path, bundle_hash)
+
+
+def _preserve_site_bundle(administrator: Administrator) -> str:
+    """Save the bundle that the site file names, which an upgrade may replace. Return its hash."""
+    hashes = {node: status.model_hash for node, status in administrator.fetch_statuses().items()}
+    counts = Counter(hashes.values())
+    node = max(hashes, key=lambda node: counts[hashes[node]])
+    client = ClusterClient(administrator.directory, "admin")
+    return upload_bundle(administrator, client.fetch_bundle(node, hashes[node]))

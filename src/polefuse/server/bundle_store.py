@@ -1,0 +1,51 @@
+"""The model bundles that a node holds."""
+
+import contextlib
+from pathlib import Path
+
+from polefuse.codec.bundle import ModelBundle, load_bundle
+from polefuse.codec.bundle_archive import pack_bundle, unpack_bundle
+from polefuse.config.files import replace_file
+from polefuse.config.site_directory import get_bundle_path
+from polefuse.durability import create_directory
+from polefuse.errors import InputError
+from polefuse.server.logs import log_warning
+
+
+class BundleStore:
+    """The site's bundle, and the archives of rollouts in data_directory or site_directory.
+
+    Attributes:
+        loaded: By hash. Sector replicas read it; a bundle is never removed from it.
+    """
+
+    def __init__(self, site_bundle: str, data_directory: Path, site_directory: Path) -> None:
+        self.site_bundle = load_bundle(site_bundle)
+        self.loaded: dict[str, ModelBundle] = {self.site_bundle.hash: self.site_bundle}
+        self._archives = {self.site_bundle.hash: pack_bundle(site_bundle)}
+        self._data_directory, self._site_directory = data_directory, site_directory
+
+    def load_archive(self, bundle_hash: str) -> bytes | None:
+        """Make the bundle available in loaded and return its archive, if a disk holds it intact."""
+        for directory in (self._data_directory, self._site_directory):
+            if bundle_hash not in self._archives:
+                with contextlib.suppress(OSError, InputError):
+                    self._unpack_archive(get_bundle_path(directory, bundle_hash).read_bytes())
+        return self._archives.get(bundle_hash)
+
+    def add_archive(self, content: bytes) -> str:
+        """Load and save the archive content, and return its hash. Raise InputError if invalid."""
+        bundle_hash = self._unpack_archive(content)
+        path = get_bundle_path(self._data_directory, bundle_hash)
+        try:
+            create_directory(path.parent)
+            replace_file(path, content)
+        except OSError as error:
+            log_warning("bundle_not_saved", bundle=bundle_hash, error=error)
+        return bundle_hash
+
+    def _unpack_archive(self, content: bytes) -> str:
+        bundle = unpack_bundle(content)
+        self.loaded.setdefault(bundle.hash, bundle)
+        self._archives[bundle.hash] = content
+        return bundle.hash

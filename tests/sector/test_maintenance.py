@@ -1,0 +1,82 @@
+"""Changes of poles, intersections and keys cost no frame."""
+
+import itertools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from polefuse.config.geography import LocalProjection
+from tests.sector.cluster import list_fused_poles, start_cluster
+from tests.sector.test_ownership import assert_fresh_results
+
+
+def get_positions(outcome, intersection):
+    index, objects = outcome.intersection_ids.tolist().index(intersection), outcome.objects
+    rows = slice(*objects.offsets[index : index + 2])
+    return dict(zip(objects.object_ids[rows].tolist(), objects.position_xy_m[rows], strict=True))
+
+
+@pytest.mark.parametrize("kill_frame", [None, 22, 24, 26])
+def test_removing_the_first_intersection_does_not_disturb_the_second(kill_frame):
+    cluster = start_cluster()
+    cluster.change_sector(intersections=cluster.all_intersections[1:])
+    outcomes = cluster.run_frames(kill_frame or 1)
+    if kill_frame:
+        del cluster.replicas[cluster.owner_node]
+    outcomes += cluster.run_frames(50)
+    index = [len(outcome.intersection_ids) for outcome in outcomes].index(1)
+    assert 20 <= index <= 28
+    assert not any(outcome.abstain_reasons.any() for outcome in outcomes)
+    assert max(cluster.latencies_ns.values()) < 250_000_000
+    before, after = (get_positions(outcome, 1) for outcome in outcomes[index - 1 : index + 1])
+    assert len(before.keys() & after.keys()) > 0.85 * len(before)
+    assert list_fused_poles(outcomes[index:]) == {4, 5, 6, 7}
+    if not kill_frame:
+        assert all(list_fused_poles([outcome]) >= {4, 5, 6, 7} for outcome in outcomes)
+
+
+def test_pole_that_is_removed_and_one_that_is_reordered_cost_no_upload():
+    cluster = start_cluster()
+    first, second = cluster.all_intersections
+    cluster.change_sector(intersections=(replace(first, poles=first.poles[:0:-1]), second))
+    outcomes = cluster.run_frames(50)
+    assert_fresh_results(cluster, outcomes)
+    assert all(list_fused_poles([outcome]) >= set(range(1, 8)) for outcome in outcomes)
+    assert 0 not in list_fused_poles(outcomes[-10:])
+
+
+def test_objects_keep_their_ids_and_ground_positions_when_the_centre_moves():
+    cluster = start_cluster()
+    first, second = cluster.all_intersections
+    latitude, longitude = LocalProjection(first.latitude, first.longitude).unproject_position(8, 0)
+    cluster.change_sector(
+        intersections=(replace(first, latitude=latitude, longitude=longitude), second)
+    )
+    positions = [get_positions(outcome, 0) for outcome in cluster.run_frames(50)]
+    steps_m = []
+    for before, after in itertools.pairwise(positions):
+        kept_ids = before.keys() & after.keys()
+        assert len(kept_ids) > 0.7 * len(before)
+        steps_m.append(np.median([after[key][0] - before[key][0] for key in kept_ids]))
+    assert [step for step in steps_m if abs(step) > 1] == [pytest.approx(-8, abs=0.5)]
+
+
+def test_previous_key_works_until_it_is_retired_also_on_a_restarted_replica():
+    cluster = start_cluster()
+    previous_keys = {pole: [key] for pole, key in cluster.keys.items()}
+    cluster.keys = {pole: bytes([100 + pole]) * 16 for pole in cluster.keys}
+    for replica in cluster.replicas.values():
+        replica.set_pole_keys(cluster.keys, previous_keys)
+    assert all(len(list_fused_poles([outcome])) == 8 for outcome in cluster.run_frames(10))
+    for pole in range(1, 8):
+        cluster.boot_pole(pole)
+    cluster.run_frames(30)
+    for node in list(cluster.replicas):
+        cluster.start_replica(node)
+        cluster.replicas[node].set_pole_keys(cluster.keys, previous_keys)
+        assert len(list_fused_poles(cluster.run_frames(60)[-3:])) == 8
+    assert cluster.get_status().previous_key_poles == (0,)
+    for replica in cluster.replicas.values():
+        replica.set_pole_keys(cluster.keys)
+    assert all(list_fused_poles([item]) == set(range(1, 8)) for item in cluster.run_frames(20)[2:])
