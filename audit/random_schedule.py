@@ -4,32 +4,12 @@ import argparse
 import json
 from random import Random
 
+from polefuse.simulation.schedules.sectors import draw_node_fault
+
 DURATION_S = 60
 FIRST_FAULT_S, LAST_FAULT_S = 2, 50
 # A stale disk is a copy from 2 s before the kill, and a lost disk counts as lost for 2 s more.
 MIN_KILL_INTERVAL_S = 4
-
-
-def draw_fault(random: Random) -> dict:
-    partition = {
-        "kind": "partition_node",
-        "from": random.choice(["peers", "poles", "all"]),
-        "one_way": random.random() < 0.5,
-    }
-    disk = random.choice(["intact", "power_loss", "stale", "empty", "corrupted"])
-    offset_ms = random.choice([-1, 1]) * random.choice([50, 120, 400, 3000])
-    return random.choice(
-        [
-            partition,
-            partition,
-            {"kind": "pause_node"},
-            {"kind": "pause_node"},
-            {"kind": "fill_disk"},
-            {"kind": "kill_node", "disk": disk},
-            {"kind": "skew_clock", "offset_ms": offset_ms},
-            {"kind": "stall_disk", "delay_ms": random.choice([20, 60, 120, 500])},
-        ]
-    )
 
 
 def format_scenario(seed: int) -> str:
@@ -37,7 +17,7 @@ def format_scenario(seed: int) -> str:
     events: list[dict] = [{"kind": "bus_herd", "at_s": 0, "sector": 0}]
     at_s = next_kill_s = FIRST_FAULT_S
     while at_s < LAST_FAULT_S:
-        fault, duration_s = draw_fault(random), random.choice([0.03, 0.06, 0.12, 0.3, 0.7, 2])
+        fault, duration_s = draw_node_fault(random), random.choice([0.03, 0.06, 0.12, 0.3, 0.7, 2])
         if fault["kind"] == "kill_node":
             if at_s < next_kill_s:
                 continue

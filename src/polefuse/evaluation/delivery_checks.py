@@ -20,6 +20,7 @@ from polefuse.evaluation.reading import SectorRecords
 from polefuse.evaluation.violations import ViolationLog
 
 _HTTP_OK, _HTTP_NOT_FOUND, _HTTP_GONE = 200, 404, 410
+NOT_REREAD_DESCRIPTION = "a delivered outcome was not reread after the last frame"
 
 
 class Outcomes(NamedTuple):
@@ -132,7 +133,7 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> No
         is_reread = scatter_values(results[is_final & is_answered], True, count)
         log.add_results(
             "P3",
-            "a delivered outcome was not reread after the last frame",
+            NOT_REREAD_DESCRIPTION,
             np.flatnonzero(outcomes.is_received & ~is_reread),
         )
 

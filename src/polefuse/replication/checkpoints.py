@@ -21,7 +21,7 @@ def build_checkpoint(
     acceptor.prune_votes()
     return [
         EpochsRecord(epochs.items),
-        losses.build_record(),
+        losses.record,
         *acceptor.list_records(),
         learner.build_manifest(),
     ]
@@ -43,8 +43,8 @@ def restore_records(
         elif isinstance(record, ManifestRecord):
             learner.restore_manifest(record)
         elif isinstance(record, LossRecord):
-            losses.restore_record(record)
+            losses.record = record
         elif not isinstance(record, FingerprintRecord):
             acceptor.restore_record(record)
     if completion.is_copy or not epochs.items:
-        losses.is_confirmed = False
+        losses.declare_all_votes_lost()

@@ -1,16 +1,17 @@
 """Tracks the disks that are known to have lost votes, and the frames that must not be redecided."""
 
 import itertools
+from typing import Final
 
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
 from polefuse.replication.membership import Membership
-from polefuse.replication.messages import Summary
 from polefuse.replication.storage_requests import LossRecord
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import NO_FRAME
 from polefuse.replication.vote_writer import VoteWriter
+
+_MAX_CONFIRMATION_COUNT: Final = 16
 
 
 class DiskLosses:
@@ -20,73 +21,82 @@ class DiskLosses:
     frame is uncertain: it may have been delivered, and no round could find its value. It stays
     undecided until one of the disks returns or an administrator accepts the loss.
 
-    A replica whose disk is empty, a copy, or older than one that its peers have seen is not
-    is_confirmed, and may have lost votes on any frame. A confirmed member or an administrator
-    confirms it, which limits the loss to the frames up to loss_frames[node]. All replicas keep the
-    highest such frame of each node, so a disk that was replaced for a while finds that out.
+    An empty disk or a copy may have lost votes on any frame. A confirmed member or an administrator
+    confirms it, which ends the loss at the replica's start. All replicas keep the confirmations, so
+    a disk in whose place another one ran for a while finds that out, and from which frame.
     """
 
     def __init__(self, timeline: Timeline, membership: Membership, writer: VoteWriter) -> None:
-        self.is_confirmed = True
-        self.loss_frames: dict[int, int] = {}  # by node; replaced, never changed in place
+        self.record = LossRecord([], [])
         self._timeline = timeline
         self._membership = membership
         self._writer = writer
-        self._start_ns = self._timeline.now.monotonic_ns
-        self._accepted_frame = NO_FRAME
+        self._start_ns = timeline.now.monotonic_ns
+        self._accepted_stop = 0
+        self._first_missed_frame = MAX_FRAME  # of the confirmations that this run has learned
 
-    def restore_record(self, record: LossRecord) -> None:
-        """Adopt a record of the vote log."""
-        self.is_confirmed, self.loss_frames = record.is_confirmed, record.loss_frames
+    @property
+    def is_confirmed(self) -> bool:
+        return self.record.is_confirmed
 
-    def build_record(self) -> LossRecord:
-        """Return the record from which restore_record rebuilds this state."""
-        return LossRecord(self.is_confirmed, self.loss_frames)
+    def declare_all_votes_lost(self) -> None:
+        """Note that the loaded disk is empty or a copy. A checkpoint must follow."""
+        self.record = LossRecord([0, MAX_FRAME], self.record.confirmations)
 
-    def merge_summary(self, summary: Summary) -> None:
-        """Adopt the losses that a peer of the same history knows."""
-        later_frames = {
-            node: frame
-            for node, frame in summary.loss_frames.items()
-            if frame > self.loss_frames.get(node, NO_FRAME)
-        }
-        if later_frames:
-            self._save_state(
-                self.is_confirmed and self._membership.node not in later_frames, later_frames
-            )
+    def merge_confirmations(self, peer_record: LossRecord) -> None:
+        """Adopt the confirmations that a peer of the same history knows."""
+        known = self.record.confirmations
+        merged = _keep_newest([*known, *peer_record.confirmations])
+        if not (missed := [item for item in merged if item not in known]):
+            return
+        first_frame = missed[0][0] if len(missed) < _MAX_CONFIRMATION_COUNT else 0
+        self._first_missed_frame = min(self._first_missed_frame, first_frame)
+        lost = FrameSet(self.record.lost_bounds)
+        if any(node == self._membership.node for _, node in missed):
+            # Before that frame, two replacement disks were both uncertain and decided nothing.
+            lost.add_range(self._first_missed_frame, MAX_FRAME)
+        self._save_record(LossRecord(lost.bounds, merged))
 
     def confirm_disk(self) -> None:
         """Limit this disk's loss to the frames on which an earlier run could have voted."""
+        membership, record = self._membership, self.record
         if (
-            not self.is_confirmed
-            and self._membership.epochs.items
+            not record.is_confirmed
+            and membership.epochs.items
             and self._timeline.clock.is_synchronized
         ):
-            previous_frame = self.loss_frames.get(self._membership.node, NO_FRAME)
-            frame = max(self._compute_loss_frame(self._start_ns), previous_frame + 1)
-            self._save_state(True, {self._membership.node: frame})
+            previous_stop = record.find_confirmed_frame(membership.node)
+            stop = max(self._compute_vote_stop(self._start_ns), previous_stop + 1)
+            lost = FrameSet(record.lost_bounds)
+            lost.remove_range(stop, MAX_FRAME)
+            confirmations = _keep_newest([*record.confirmations, (stop, membership.node)])
+            self._save_record(LossRecord(lost.bounds, confirmations))
 
     def confirm_new_disk(self) -> None:
         """Record that this disk has lost nothing, because its sector has never run."""
         if not self.is_confirmed:
-            self._save_state(True, {})
+            self._save_record(LossRecord([], self.record.confirmations))
 
     def accept_losses(self) -> None:
         """Let this run decide the frames that are uncertain now, as lost."""
         self.confirm_disk()
-        now_frame = self._compute_loss_frame(self._timeline.now.monotonic_ns)
-        self._accepted_frame = max([now_frame, *self.loss_frames.values()])
+        stops = [stop for stop, _ in self.record.confirmations]
+        self._accepted_stop = max(
+            [self._compute_vote_stop(self._timeline.now.monotonic_ns), *stops]
+        )
 
     def is_uncertain(self, frame: int) -> bool:
         """Return whether two voters of frame may have lost their votes on it."""
         members = self._membership.epochs.get_members(frame)
-        return sum([frame <= self._get_loss_frame(node) for node in members]) > 1
+        return sum([self._may_have_lost(node, frame) for node in members]) > 1
 
     def may_decide(self, start: int, stop: int) -> bool:
         """Return whether one round may decide [start, stop), which lies within one epoch."""
-        if not self.is_uncertain(start):
-            return True
-        return stop - 1 <= self._accepted_frame and self.is_uncertain(stop - 1)
+        is_uncertain = self.is_uncertain(start)
+        edges = self.list_edges() if stop > start + 1 else ()
+        if any(self.is_uncertain(edge) != is_uncertain for edge in edges if start < edge < stop):
+            return False
+        return not is_uncertain or stop <= self._accepted_stop
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
         """Return how many of frames are uncertain."""
@@ -98,23 +108,32 @@ class DiskLosses:
 
     def list_edges(self) -> list[int]:
         """Return the frames at which is_uncertain or may_decide can change within an epoch."""
-        return [frame + 1 for frame in (self._accepted_frame, *self.loss_frames.values())]
+        records = [self.record, *(peer.summary.losses for peer in self._membership.peers.values())]
+        edges = [edge for record in records for edge in record.lost_bounds]
+        return [self._accepted_stop, *edges, *(stop for stop, _ in self.record.confirmations)]
 
-    def _get_loss_frame(self, node: int) -> int:
-        frame = self.loss_frames.get(node, NO_FRAME)
-        if node == self._membership.node:
-            return frame if self.is_confirmed else MAX_FRAME
-        if node in self._membership.target.destroyed_nodes:
-            return MAX_FRAME
-        if (peer := self._membership.peers.get(node)) is None:
-            return frame
-        is_current_disk = peer.summary.loss_frames.get(node, NO_FRAME) == frame
-        return frame if peer.summary.is_confirmed and is_current_disk else MAX_FRAME
+    def _may_have_lost(self, node: int, frame: int) -> bool:
+        membership, record = self._membership, self.record
+        if node in membership.target.destroyed_nodes:
+            return True
+        if node != membership.node:
+            confirmed_frame = record.find_confirmed_frame(node)
+            if (peer := membership.peers.get(node)) is None:
+                return frame < confirmed_frame
+            record = peer.summary.losses
+            if record.find_confirmed_frame(node) < confirmed_frame:
+                return True  # It does not know yet that another disk ran in its place.
+        return bool(record.lost_bounds) and frame in FrameSet(record.lost_bounds)
 
-    def _compute_loss_frame(self, monotonic_ns: int) -> int:
+    def _compute_vote_stop(self, monotonic_ns: int) -> int:
+        """Return the first frame on which no replica can have voted by monotonic_ns."""
         unix_ns = monotonic_ns + self._timeline.clock.offset_ns + CLOCK_ERROR_BOUND_NS
-        return self._timeline.get_frame_at(unix_ns) + PLAN_LEAD_FRAMES
+        return self._timeline.get_frame_at(unix_ns) + PLAN_LEAD_FRAMES + 1
 
-    def _save_state(self, is_confirmed: bool, later_frames: dict[int, int]) -> None:
-        self.is_confirmed, self.loss_frames = is_confirmed, self.loss_frames | later_frames
-        self._writer.write_record(self.build_record())
+    def _save_record(self, record: LossRecord) -> None:
+        self.record = record
+        self._writer.write_record(record)
+
+
+def _keep_newest(confirmations: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    return sorted(set(confirmations))[-_MAX_CONFIRMATION_COUNT:]

@@ -66,14 +66,14 @@ class Heartbeats:
         elif summary.epoch_checksum != self._membership.epochs.checksum:
             self._reconfigurer.send_epochs(node)
         if self._membership.epochs.items:  # Until then, node may hold another history.
-            self._losses.merge_summary(summary)
+            self._losses.merge_confirmations(summary.losses)
         if echo is not None and is_fresh:
             self._timeline.clock.add_sample(self._timeline.now, node, summary, echo)
             # The first decision takes three fenced votes, so all three disks hold the founding
             # epoch, and the sector cannot be founded again.
             if summary.known_bounds or self._learner.known.bounds:
                 self._fence.add_report(node, summary)
-                if summary.is_confirmed and self._is_current_member(node, summary):
+                if summary.losses.is_confirmed and self._is_current_member(node, summary):
                     self._losses.confirm_disk()
 
     def _is_current_member(self, node: int, summary: Summary) -> bool:
@@ -96,8 +96,7 @@ class Heartbeats:
             manifest_bounds=self._learner.durable_manifest.stored_bounds,
             expiry_frame=self._learner.expiry_frame,
             health=self._ownership.build_health(self._timeline.get_current_frame(), self.is_ready),
-            is_confirmed=self._losses.is_confirmed,
-            loss_frames=self._losses.loss_frames,
+            losses=self._losses.record,
             cpu_share=self._worker_load.cpu_share,
             held_back_ns=clock.get_held_back_ns(now),
             sealed_members=self._acceptor.get_sealed_members(),

@@ -5,7 +5,7 @@ from typing import Final
 
 import msgspec
 
-from polefuse.replication.storage_requests import AcceptRecord
+from polefuse.replication.storage_requests import AcceptRecord, LossRecord
 from polefuse.replication.values import NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
 
 
@@ -150,8 +150,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     manifest_bounds: list[int]  # the stored frames that it would still know after a restart
     expiry_frame: int
     health: OwnerHealth
-    is_confirmed: bool  # as in DiskLosses
-    loss_frames: dict[int, int]
+    losses: LossRecord
     cpu_share: float  # of its worker, which limits the rate at which history is copied from it
     held_back_ns: int | None  # wall_ns minus its anchored clock; None until it is anchored
     sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide

@@ -9,7 +9,7 @@ from typing import ClassVar
 
 import msgspec
 
-from polefuse.replication.limits import MAX_READ_BYTES
+from polefuse.replication.limits import MAX_FRAME, MAX_READ_BYTES
 from polefuse.replication.values import Ballot, Epoch, HistoryEntry, Span
 
 
@@ -56,8 +56,20 @@ class ManifestRecord(_Record, frozen=True, tag=5):
 class LossRecord(_Record, frozen=True, tag=6):
     """The state of DiskLosses."""
 
-    is_confirmed: bool
-    loss_frames: dict[int, int]
+    lost_bounds: list[int]  # the frames on which this disk may have lost votes
+    # For the newest confirmed disks of all nodes, ascending: the end of the loss, and the node.
+    confirmations: list[tuple[int, int]]
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.lost_bounds[-1:] != [MAX_FRAME]
+
+    def find_confirmed_frame(self, node: int) -> int:
+        """Return the end of the newest confirmed loss of node, or 0 if there is none."""
+        for frame, confirmed_node in reversed(self.confirmations):
+            if confirmed_node == node:
+                return frame
+        return 0
 
 
 class FingerprintRecord(_Record, frozen=True, tag=7):

@@ -4,12 +4,16 @@ import json
 import time
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from enum import Enum
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from polefuse.simulation.schedules.accidents import AccidentCluster, generate_accident
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import generate_schedule
@@ -17,23 +21,69 @@ from polefuse.simulation.schedules.schedule import generate_schedule
 application = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
-def check_seed(seed: int) -> tuple[dict[str, str], Counter[str]]:
+class ScheduleKind(Enum):
+    """What a schedule exercises."""
+
+    REGISTER = "register"  # the replicated registers, within the fault model
+    ACCIDENT = "accident"  # the same, with wrong disks or clocks on several nodes at once
+    SECTOR = "sector"  # whole sector replicas with poles, grants and site changes
+
+
+KindOption = Annotated[ScheduleKind, typer.Option(help="What the schedules exercise.")]
+_Log = Callable[[str], None] | None
+
+
+def check_seed(
+    seed: int, kind: ScheduleKind = ScheduleKind.REGISTER, log: _Log = None
+) -> tuple[dict[str, str], Counter[str]]:
     """Run the schedule of seed. Return its violations and what it covered."""
-    schedule = generate_schedule(seed)
-    counts = Counter(schedules=1, faults=len(schedule.faults), changes=len(schedule.changes))
-    counts["single_fault_schedules"] = int(schedule.is_single_fault)
+    check_schedule = {
+        ScheduleKind.REGISTER: _check_register,
+        ScheduleKind.ACCIDENT: _check_accident,
+        ScheduleKind.SECTOR: _check_sector,
+    }[kind]
+    counts = Counter(schedules=1)
     try:
-        trace = Cluster(schedule).run_schedule()
+        return check_schedule(seed, counts, log), counts
     except Exception:
         return {"exception": traceback.format_exc()}, counts
+
+
+def _check_register(seed: int, counts: Counter[str], log: _Log) -> dict[str, str]:
+    schedule = generate_schedule(seed)
+    if log:
+        log(str(schedule))
+    counts.update(faults=len(schedule.faults), changes=len(schedule.changes))
+    counts["single_fault_schedules"] = int(schedule.is_single_fault)
+    trace = Cluster(schedule, log).run_schedule()
     counts.update(frames=len(index_first_deliveries(trace)), reads=len(trace.rereads))
-    return find_violations(trace), counts
+    return find_violations(trace)
+
+
+def _check_accident(seed: int, counts: Counter[str], log: _Log) -> dict[str, str]:
+    accident = generate_accident(seed)
+    if log:
+        log(str(accident))
+    counts.update([accident.kind.value], faults=len(accident.schedule.faults))
+    return AccidentCluster(accident, log).find_violations()
+
+
+def _check_sector(seed: int, counts: Counter[str], log: _Log) -> dict[str, str]:
+    # Imported here because it loads Numba and PyArrow, which the other kinds do not need.
+    from polefuse.simulation.schedules import sectors
+
+    document, severity = sectors.generate_scenario(seed)
+    if log:
+        log(json.dumps(document, indent=2))
+    counts.update([severity.value], events=len(document["events"]))
+    return sectors.find_violations(document, severity)
 
 
 @application.command("run")
 def run_schedules(
     count: Annotated[int, typer.Option(min=1, help="Seeds in all shards together.")] = 300,
     first_seed: int = 0,
+    kind: KindOption = ScheduleKind.REGISTER,
     shard: Annotated[str, typer.Option(help="I/N: run every Nth seed from the Ith.")] = "0/1",
     jobs: Annotated[int, typer.Option(min=1, help="Processes.")] = 1,
     output: Annotated[Path | None, typer.Option(help="Directory for a JSON summary.")] = None,
@@ -45,7 +95,7 @@ def run_schedules(
     seeds = range(first_seed + int(index), first_seed + count, int(total))
     failures, totals, start_s = {}, Counter[str](), time.monotonic()
     with ProcessPoolExecutor(jobs) as executor:
-        results = executor.map(check_seed, seeds, chunksize=10)
+        results = executor.map(partial(check_seed, kind=kind), seeds, chunksize=10)
         for seed, (violations, counts) in zip(seeds, results, strict=True):
             totals.update(counts)
             for name, text in violations.items():
@@ -61,11 +111,9 @@ def run_schedules(
 
 
 @application.command("replay")
-def replay_schedule(seed: int) -> None:
+def replay_schedule(seed: int, kind: KindOption = ScheduleKind.REGISTER) -> None:
     """Print every fault and message of one schedule, then its violations."""
-    schedule = generate_schedule(seed)
-    print(schedule)
-    violations = find_violations(Cluster(schedule, log=print).run_schedule())
+    violations, _ = check_seed(seed, kind, print)
     for name, text in violations.items():
         print(f"{name}: {text}")
     raise typer.Exit(1 if violations else 0)

@@ -1,0 +1,216 @@
+"""Seeded accidents that hit several disks at once, beyond the fault model of Cluster."""
+
+import functools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from enum import Enum
+from random import Random
+from typing import Final
+
+from polefuse.constants import SECOND_NS
+from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
+from polefuse.replication.interface import Permit, ReadStatus
+from polefuse.replication.replica_directory import ReplicaLocation
+from polefuse.replication.storage import Storage
+from polefuse.replication.storage_requests import (
+    EpochsRecord,
+    LogRecord,
+    ManifestRecord,
+    WriteHistory,
+    WriteVotes,
+)
+from polefuse.replication.values import Configuration, Epoch, HistoryEntry
+from polefuse.simulation.memory_disk import DiskSnapshot, MemoryDisk
+from polefuse.simulation.schedules.checkers import find_violations
+from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
+from polefuse.simulation.schedules.environment import ObservedDisk
+from polefuse.simulation.schedules.schedule import (
+    INITIAL_MEMBERS,
+    Fault,
+    FaultKind,
+    Schedule,
+    draw_duration_ns,
+)
+from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME
+
+_FOREIGN_FRAME_COUNT: Final = 300
+_PERMIT_INTERVAL_NS: Final = SECOND_NS // 2
+_BACKGROUND_KINDS: Final = (
+    FaultKind.PAUSE,
+    FaultKind.ISOLATE,
+    FaultKind.DROP_SENT,
+    FaultKind.DROP_RECEIVED,
+)
+
+
+class AccidentKind(Enum):
+    """The disk with which a node restarts in an accident."""
+
+    UNMOUNTED = "unmounted"  # empty, until the original returns
+    FOREIGN_DIRECTORY = "foreign_directory"  # another sector's, until the original returns
+    FOREIGN_FILES = "foreign_files"  # with another sector's history files, until they are removed
+    FOREIGN_HISTORY = "foreign_history"  # of a second bootstrap, until the original returns
+    FILE_COPY = "file_copy"  # an earlier copy, for good
+    MARKED_SNAPSHOT = "marked_snapshot"  # an earlier volume snapshot with the marker, for good
+
+    @property
+    def is_permanent(self) -> bool:
+        return self in (AccidentKind.FILE_COPY, AccidentKind.MARKED_SNAPSHOT)
+
+
+@dataclass(frozen=True)
+class Accident:
+    """The crashes in starts end with the wrong disk, and those in ends with the original."""
+
+    schedule: Schedule
+    kind: AccidentKind
+    starts: tuple[Fault, ...]
+    ends: tuple[Fault, ...]
+    # By node. No result that was delivered before all of them may be lost.
+    copy_times_ns: dict[int, int]
+
+
+def generate_accident(seed: int) -> Accident:
+    """Return an accident on one to three nodes, amid partitions, pauses and clock steps."""
+    rng = Random(f"accident {seed}")
+    kind = list(AccidentKind)[seed % len(AccidentKind)]
+    # Two members of another history would be a working sector of their own.
+    count = 1 if kind is AccidentKind.FOREIGN_HISTORY else rng.choice((1, 2, 2, 3, 3))
+    nodes = rng.sample(INITIAL_MEMBERS, count)
+    start_ns = rng.randrange(6 * SECOND_NS, 9 * SECOND_NS)
+    # If service moved to three empty disks, no original would know of them. Their joint return
+    # would equal a rollback of all volumes without the marker, which no node can recognize.
+    is_simultaneous = kind is AccidentKind.UNMOUNTED and count == len(INITIAL_MEMBERS)
+    faults = _draw_restarts(rng, start_ns, nodes, is_simultaneous)
+    starts, ends = faults[:count], []
+    if not kind.is_permanent:
+        restarted_ns = max(fault.at_ns + fault.duration_ns for fault in faults)
+        restarts = _draw_restarts(rng, restarted_ns + draw_duration_ns(rng, 100, 8000), nodes)
+        faults, ends = faults + restarts, restarts[:count]
+    for _ in range(rng.randrange(4)):
+        at_ns = rng.choice(faults).at_ns - rng.randrange(SECOND_NS)
+        duration_ns, node = draw_duration_ns(rng, 200, 5000), rng.choice(INITIAL_MEMBERS)
+        faults.append(Fault(at_ns, duration_ns, rng.choice(_BACKGROUND_KINDS), node))
+    if rng.randrange(4) == 0:
+        # The copies are taken while the clocks are wrong.
+        step_ns = rng.choice((-1, 1)) * draw_duration_ns(rng, 100, 10**8)
+        faults += [
+            Fault(3 * SECOND_NS, start_ns - 3 * SECOND_NS, FaultKind.SKEW_CLOCK, node, step_ns)
+            for node in rng.sample(INITIAL_MEMBERS, rng.choice((2, 3)))
+        ]
+    max_age_ns = 3 * SECOND_NS if kind.is_permanent else 1
+    copy_times_ns = {node: start_ns - rng.randrange(max_age_ns) for node in nodes}
+    schedule = Schedule(
+        seed, tuple(faults), is_single_fault=False, loss_probability=rng.choice((0, 0, 0.1))
+    )
+    return Accident(schedule, kind, tuple(starts), tuple(ends), copy_times_ns)
+
+
+def _draw_restarts(
+    rng: Random, at_ns: int, nodes: list[int], is_simultaneous: bool = False
+) -> list[Fault]:
+    """Return a crash for each of nodes, followed by one for some of the other members."""
+    others = [node for node in INITIAL_MEMBERS if node not in nodes and rng.random() < 0.5]
+    spread_ns = 1 if is_simultaneous else rng.choice((1, SECOND_NS // 10, 4 * SECOND_NS))
+    return [
+        Fault(
+            at_ns + rng.randrange(spread_ns), draw_duration_ns(rng, 50, 5000), FaultKind.CRASH, node
+        )
+        for node in nodes + others
+    ]
+
+
+@functools.cache
+def _build_foreign_disk(
+    location: ReplicaLocation, history_id: int, frame_count: int
+) -> DiskSnapshot:
+    disk, frames = MemoryDisk(), range(FIRST_FRAME, FIRST_FRAME + frame_count)
+    configuration = Configuration(2, INITIAL_MEMBERS, 1, 10**9, b"foreign " + OUTAGE_OUTCOME)
+    records: list[LogRecord] = [
+        EpochsRecord([Epoch(FIRST_FRAME, configuration, history_id)]),
+        ManifestRecord([frames.start, frames.stop] if frames else [], 0),
+    ]
+    entries = [HistoryEntry(frame, frame + 1, b"foreign result") for frame in frames]
+    Storage(disk, location).execute_requests([WriteVotes(records, True), WriteHistory(entries)])
+    return disk.take_snapshot()
+
+
+class AccidentCluster(Cluster):
+    """Plays an accident. When it is over, the administrator runs `polefuse site restore`."""
+
+    def __init__(self, accident: Accident, log: Callable[[str], None] | None = None) -> None:
+        super().__init__(accident.schedule, log)
+        self._accident = accident
+        self._original_disks = list(self.disks)
+        self._copies: dict[int, DiskSnapshot] = {}
+        self._foreign_files: DiskSnapshot = {}
+        self._changed_foreign_files: list[str] = []
+        for node, time_ns in accident.copy_times_ns.items():
+            self.environment.call_at(time_ns, self._take_copy, node)
+        self.environment.call_at(accident.schedule.end_ns + 3 * SECOND_NS, self._accept_losses)
+
+    def find_violations(self) -> dict[str, str]:
+        """Play the accident, and return the first violation of each checker that fails."""
+        violations = find_violations(self.run_schedule())
+        for checker in (self.check_losses, self.check_foreign_files):
+            if (text := next(checker(), None)) is not None:
+                violations[checker.__name__] = text
+        return violations
+
+    def check_losses(self) -> Iterator[str]:
+        """A result that was delivered before the copies were taken never reads as lost."""
+        trace, copy_ns = self.environment.trace, min(self._accident.copy_times_ns.values())
+        frames = {item.decision.frame for item in trace.deliveries if item.time_ns < copy_ns}
+        for reread in trace.rereads:
+            if reread.answer.status is ReadStatus.LOST and reread.answer.first_frame in frames:
+                yield f"a saved result is lost in {reread}"
+
+    def check_foreign_files(self) -> Iterator[str]:
+        """A misplaced file is neither changed nor deleted."""
+        for name in self._changed_foreign_files:
+            yield f"the misplaced file {name} was changed or deleted"
+
+    def _take_copy(self, node: int) -> None:
+        self._copies[node] = self.disks[node].take_snapshot()
+
+    def _accept_losses(self) -> None:
+        self.environment.trace.is_restored = True
+        for process in self.processes.values():
+            process.deliver_input(process.replica.apply_permit, Permit(accepts_loss=True))
+        self.environment.call_at(self.environment.now_ns + _PERMIT_INTERVAL_NS, self._accept_losses)
+
+    def _damage_disk(self, fault: Fault) -> None:
+        super()._damage_disk(fault)
+        if fault in self._accident.starts:
+            self._log_event(f"the disk of node {fault.node} becomes {self._accident.kind.value}")
+            self._replace_disk(fault.node)
+        elif fault in self._accident.ends:
+            disk = self.disks[fault.node]
+            self._changed_foreign_files += [
+                name
+                for name, content in self._foreign_files.items()
+                if disk.read(name, 0, disk.get_size(name)) != content
+            ]
+            self.disks[fault.node] = self._original_disks[fault.node]
+            if self._accident.kind is AccidentKind.FOREIGN_FILES:
+                own_files = {name: self._copies[fault.node][name] for name in self._foreign_files}
+                disk.roll_back_volume(disk.take_snapshot() | own_files)
+
+    def _replace_disk(self, node: int) -> None:
+        disk, kind = self.disks[node], self._accident.kind
+        foreign = _build_foreign_disk(ReplicaLocation(sector=1), HISTORY_ID, _FOREIGN_FRAME_COUNT)
+        if kind is AccidentKind.FILE_COPY:
+            disk.restore_snapshot(self._copies[node])
+        elif kind is AccidentKind.MARKED_SNAPSHOT:
+            disk.roll_back_volume(self._copies[node] | {RESTORED_MARKER_NAME: b"\n"})
+        elif kind is AccidentKind.FOREIGN_FILES:
+            self._take_copy(node)
+            self._foreign_files = {name: foreign[name] for name in foreign if "history" in name}
+            disk.roll_back_volume(self._copies[node] | self._foreign_files)
+        else:
+            disk = self.disks[node] = ObservedDisk(self.environment, node)
+            if kind is AccidentKind.FOREIGN_DIRECTORY:
+                self._foreign_files = foreign
+                disk.roll_back_volume(foreign)
+            elif kind is AccidentKind.FOREIGN_HISTORY:
+                disk.roll_back_volume(_build_foreign_disk(ReplicaLocation(), HISTORY_ID + 1, 0))
