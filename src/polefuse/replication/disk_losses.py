@@ -33,6 +33,7 @@ class DiskLosses:
         self._writer = writer
         self._start_ns = timeline.now.monotonic_ns
         self._accepted_stop = 0
+        self._announced_stop: int | None = None  # of this run's own confirmation
         self._first_missed_frame = MAX_FRAME  # of the confirmations that this run has learned
 
     @property
@@ -57,20 +58,24 @@ class DiskLosses:
             lost.add_range(self._first_missed_frame, MAX_FRAME)
         self._save_record(LossRecord(lost.bounds, merged))
 
-    def confirm_disk(self) -> None:
-        """Limit this disk's loss to the frames on which an earlier run could have voted."""
-        membership, record = self._membership, self.record
-        if (
-            not record.is_confirmed
-            and membership.epochs.items
-            and self._timeline.clock.is_synchronized
-        ):
-            previous_stop = record.find_confirmed_frame(membership.node)
-            stop = max(self._compute_vote_stop(self._start_ns), previous_stop + 1)
-            lost = FrameSet(record.lost_bounds)
+    def confirm_disk(self, witness: LossRecord | None) -> None:
+        """Limit this disk's loss to the frames on which an earlier run could have voted.
+
+        witness is the record of a confirmed member, or None for an administrator. The member must
+        hold the confirmation first, since it will have to tell a returning disk about this one.
+        """
+        node, epochs = self._membership.node, self._membership.epochs
+        if self.is_confirmed or not (epochs.items and self._timeline.clock.is_synchronized):
+            return
+        stop = self.record.find_confirmed_frame(node)
+        if stop != self._announced_stop:
+            self._announced_stop = stop = max(self._compute_vote_stop(self._start_ns), stop + 1)
+            confirmations = _keep_newest([*self.record.confirmations, (stop, node)])
+            self._save_record(LossRecord(self.record.lost_bounds, confirmations))
+        if witness is None or witness.find_confirmed_frame(node) == stop:
+            lost = FrameSet(self.record.lost_bounds)
             lost.remove_range(stop, MAX_FRAME)
-            confirmations = _keep_newest([*record.confirmations, (stop, membership.node)])
-            self._save_record(LossRecord(lost.bounds, confirmations))
+            self._save_record(LossRecord(lost.bounds, self.record.confirmations))
 
     def confirm_new_disk(self) -> None:
         """Record that this disk has lost nothing, because its sector has never run."""
@@ -79,7 +84,7 @@ class DiskLosses:
 
     def accept_losses(self) -> None:
         """Let this run decide the frames that are uncertain now, as lost."""
-        self.confirm_disk()
+        self.confirm_disk(witness=None)
         stops = [stop for stop, _ in self.record.confirmations]
         self._accepted_stop = max(
             [self._compute_vote_stop(self._timeline.now.monotonic_ns), *stops]

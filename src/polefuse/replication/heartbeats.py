@@ -74,7 +74,7 @@ class Heartbeats:
             if summary.known_bounds or self._learner.known.bounds:
                 self._fence.add_report(node, summary)
                 if summary.losses.is_confirmed and self._is_current_member(node, summary):
-                    self._losses.confirm_disk()
+                    self._losses.confirm_disk(summary.losses)
 
     def _is_current_member(self, node: int, summary: Summary) -> bool:
         epochs = self._membership.epochs

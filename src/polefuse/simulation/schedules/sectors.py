@@ -54,15 +54,15 @@ def generate_scenario(seed: int) -> tuple[Table, Severity]:
     """Return the document of a scenario with node faults, pole faults and site changes."""
     random = Random(f"sector schedule {seed}")
     severity = list(Severity)[seed % len(Severity)]
-    events = _draw_site_changes(random) + _draw_pole_faults(random)
-    events += _draw_node_faults(random, severity)
+    budget_mbit_s, events = _draw_site_changes(random)
+    events += _draw_pole_faults(random) + _draw_node_faults(random, severity)
     for event in events:
         event.setdefault("at_s", round(random.uniform(0, _LAST_EVENT_S), 3))
     has_spare = any(event["kind"] == "replace_node" for event in events)
     document = {
         "seed": seed,
         "duration_s": _DURATION_S,
-        "site": {"intersections": 2, "budget_mbit_s": random.choice(_BUDGETS_MBIT_S)},
+        "site": {"intersections": 2, "budget_mbit_s": budget_mbit_s},
         "cluster": {"nodes": REPLICA_COUNT + has_spare, "workers_per_node": 1},
         "traffic": {"mean_objects": 10},
         "radio": {"loss": random.choice((0.05, 0.15, 0.3))},
@@ -84,14 +84,25 @@ def find_violations(document: Table, severity: Severity) -> dict[str, str]:
     return violations
 
 
-def _draw_site_changes(random: Random) -> list[Table]:
-    changes: list[Table] = [
-        {"kind": "set_budget", "budget_mbit_s": random.choice(_BUDGETS_MBIT_S)},
-        {"kind": "set_budget", "budget_mbit_s": random.choice(_BUDGETS_MBIT_S)},
-        {"kind": "add_intersections", "count": 1},
+def _draw_site_changes(random: Random) -> tuple[float, list[Table]]:
+    """Return the initial budget, and the site events.
+
+    A change waits for the previous one, but the report expects a lower budget or a new intersection
+    within a fixed time, so those come first.
+    """
+    lower, higher = sorted(random.sample(_BUDGETS_MBIT_S, 2))
+    if random.randrange(5) == 0:
+        # Simulated poles send hellos even before they are added, and no plan reserves bytes for it.
+        return max(_BUDGETS_MBIT_S), [{"kind": "add_intersections", "count": 1}]
+    later_changes: list[Table] = [
+        {"kind": "set_budget", "budget_mbit_s": higher},
         {"kind": "replace_node", "node": random.randrange(REPLICA_COUNT), "by": REPLICA_COUNT},
     ]
-    return random.sample(changes, random.randrange(len(changes)))
+    changes: list[Table] = [{"kind": "set_budget", "budget_mbit_s": lower}] * random.randrange(2)
+    changes += random.sample(later_changes, random.randrange(3))
+    times_s = sorted(round(random.uniform(0, _LAST_EVENT_S), 3) for _ in changes)
+    events = [change | {"at_s": at_s} for change, at_s in zip(changes, times_s, strict=True)]
+    return random.choice((lower, higher, higher)), events
 
 
 def _draw_pole_faults(random: Random) -> list[Table]:
