@@ -50,6 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A worker of {{ $labels.instance }} has too little headroom for a failover"
+      - alert: PolefuseUncertainFrames
+        expr: max by (sector) (polefuse_uncertain_frames) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Two data directories of sector {{ $labels.sector }} were replaced"
       - alert: PolefuseReplicationLag
         expr: max by (instance) (polefuse_replication_lag_frames) > 100
         for: 15m

@@ -2,7 +2,7 @@
  * The founding of a sector while its site file changes from the members {A, B, C} to {A, B, D}.
  * Both revisions may be founded, because a report of an empty disk can be old. At most one of them
  * may ever decide a frame. With TWO_NEW_MEMBERS, the second revision has the members {A, D, E} and
- * no founders, as after a hand edit or several skipped revisions.
+ * no permit, because the bootstrap command has ended.
  *
  * Every message stays deliverable for ever, and all votes of an epoch count towards one round.
  * A replica may hold either target at any time. One disk may be emptied.
@@ -12,11 +12,11 @@
 #ifdef TWO_NEW_MEMBERS
 #define NODES 5
 #define NEW_MEMBERS (BIT(A) | BIT(D) | BIT(D + 1))
-#define IS_FOUNDABLE(epoch) (epoch == OLD_EPOCH || !HAS(declared_founding))
+#define HAS_PERMIT(epoch) (epoch == OLD_EPOCH || !HAS(declared_founding))
 #else
 #define NODES 4
 #define NEW_MEMBERS (BIT(A) | BIT(B) | BIT(D))
-#define IS_FOUNDABLE(epoch) true
+#define HAS_PERMIT(epoch) true
 #endif
 #define NO_EPOCH 0
 #define OLD_EPOCH 1
@@ -73,7 +73,7 @@ proctype founder(byte node, target) {
     do
     :: STEP(
         self.epoch == NO_EPOCH
-        && ((IS_FOUNDABLE(target) && (MEMBERS(target) & BIT(node)))
+        && ((HAS_PERMIT(target) && (MEMBERS(target) & BIT(node)))
             || foundings[target].holding_nodes) ->
         printf("%c founds or learns epoch %d\n", NAME(node), target);
         self.epoch = target

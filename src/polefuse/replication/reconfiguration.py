@@ -124,7 +124,9 @@ class Reconfigurer:
         ready_nodes = {self._membership.node} | {
             node
             for node, summary in self._membership.get_current_summaries().items()
-            if summary.target_checksum == self.target_checksum and summary.fence_frame < frame
+            if summary.target_checksum == self.target_checksum
+            and summary.fence_frame < frame
+            and summary.losses.is_confirmed
         }
         if ready_nodes >= {*voters, *self._membership.target.members}:
             self._sealing_frame, self._unsealed_nodes = frame, voters

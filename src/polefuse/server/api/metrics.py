@@ -62,6 +62,11 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
         lambda sector: sector.replication.missing_frame_count,
     ),
     (
+        "uncertain_frames",
+        "Past frames that only replaced data directories may hold.",
+        lambda sector: sector.replication.uncertain_frame_count,
+    ),
+    (
         "clock_offset_seconds",
         "The node's wall clock minus the replica group's clock.",
         lambda sector: sector.replication.clock_offset_ns / SECOND_NS,

@@ -121,10 +121,8 @@ def _draw_restarts(
 
 
 @functools.cache
-def _build_foreign_disk(
-    location: ReplicaLocation, history_id: int, frame_count: int
-) -> DiskSnapshot:
-    disk, frames = MemoryDisk(), range(FIRST_FRAME, FIRST_FRAME + frame_count)
+def _build_foreign_disk(location: ReplicaLocation, history_id: int) -> DiskSnapshot:
+    disk, frames = MemoryDisk(), range(FIRST_FRAME, FIRST_FRAME + _FOREIGN_FRAME_COUNT)
     configuration = Configuration(2, INITIAL_MEMBERS, 1, 10**9, b"foreign " + OUTAGE_OUTCOME)
     records: list[LogRecord] = [
         EpochsRecord([Epoch(FIRST_FRAME, configuration, history_id)]),
@@ -198,7 +196,7 @@ class AccidentCluster(Cluster):
 
     def _replace_disk(self, node: int) -> None:
         disk, kind = self.disks[node], self._accident.kind
-        foreign = _build_foreign_disk(ReplicaLocation(sector=1), HISTORY_ID, _FOREIGN_FRAME_COUNT)
+        foreign = _build_foreign_disk(ReplicaLocation(sector=1), HISTORY_ID)
         if kind is AccidentKind.FILE_COPY:
             disk.restore_snapshot(self._copies[node])
         elif kind is AccidentKind.MARKED_SNAPSHOT:
@@ -213,4 +211,4 @@ class AccidentCluster(Cluster):
                 self._foreign_files = foreign
                 disk.roll_back_volume(foreign)
             elif kind is AccidentKind.FOREIGN_HISTORY:
-                disk.roll_back_volume(_build_foreign_disk(ReplicaLocation(), HISTORY_ID + 1, 0))
+                disk.roll_back_volume(_build_foreign_disk(ReplicaLocation(), HISTORY_ID + 1))

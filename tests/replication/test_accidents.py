@@ -1,0 +1,67 @@
+"""Accidents on several disks at once change no delivered result, and lose none needlessly."""
+
+import pytest
+
+from polefuse.replication import copy_detection, proposer
+from polefuse.replication.disk_losses import DiskLosses
+from polefuse.replication.replica import Replica
+from polefuse.replication.replica_directory import ReplicaDirectory
+from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
+from polefuse.simulation.schedules.accidents import AccidentKind, generate_accident
+from tests.replication.planted_faults import PlantedFault
+
+SEEDS_PER_KIND = 15
+PLANTED_FAULTS = {
+    "copies are not recognized": (
+        AccidentKind.FILE_COPY,
+        PlantedFault(copy_detection.detect_copy, "not fingerprints", "True", "check_agreement"),
+    ),
+    "the marker is ignored": (
+        AccidentKind.MARKED_SNAPSHOT,
+        PlantedFault(copy_detection.detect_copy, "return True", "pass", "check_agreement"),
+    ),
+    "a returning disk ignores its replacement": (
+        AccidentKind.UNMOUNTED,
+        PlantedFault(DiskLosses.merge_confirmations, "lost.add_range", "max", "check_agreement"),
+    ),
+    "a restore drops values that a majority accepted": (
+        AccidentKind.FILE_COPY,
+        PlantedFault(proposer._select_values, "REPLICA_COUNT // 2", "3", "check_losses"),
+    ),
+    "file headers are ignored": (
+        AccidentKind.FOREIGN_FILES,
+        PlantedFault(
+            ReplicaDirectory.verify_file, "if cause is not None", "if False", "check_foreign_files"
+        ),
+    ),
+    "another history takes part": (
+        AccidentKind.FOREIGN_HISTORY,
+        PlantedFault(
+            Replica.receive_message, "history_ids[0] != history_ids[1]", "False", "check_agreement"
+        ),
+    ),
+}
+
+
+def list_seeds(kind, count):
+    return [
+        seed for seed in range(count * len(AccidentKind)) if generate_accident(seed).kind is kind
+    ]
+
+
+@pytest.mark.parametrize("kind", AccidentKind)
+def test_random_accidents_keep_the_promises(kind):
+    for seed in list_seeds(kind, SEEDS_PER_KIND):
+        assert check_seed(seed, ScheduleKind.ACCIDENT)[0] == {}, f"seed {seed}"
+
+
+def test_disk_is_confirmed_only_after_its_witness_knows():
+    assert check_seed(288, ScheduleKind.ACCIDENT)[0] == {}
+
+
+@pytest.mark.parametrize("name", PLANTED_FAULTS)
+def test_planted_fault_is_found(name, monkeypatch):
+    kind, fault = PLANTED_FAULTS[name]
+    fault.apply(monkeypatch)
+    results = (check_seed(seed, ScheduleKind.ACCIDENT)[0] for seed in list_seeds(kind, 200))
+    assert any(fault.checker in violations for violations in results)

@@ -1,0 +1,44 @@
+"""Seeded faults and site changes on whole sector replicas with their poles."""
+
+import pytest
+
+from polefuse.replication.disk_losses import DiskLosses
+from polefuse.server.sector.settings import SectorSettings
+from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
+from polefuse.simulation.schedules.sectors import Severity, find_violations, generate_scenario
+from polefuse.simulation.virtual.replica_process import ReplicaProcess
+
+
+def is_violated(promise, severity, **event_keys):
+    """Return whether a scenario of that severity with such an event breaks promise."""
+    return any(
+        promise in find_violations(document, severity)
+        for document, drawn_severity in map(generate_scenario, range(120))
+        if drawn_severity is severity
+        and any(event.items() >= event_keys.items() for event in document["events"])
+    )
+
+
+@pytest.mark.parametrize("seed", range(9))
+def test_random_scenario_keeps_the_promises(seed):
+    assert check_seed(seed, ScheduleKind.SECTOR)[0] == {}
+
+
+def test_ignored_budget_change_is_found(monkeypatch):
+    monkeypatch.setattr(ReplicaProcess, "set_target", lambda *_: None)
+    assert is_violated("P4", Severity.ANY_NODES, kind="set_budget", budget_mbit_s=0.03)
+
+
+def test_grants_beyond_the_budget_are_found(monkeypatch):
+    monkeypatch.setattr(SectorSettings, "compute_available_bytes", lambda *_: 10**6)
+    assert is_violated("P4", Severity.ANY_NODES, kind="set_budget", budget_mbit_s=0.03)
+
+
+def test_unserved_new_intersection_is_found(monkeypatch):
+    monkeypatch.setattr(ReplicaProcess, "set_target", lambda *_: None)
+    assert is_violated("P1", Severity.ONE_NODE, kind="add_intersections")
+
+
+def test_refill_after_several_lost_disks_is_found(monkeypatch):
+    monkeypatch.setattr(DiskLosses, "is_uncertain", lambda *_: False)
+    assert is_violated("P3", Severity.ACCIDENT, disk="stale")
