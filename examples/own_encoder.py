@@ -18,15 +18,17 @@ from polefuse.errors import InputError
 from polefuse.pole import EncodedFrame, run_pole
 
 TOKEN_WIDTH = 32
-WEIGHTS = np.random.default_rng(1).normal(size=(2 + len(CLASS_NAMES), TOKEN_WIDTH))
+WEIGHTS = np.random.default_rng(1).normal(size=(3 + len(CLASS_NAMES), TOKEN_WIDTH))
 
 application = typer.Typer(add_completion=False)
 
 
-def run_network(positions_xy_m: np.ndarray, classes: np.ndarray, seed: int) -> np.ndarray:
-    """Stands in for your camera and network: return one feature vector per object."""
-    features = np.column_stack([positions_xy_m / 20, np.eye(len(CLASS_NAMES))[classes]])
-    noise_sigmas = [0.01, 0.01] + [0.3] * len(CLASS_NAMES)
+def run_network(
+    positions_xy_m: np.ndarray, classes: np.ndarray, is_object: np.ndarray, seed: int
+) -> np.ndarray:
+    """Stands in for your camera and network: return one feature vector per candidate."""
+    features = np.column_stack([positions_xy_m / 20, is_object, np.eye(len(CLASS_NAMES))[classes]])
+    noise_sigmas = [0.01, 0.01, 0.2] + [0.3] * len(CLASS_NAMES)
     return np.random.default_rng(seed).normal(features, noise_sigmas) @ WEIGHTS
 
 
@@ -42,7 +44,7 @@ class MyEncoder:
             location_xy_m=np.zeros((TOKENS_PER_POLE, 2), np.float32),
         )
         # The rows may be in any order.
-        encoded.tokens[:2] = run_network(positions_xy_m, classes, seed=frame)
+        encoded.tokens[:2] = run_network(positions_xy_m, classes, np.ones(2), seed=frame)
         encoded.salience[:2] = 0.8, 0.4
         encoded.location_xy_m[:2] = positions_xy_m.round()
         return encoded
@@ -54,12 +56,13 @@ def record_labels(label_path: Path, token_count: int = 20_000) -> None:
     random = np.random.default_rng(2)
     positions_xy_m = random.uniform(-50, 50, (token_count, 2))
     classes = random.integers(len(CLASS_NAMES), size=token_count)
+    is_object = random.random(token_count) < 0.8  # the others are false candidates
     columns = {
-        "token": list(run_network(positions_xy_m, classes, seed=3)),
+        "token": list(run_network(positions_xy_m, classes, is_object, seed=3)),
         "camera": [True] * token_count,
         "radar": [False] * token_count,
         "microphone": [False] * token_count,
-        "is_object": [True] * token_count,
+        "is_object": is_object,
         "class": [CLASS_NAMES[index] for index in classes],
         "x_m": positions_xy_m[:, 0],
         "y_m": positions_xy_m[:, 1],

@@ -63,7 +63,9 @@ def test_modified_manifest_is_rejected_or_changes_the_hash(directory):
 
 
 def test_unknown_name_lists_the_shipped_bundles():
-    with pytest.raises(InputError, match="'compcat' is not compact, dense or a directory"):
+    with pytest.raises(
+        InputError, match="'compcat' is not compact, dense, detections or a directory"
+    ):
         load_bundle("compcat")
 
 

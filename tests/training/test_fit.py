@@ -9,7 +9,7 @@ from polefuse.constants import CAR, PEDESTRIAN
 from polefuse.errors import InputError
 from polefuse.training.fitting import fit_model
 from polefuse.training.label_file import write_label_file
-from polefuse.training.labels import UNLABELLED
+from polefuse.training.labels import UNLABELLED, concatenate_labelled_tokens
 from polefuse.training.quality import measure_rate_quality, transcode_tokens
 from tests.codec.recorded_tokens import record_tokens
 
@@ -30,7 +30,10 @@ def measure_quality(model, is_nonlinear=False):
 
 @pytest.mark.parametrize("objective", ["compact", "dense"])
 def test_fitted_model_matches_the_shipped_bundle(objective):
-    model = fit_model(record_tokens(FITTING_SEED), objective, None if objective == "compact" else 0)
+    batches = [record_tokens(FITTING_SEED, False, 20, name) for name in ("standard", "field")]
+    model = fit_model(
+        concatenate_labelled_tokens(batches), objective, None if objective == "compact" else 0
+    )
     assert not len(model.tables.head.readout.hidden.bias)
     expected_qualities = measure_quality(load_bundle(objective))
     for quality, expected in zip(measure_quality(model), expected_qualities, strict=True):
@@ -113,4 +116,28 @@ def test_example_encoder_is_decoded_by_its_fitted_bundle(tmp_path, objective):
     decoded = transcode_tokens(bundle.tables, tokens, bundle.rates[1])
     np.testing.assert_allclose(decoded.position_xy_m, [[12, 5], [4, 3]], atol=0.8)
     assert decoded.class_log_likelihood.argmax(axis=1).tolist() == [CAR, PEDESTRIAN]
-    assert (decoded.objectness_log_ratio > 3).all()  # the labels have no false candidates
+    assert (decoded.objectness_log_ratio > 3).all()
+
+
+@pytest.mark.parametrize("is_dropped", [True, False])
+def test_labels_without_false_candidates_need_confirmation(tmp_path, is_dropped):
+    labels = record_tokens(FITTING_SEED).select_rows(slice(20_000))
+    if is_dropped:
+        labels = labels.select_rows(labels.is_object == 1)
+    else:
+        labels = labels._replace(is_object=np.where(labels.is_object == 1, 1, UNLABELLED))
+    write_label_file(tmp_path / "labels.parquet", labels)
+    arguments = tmp_path / "labels.parquet", "--output", tmp_path / "bundle", "--hidden-width", 0
+    with pytest.raises(InputError, match="0 false candidates"):
+        run_fit(*arguments)
+    assert not list(tmp_path.glob("bundle/*"))
+    assert "Wrote" in run_fit(*arguments, "--no-false-candidates")
+
+
+def test_overfitted_head_is_refused(tmp_path):
+    labels = record_tokens(FITTING_SEED).select_rows(slice(6000))
+    write_label_file(tmp_path / "labels.parquet", labels)
+    arguments = tmp_path / "labels.parquet", "--output", tmp_path / "bundle"
+    with pytest.raises(InputError, match=r"overfitted.*times the reported variance"):
+        run_fit(*arguments, "--hidden-width", 1024, "--training-steps", 200)
+    assert not list(tmp_path.glob("bundle/*"))

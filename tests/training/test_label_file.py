@@ -27,7 +27,7 @@ def read_columns(directory, columns, metadata=None):
 
 
 def test_label_file_round_trips(tmp_path):
-    labels = record_tokens().select_rows(slice(2000))
+    labels = record_tokens(profile="field").select_rows(slice(2000))
     write_label_file(tmp_path / "labels.parquet", labels)
     np.testing.assert_equal(read_label_file(tmp_path / "labels.parquet"), labels)
 
@@ -67,6 +67,8 @@ def test_equivalent_column_types_give_the_same_labels(tmp_path, changes):
         ({"class": ["bus", "{van}", None]}, "row 1: class is '{van}'"),
         ({"class": [2, 0, 0]}, "row 0: class is '2'"),
         ({"x_m": [1.0, 3.0, None]}, "row 1: only one of x_m and y_m"),
+        ({"length_m": [4.0, None, None]}, "row 0: only one of length_m and width_m"),
+        ({"length_m": [4.0, 0.0, 1.0], "width_m": [1.0] * 3}, "row 1: length_m and width_m are"),
         ({"x_m": [551_000.0, None, None]}, "row 0: x_m is 551000, expected metres from the pole"),
         ({"heading_rad": [0.0, 270.0, None]}, "row 1: heading_rad is 270, expected radians"),
     ],

@@ -14,8 +14,9 @@ from polefuse.errors import InputError
 from polefuse.training.fitting import Objective, fit_model, save_model
 from polefuse.training.label_file import read_label_file
 from polefuse.training.labels import LabelledTokens, concatenate_labelled_tokens
-from polefuse.training.quality import RateQuality, measure_rate_quality
+from polefuse.training.quality import RateQuality
 from polefuse.training.readout_fit import DEFAULT_TRAINING_STEPS
+from polefuse.training.validation import check_false_candidates, validate_model
 
 _MAX_HIDDEN_WIDTH: Final = 1024
 
@@ -45,7 +46,16 @@ def _format_error(error: float, variance_ratio: float) -> str:
 
 
 def _build_quality_table(qualities: list[RateQuality], token_count: int) -> Table:
-    headers = ("Bytes", "Added m", "Position m", "Heading rad", "Speed m/s", "Class", "Object")
+    headers = (
+        "Bytes",
+        "Added m",
+        "Position m",
+        "Heading rad",
+        "Speed m/s",
+        "Size m",
+        "Class",
+        "Object",
+    )
     table = Table(
         *(Column(header, justify="right") for header in headers),
         title=f"Errors on {token_count:,} held-out tokens",
@@ -60,6 +70,7 @@ def _build_quality_table(qualities: list[RateQuality], token_count: int) -> Tabl
             _format_error(quality.position_error_m, quality.position_variance_ratio),
             _format_error(quality.heading_error_rad, quality.heading_variance_ratio),
             _format_error(quality.speed_error_m_s, quality.speed_variance_ratio),
+            _format_error(quality.size_error_m, quality.size_variance_ratio),
             f"{quality.class_log_loss:.3f}",
             f"{quality.objectness_log_loss:.3f}",
         )
@@ -87,6 +98,12 @@ def run_command(
     training_steps: Annotated[
         int, typer.Option(min=1, help="Gradient steps for the hidden layer.")
     ] = DEFAULT_TRAINING_STEPS,
+    no_false_candidates: Annotated[
+        bool,
+        typer.Option(
+            "--no-false-candidates", help="The encoder reports none, so the labels have none."
+        ),
+    ] = False,
     overwrite: Annotated[
         bool, typer.Option("--overwrite", help="Replace a bundle in the output directory.")
     ] = False,
@@ -95,9 +112,11 @@ def run_command(
     labels = _read_label_files(label_paths)
     _prepare_output_directory(output_directory, overwrite)
     fitted, held_out = labels.split_held_out()
+    if not no_false_candidates:
+        check_false_candidates(fitted)
     with Console(stderr=True).status(f"Fitting on {len(fitted.tokens):,} tokens"):
         model = fit_model(fitted, objective, hidden_width, training_steps)
-        qualities = measure_rate_quality(model.tables, model.object_log_odds, held_out)
+        qualities = validate_model(model, fitted, held_out)
     save_model(model, output_directory)
     bundle = load_bundle(output_directory)
     Console().print(_build_quality_table(qualities, len(held_out.tokens)))

@@ -15,13 +15,16 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
+from polefuse.codec.migration import FORMAT_1_DEFAULTS, migrate_format_1
 from polefuse.codec.tables import CodecTables, TablesReference, create_reference
 from polefuse.errors import InputError
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 SHIPPED_DIRECTORY: Final = Path(__file__).parent / "bundles"
-SHIPPED_NAMES: Final = ("compact", "dense")
-PARAMETER_SECTIONS: Final = ("fusion", "planner")
+SHIPPED_NAMES: Final = ("compact", "dense")  # fitted to the simulator's encoder
+DETECTION_BUNDLE_NAME: Final = "detections"  # for lists of detections
+BUILT_IN_NAMES: Final = (*SHIPPED_NAMES, DETECTION_BUNDLE_NAME)
+PARAMETER_SECTIONS: Final = ("fusion", "planner", "sensors")
 MANIFEST_NAME: Final = "bundle.json"
 TENSORS_NAME: Final = "model.safetensors"
 HASH_BYTES: Final = 16
@@ -58,6 +61,7 @@ class ModelBundle:
     tables: CodecTables
     fusion_parameters: Mapping[str, Any]
     planner_parameters: Mapping[str, Any]
+    sensor_parameters: Mapping[str, Any]  # empty unless the tokens are detections
 
     @functools.cached_property
     def reference(self) -> TablesReference:
@@ -140,7 +144,7 @@ def write_bundle(
 
 
 def write_parameters(directory: Path, section: str, parameters: Mapping[str, Any]) -> None:
-    """Replace the "fusion" or "planner" parameters of the bundle in directory."""
+    """Replace one of the PARAMETER_SECTIONS of the bundle in directory."""
     if section not in PARAMETER_SECTIONS:
         raise ValueError(f"section must be one of {PARAMETER_SECTIONS}, got {section!r}")
     _write_json(directory / f"{section}.json", dict(parameters))
@@ -157,15 +161,21 @@ def read_bundle(name: str, directory: Traversable) -> ModelBundle:
     """Return the bundle in directory, which may be the root of an archive."""
     manifest_path, tensors_path = directory / MANIFEST_NAME, directory / TENSORS_NAME
     version = _read_json(manifest_path, _VersionedManifest).format_version
-    if version != FORMAT_VERSION:
-        raise InputError(f"{manifest_path}: format_version is {version}, expected {FORMAT_VERSION}")
+    if not 1 <= version <= FORMAT_VERSION:
+        raise InputError(
+            f"{manifest_path}: format_version is {version}, expected 1 to {FORMAT_VERSION}"
+        )
     manifest = _read_json(manifest_path, _Manifest)
     content = tensors_path.read_bytes()
     if hashlib.sha256(content).hexdigest() != manifest.tensors_sha256:
         raise InputError(f"{tensors_path} does not match tensors_sha256 in {MANIFEST_NAME}")
-    tensors = safetensors.numpy.load(content)
+    tensors = safetensors.numpy.load(content) | (FORMAT_1_DEFAULTS if version == 1 else {})
     tables: CodecTables = _unflatten_tensors(CodecTables, "tables", tensors)
+    if version == 1:
+        tables = migrate_format_1(tables)
     parameters = {section: read_parameters(directory, section) for section in PARAMETER_SECTIONS}
+    if not parameters["sensors"]:
+        del parameters["sensors"]  # the hash of format 1 does not cover this section
     # Hashing the parsed values makes the hash independent of whitespace and line endings.
     identity = msgspec.json.encode([manifest, parameters], order="sorted")
     token_width = tables.head.readout.linear.weights.shape[1]
@@ -180,21 +190,24 @@ def read_bundle(name: str, directory: Traversable) -> ModelBundle:
         tables=tables,
         fusion_parameters=parameters["fusion"],
         planner_parameters=parameters["planner"],
+        sensor_parameters=parameters.get("sensors", {}),
     )
 
 
 def get_bundle_directory(name_or_path: str | Path) -> Path:
     """Return the directory of a shipped bundle, or else name_or_path itself."""
-    return SHIPPED_DIRECTORY / name_or_path if name_or_path in SHIPPED_NAMES else Path(name_or_path)
+    return (
+        SHIPPED_DIRECTORY / name_or_path if name_or_path in BUILT_IN_NAMES else Path(name_or_path)
+    )
 
 
 def load_bundle(name_or_path: str | Path) -> ModelBundle:
-    """Load the shipped bundle "compact" or "dense", or the bundle in a directory."""
+    """Load one of BUILT_IN_NAMES, or the bundle in a directory."""
     name = str(name_or_path)
     try:
         return read_bundle(name, get_bundle_directory(name_or_path))
     except OSError as error:
         raise InputError(
-            f"bundle {name!r} is not {', '.join(SHIPPED_NAMES)} or a directory written by "
+            f"bundle {name!r} is not {', '.join(BUILT_IN_NAMES)} or a directory written by "
             f"`polefuse fit`: {error.filename}: {error.strerror}"
         ) from error

@@ -20,13 +20,18 @@ from polefuse.codec.readout import (
     BEARING_COS_SCORE,
     BEARING_SIN_SCORE,
     FIRST_CLASS_SCORE,
-    FIRST_MODALITY_SCORE,
+    FIRST_FLAG_SCORE,
+    FLAG_COUNT,
     HEADING_COS_SCORE,
     HEADING_SIN_SCORE,
+    LENGTH_SCORE,
     MODALITY_COUNT,
     OBJECTNESS_SCORE,
+    RADIAL_NOISE_SCORE,
     SCORE_COUNT,
     SPEED_SCORE,
+    TANGENTIAL_NOISE_SCORE,
+    WIDTH_SCORE,
     X_SCORE,
     Y_SCORE,
     Readout,
@@ -46,19 +51,21 @@ from polefuse.simd.blocks import Block, allocate_rows, load_rows, store_block
 from polefuse.simd.functions import compute_angle, compute_direction, compute_exp
 from polefuse.simd.vectors import LANE_COUNT, Mask, Vector, convert_to_int32, select_lanes
 
-# A group is a set of modalities, as a bit mask. Calibration and noise are fitted per group.
-GROUP_COUNT: Final = 1 << MODALITY_COUNT
+# A group is a set of flags, as a bit mask. Calibration and noise are fitted per group.
+GROUP_COUNT: Final = 1 << FLAG_COUNT
 UNUSED_GROUP: Final = 0
 
-# Columns of the field matrix: m, rad, rad, m/s, then log-likelihood ratios. Sensor errors are
-# independent along these axes, so each field can be quantized alone.
-RANGE_FIELD, BEARING_FIELD, HEADING_FIELD, SPEED_FIELD, OBJECTNESS_FIELD = range(5)
-FIRST_CLASS_FIELD: Final = 5
+# Columns of the field matrix: m, rad, rad, m/s, two logarithms of metres, two logarithms of a
+# factor on range_noise, then log-likelihood ratios. Sensor errors are independent along these
+# axes, so each field can be quantized alone.
+RANGE_FIELD, BEARING_FIELD, HEADING_FIELD, SPEED_FIELD, LENGTH_FIELD, WIDTH_FIELD = range(6)
+RADIAL_NOISE_FIELD, TANGENTIAL_NOISE_FIELD, OBJECTNESS_FIELD, FIRST_CLASS_FIELD = range(6, 10)
 FIELD_COUNT: Final = FIRST_CLASS_FIELD + CLASS_COUNT
 
 RADIAL_AXIS, TANGENTIAL_AXIS = range(2)
 LONGITUDINAL_NOISE, LATERAL_NOISE, HEADING_NOISE, SPEED_NOISE, BEARING_NOISE = range(5)
-CLASS_NOISE_COUNT: Final = 5
+LENGTH_NOISE, WIDTH_NOISE = range(5, 7)
+CLASS_NOISE_COUNT: Final = 7
 _CLASS_NOISE_WIDTH: Final = CLASS_COUNT * CLASS_NOISE_COUNT
 _RANGE_NOISE_WIDTH: Final = 2 * 3
 
@@ -67,6 +74,13 @@ RANGE_KNOT_COUNT: Final = 32
 # No label file is large enough to support stronger evidence from one token.
 MAX_OBJECTNESS_LOG_RATIO: Final = 6.0
 MIN_CLASS_LOG_LIKELIHOOD: Final = -16.0
+MIN_LOG_NOISE_FACTOR: Final = -7.0
+MAX_LOG_NOISE_FACTOR: Final = 4.0
+MIN_LOG_SIZE: Final = math.log(0.1)
+MAX_LOG_SIZE: Final = math.log(50.0)
+# A coarser code gives the typical size of the class. It would repeat in every frame, so fusion
+# must not accumulate it as a measurement.
+_MAX_SIZE_QUANTIZATION_VARIANCE: Final = 0.18**2
 
 
 class TokenHead(NamedTuple):
@@ -79,6 +93,7 @@ class TokenHead(NamedTuple):
     class_prior: NDArray[np.float32]  # [group, class]
     range_noise: NDArray[np.float32]  # [group, axis, 3]: variance = c0 + c1 range + c2 range^2
     class_noise: NDArray[np.float32]  # [group, class, CLASS_NOISE_COUNT], variances
+    modality_masks: NDArray[np.int64]  # [group], one bit per modality
 
 
 class TokenFields(NamedTuple):
@@ -93,19 +108,19 @@ class TokenFields(NamedTuple):
 def _classify_group(scores: NDArray[np.float32], row: int, tolerance: NDArray[np.float32]) -> int:
     group = 0
     is_valid = True
-    for modality in range(MODALITY_COUNT):
-        score = scores[row, FIRST_MODALITY_SCORE + modality]
+    for index in range(FLAG_COUNT):
+        score = scores[row, FIRST_FLAG_SCORE + index]
         flag = int(score > 0.5)
-        group |= flag << modality
-        is_valid &= abs(score - flag) <= tolerance[modality]
+        group |= flag << index
+        is_valid &= abs(score - flag) <= tolerance[index]
     return group if is_valid else UNUSED_GROUP
 
 
 @internal_kernel
 def _calibrate_scores(calibration: NDArray[np.float32], scores: NDArray[np.float32]) -> None:
-    """Apply one group's calibration to one token's scores, which fill exactly one vector."""
+    """Apply one group's calibration to one token's scores. Those before the flags fit a vector."""
     total = load_vector(calibration, SCORE_COUNT * SCORE_COUNT)
-    for score in range(FIRST_MODALITY_SCORE):
+    for score in range(FIRST_FLAG_SCORE):
         total += load_vector(calibration, score * SCORE_COUNT) * scores[score]
     store_vector(scores, 0, total)
 
@@ -131,6 +146,9 @@ def _convert_scores(
     )
     values[HEADING_FIELD] = compute_angle(scores[HEADING_COS_SCORE], scores[HEADING_SIN_SCORE])
     values[SPEED_FIELD], values[OBJECTNESS_FIELD] = scores[SPEED_SCORE], scores[OBJECTNESS_SCORE]
+    values[LENGTH_FIELD], values[WIDTH_FIELD] = scores[LENGTH_SCORE], scores[WIDTH_SCORE]
+    values[RADIAL_NOISE_FIELD] = scores[RADIAL_NOISE_SCORE]
+    values[TANGENTIAL_NOISE_FIELD] = scores[TANGENTIAL_NOISE_SCORE]
     largest_logit = scores[FIRST_CLASS_SCORE]
     for class_index in range(CLASS_COUNT):
         largest_logit = max(largest_logit, scores[FIRST_CLASS_SCORE + class_index])
@@ -186,8 +204,8 @@ def allocate_measurements(token_count: int) -> Measurements:
         np.empty(token_count, np.float32),
         np.empty(token_count, np.float32),
         np.empty((token_count, 3), np.float32),
-        np.ones((token_count, 2), np.float32),
-        np.full((token_count, 2), np.inf, np.float32),
+        np.empty((token_count, 2), np.float32),
+        np.empty((token_count, 2), np.float32),
         np.empty(token_count, np.float32),
     )
 
@@ -239,7 +257,9 @@ def _compute_covariance(
     variances[TANGENTIAL_AXIS] = added[BEARING_FIELD] * range_m * range_m
     for axis in range(2):
         slope = range_noise[3 * axis + 1] + range_noise[3 * axis + 2] * range_m
-        variances[axis] += range_noise[3 * axis] + slope * range_m
+        log_factor = values[RADIAL_NOISE_FIELD + axis]
+        factor = compute_exp(min(max(log_factor, MIN_LOG_NOISE_FACTOR), MAX_LOG_NOISE_FACTOR))
+        variances[axis] += factor * (range_noise[3 * axis] + slope * range_m)
     radial, tangential = variances[RADIAL_AXIS], variances[TANGENTIAL_AXIS]
     _add_covariance(covariance, radial, tangential, values[BEARING_FIELD])
     along, across = noise[LONGITUDINAL_NOISE], noise[LATERAL_NOISE]
@@ -247,11 +267,9 @@ def _compute_covariance(
 
 
 @internal_kernel
-def _store_values(out: Measurements, rows: Vector, groups: Vector, values: Block) -> None:
+def _store_values(out: Measurements, rows: Vector, masks: Vector, values: Block) -> None:
     for modality in range(MODALITY_COUNT):
-        scatter_vector(
-            out.modalities, rows * MODALITY_COUNT + modality, groups >> modality & 1 != 0
-        )
+        scatter_vector(out.modalities, rows * MODALITY_COUNT + modality, masks >> modality & 1 != 0)
     position, classes = allocate_rows(2), allocate_rows(CLASS_COUNT)
     for class_index in range(CLASS_COUNT):
         classes[class_index] = values[FIRST_CLASS_FIELD + class_index]
@@ -279,6 +297,21 @@ def _store_variance_rows(
 
 
 @internal_kernel
+def _store_sizes(
+    out: Measurements, rows: Vector, values: Block, noise: Block, added: Block, floors: Block
+) -> None:
+    sizes, variances = allocate_rows(2), allocate_rows(2)
+    for axis in range(2):
+        field = LENGTH_FIELD + axis
+        sizes[axis] = compute_exp(min(max(values[field], MIN_LOG_SIZE), MAX_LOG_SIZE))
+        variance = (floors[field] + noise[LENGTH_NOISE + axis] + added[field]) * sizes[axis] ** 2
+        is_resolved = added[field] < _MAX_SIZE_QUANTIZATION_VARIANCE
+        variances[axis] = select_lanes(is_resolved, variance, math.inf)
+    store_block(out.size_m, rows, sizes)
+    store_block(out.size_variance_m2, rows, variances)
+
+
+@internal_kernel
 def _prefetch_measurements(out: Measurements, start: int) -> None:
     """Stores retire in order, so without this they would miss the cache one at a time."""
     for column in literal_unroll(out):
@@ -303,7 +336,7 @@ def fill_measurements(
             floors[field] = select_lanes(is_measured, 0.0, math.inf)
         has_range = floors[RANGE_FIELD] == 0
         values[RANGE_FIELD] *= has_range
-        _store_values(out, rows, groups, values)
+        _store_values(out, rows, gather_vector(head.modality_masks, groups), values)
         objectness = _compute_objectness(head.objectness_by_range, groups, values)
         scatter_vector(out.objectness_log_ratio, rows, objectness)
         scatter_vector(out.objectness_evidence, rows, _clip_objectness(values[OBJECTNESS_FIELD]))
@@ -316,6 +349,7 @@ def fill_measurements(
         covariance = allocate_rows(3)
         _compute_covariance(range_noise, noise, values, added, covariance)
         _store_variance_rows(out, rows, covariance, values[RANGE_FIELD], added, floors)
+        _store_sizes(out, rows, values, noise, added, floors)
         floors[BEARING_FIELD] = select_lanes(has_range, math.inf, floors[BEARING_FIELD])
         for variances, column, field in (
             (out.heading_variance_rad2, HEADING_NOISE, HEADING_FIELD),

@@ -23,7 +23,7 @@ class Measurements(NamedTuple):
     position_xy_m: NDArray[np.float32]  # [token, 2]
     position_covariance_m2: NDArray[np.float32]  # [token, 3]: xx, xy, yy
     heading_rad: NDArray[np.float32]  # [token]
-    heading_variance_rad2: NDArray[np.float32]  # [token]
+    heading_variance_rad2: NDArray[np.float32]  # [token], without front-to-back reversals
     radial_speed_m_s: NDArray[np.float32]  # [token], positive away from the pole
     radial_speed_variance_m2_s2: NDArray[np.float32]  # [token]
     bearing_rad: NDArray[np.float32]  # [token], for tokens without a position

@@ -11,13 +11,19 @@ from polefuse.constants import CLASS_COUNT, MODALITY_NAMES
 from polefuse.jit import kernel
 
 MODALITY_COUNT: Final = len(MODALITY_NAMES)
+# A token has one flag per modality, and a last one that says whether it measures a size.
+FLAG_COUNT: Final = MODALITY_COUNT + 1
 
 # Columns of the score matrix. The geometric scores come first.
 X_SCORE, Y_SCORE, HEADING_COS_SCORE, HEADING_SIN_SCORE, SPEED_SCORE = range(5)
 BEARING_COS_SCORE, BEARING_SIN_SCORE, OBJECTNESS_SCORE, FIRST_CLASS_SCORE = range(5, 9)
+# A token with a position needs no bearing scores. It may state its own noise in their columns.
+RADIAL_NOISE_SCORE, TANGENTIAL_NOISE_SCORE = BEARING_COS_SCORE, BEARING_SIN_SCORE
 GEOMETRY_SCORE_COUNT: Final = OBJECTNESS_SCORE
-FIRST_MODALITY_SCORE: Final = FIRST_CLASS_SCORE + CLASS_COUNT
-SCORE_COUNT: Final = FIRST_MODALITY_SCORE + MODALITY_COUNT
+LENGTH_SCORE: Final = FIRST_CLASS_SCORE + CLASS_COUNT  # sizes are logarithms of metres
+WIDTH_SCORE: Final = LENGTH_SCORE + 1
+FIRST_FLAG_SCORE: Final = WIDTH_SCORE + 1
+SCORE_COUNT: Final = FIRST_FLAG_SCORE + FLAG_COUNT
 
 _FLOAT16_EXPONENT_SCALE: Final = np.float32(2.0**112)  # 2 ** (float32 bias - float16 bias)
 
@@ -41,7 +47,7 @@ class Readout(NamedTuple):
     linear: AffineLayer
     hidden: AffineLayer
     output: AffineLayer
-    # [modality]; a token with a modality score further than this from 0 and from 1 is unused.
+    # [flag]; a token with a flag score further than this from 0 and from 1 is unused.
     modality_tolerance: NDArray[np.float32]
 
 

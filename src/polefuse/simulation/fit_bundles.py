@@ -3,49 +3,64 @@
 from pathlib import Path
 from typing import Annotated, Final
 
+import numpy as np
 import typer
 
 from polefuse.codec.bundle import SHIPPED_DIRECTORY, SHIPPED_NAMES, load_bundle
+from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.labelled_tokens import record_labelled_tokens
 from polefuse.simulation.world.sector_world import TokenEncoder
+from polefuse.simulation.world.sensors.model import SensorModel, build_sensor_model
 from polefuse.training.fitting import fit_model, save_model
 from polefuse.training.label_file import write_label_file
 from polefuse.training.labels import LabelledTokens, concatenate_labelled_tokens
 
 FIRST_FITTING_SEED: Final = 1_000_000
 
-# One sector each: condition, mean objects, block length and pole offset. They differ so that the
-# bundles are not specific to one site.
-_FITTING_SITES: Final = (
-    ("clear", 20, 100, 11),
-    ("clear", 20, 100, 11),
-    ("clear", 35, 80, 13),
-    ("clear", 12, 140, 9),
-    ("rain", 20, 120, 14),
-    ("night", 20, 100, 11),
-)
+_SITE_COUNT: Final = 24
+_INTERSECTIONS_PER_SITE: Final = 9
 _DURATION_S: Final = 30
 _FRAME_STRIDE: Final = 20
+
+
+def _draw_scenario(index: int, random: np.random.Generator) -> Scenario:
+    """Sites alternate between the two worlds, and differ in geometry, traffic and weather."""
+    profile, behaviour = (("standard", "calm"), ("field", "rough"))[index % 2]
+    site = {
+        "intersections": _INTERSECTIONS_PER_SITE,
+        "block_length_m": random.uniform(70, 130),
+        "pole_offset_m": random.uniform(9, 14),
+    }
+    traffic = {
+        "behaviour": behaviour,
+        "condition": ("clear", "night", "clear", "clear", "rain", "clear")[index // 2 % 6],
+        "mean_objects": random.uniform(12, 35),
+    }
+    tables = {"site": site, "traffic": traffic, "sensors": {"profile": profile}}
+    return parse_scenario({"seed": FIRST_FITTING_SEED + index, "duration_s": _DURATION_S} | tables)
+
+
+def _draw_sensor_model(scenario: Scenario, random: np.random.Generator) -> SensorModel:
+    model = build_sensor_model(scenario)
+    return model._replace(
+        merge_modalities=bool(random.random() < 0.8),
+        noise_scale=model.noise_scale * random.uniform(0.75, 1.25),
+        motion_noise_scale=random.uniform(0.8, 1.2),
+        size_sigma=model.size_sigma * random.uniform(0.8, 1.2),
+        surface_bias=model.surface_bias * random.uniform(0.5, 1.5),
+        extra_false_candidates=model.extra_false_candidates + int(random.integers(3)),
+    )
 
 
 def record_fitting_tokens(encode_tokens: TokenEncoder | None = None) -> LabelledTokens:
     """Return the labelled tokens of the fitting sites, by default from the built-in encoder."""
     batches = []
-    for index, (condition, mean_objects, block_length_m, pole_offset_m) in enumerate(
-        _FITTING_SITES
-    ):
-        site = {
-            "intersections": 25,
-            "block_length_m": block_length_m,
-            "pole_offset_m": pole_offset_m,
-        }
-        traffic = {"condition": condition, "mean_objects": mean_objects}
-        seed = FIRST_FITTING_SEED + index
-        scenario = parse_scenario(
-            {"seed": seed, "duration_s": _DURATION_S, "site": site, "traffic": traffic}
-        )
-        batches.append(record_labelled_tokens(scenario, _FRAME_STRIDE, encode_tokens))
+    for index in range(_SITE_COUNT):
+        random = np.random.default_rng(FIRST_FITTING_SEED + index)
+        scenario = _draw_scenario(index, random)
+        sensor_model = _draw_sensor_model(scenario, random)
+        batches.append(record_labelled_tokens(scenario, _FRAME_STRIDE, encode_tokens, sensor_model))
     return concatenate_labelled_tokens(batches)
 
 

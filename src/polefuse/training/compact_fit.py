@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit
+from scipy.special import expit, ndtri
 
 from polefuse.codec.encoding import select_modes
 from polefuse.codec.head import (
@@ -13,10 +13,16 @@ from polefuse.codec.head import (
     FIRST_CLASS_FIELD,
     GROUP_COUNT,
     HEADING_FIELD,
+    LENGTH_FIELD,
+    MAX_LOG_SIZE,
+    MIN_LOG_SIZE,
     OBJECTNESS_FIELD,
+    RADIAL_NOISE_FIELD,
     RANGE_FIELD,
     SPEED_FIELD,
+    TANGENTIAL_NOISE_FIELD,
     UNUSED_GROUP,
+    WIDTH_FIELD,
     TokenFields,
     TokenHead,
     build_measurements,
@@ -37,14 +43,18 @@ from polefuse.training.quantizer_fit import (
 from polefuse.training.readout_fit import build_empty_layer, build_empty_readout
 from polefuse.training.regression import FloatArray
 
-COMPACT_RATES: Final = (3, 4, 5, 6, 8)
+COMPACT_RATES: Final = (2, 3, 4, 5, 6, 8)
 
-_MAX_SPEED_M_S: Final = 45.0
+_MAX_SPEED_M_S: Final = 60.0
 _RANGE_HEADROOM: Final = 1.5
 # Each mode is also fitted on this many tokens of its whole group, which covers rare classes.
 _POOLED_TOKEN_COUNT: Final = 200
 # Errors of successive frames are correlated, so fusion scales log-likelihoods down.
 _EVIDENCE_SCALE: Final = 0.5
+# The assumed spread of log-size within a class. It exceeds that of most sites, so that an
+# unusually long vehicle keeps its length.
+_LOG_SIZE_SIGMA: Final = 0.35
+_SYNTHETIC_SAMPLE_COUNT: Final = 64 * CELL_COUNT
 
 
 class FieldImportance(NamedTuple):
@@ -60,6 +70,8 @@ class FieldImportance(NamedTuple):
     speed: float = 1.0
     objectness: float = 0.5
     classes: float = 0.1
+    size_per_m2: float = 0.1
+    log_variance: float = 0.1
 
 
 def compute_error_weights(
@@ -83,6 +95,8 @@ def compute_error_weights(
     weights[:, HEADING_FIELD] = importance.heading / measurements.heading_variance_rad2
     speed_variances = measurements.radial_speed_variance_m2_s2 + importance.speed_floor_m_s**2
     weights[:, SPEED_FIELD] = importance.speed / speed_variances
+    weights[:, [LENGTH_FIELD, WIDTH_FIELD]] = importance.size_per_m2 * measurements.size_m**2
+    weights[:, [RADIAL_NOISE_FIELD, TANGENTIAL_NOISE_FIELD]] = importance.log_variance
     # A log-likelihood ratio matters near 0, where it can change a decision.
     log_odds = measurements.objectness_log_ratio + object_log_odds
     log_ratios = np.column_stack([log_odds, values[:, FIRST_CLASS_FIELD:]])
@@ -99,9 +113,17 @@ def _fit_geometry_field(field: int, samples: FloatArray, weights: FloatArray) ->
     if field == HEADING_FIELD:
         # Lane directions differ between sites, so no heading is assumed to be more frequent.
         edges = np.linspace(-np.pi, np.pi, CELL_COUNT + 1)
-        uniform_samples = np.linspace(-np.pi, np.pi, 64 * CELL_COUNT)
+        uniform_samples = np.linspace(-np.pi, np.pi, _SYNTHETIC_SAMPLE_COUNT)
         return fit_component(edges, uniform_samples, np.full(len(uniform_samples), weights.mean()))
+    if field in (RADIAL_NOISE_FIELD, TANGENTIAL_NOISE_FIELD):
+        return fit_component(design_lloyd_edges(samples, weights), samples, weights)
+    if field in (LENGTH_FIELD, WIDTH_FIELD):
+        quantiles = ndtri((np.arange(_SYNTHETIC_SAMPLE_COUNT) + 0.5) / _SYNTHETIC_SAMPLE_COUNT)
+        samples = np.median(samples) + _LOG_SIZE_SIGMA * quantiles
+        weights = np.full(len(samples), np.median(weights))
     limits = {
+        LENGTH_FIELD: (MIN_LOG_SIZE, MAX_LOG_SIZE),
+        WIDTH_FIELD: (MIN_LOG_SIZE, MAX_LOG_SIZE),
         RANGE_FIELD: (0.0, _RANGE_HEADROOM * float(samples.max())),
         BEARING_FIELD: (-np.pi, np.pi),
         SPEED_FIELD: (-_MAX_SPEED_M_S, _MAX_SPEED_M_S),
@@ -157,7 +179,11 @@ def _number_modes(head: TokenHead) -> tuple[NDArray[np.int64], NDArray[np.int64]
 
 
 def fit_compact_codec(
-    head: TokenHead, fields: TokenFields, object_log_odds: float, importance: FieldImportance
+    head: TokenHead,
+    fields: TokenFields,
+    object_log_odds: float,
+    importance: FieldImportance,
+    rates: tuple[int, ...] = COMPACT_RATES,
 ) -> CodecTables:
     """Fit one set of field quantizers for each group and most likely class."""
     measurements, values = build_measurements(head, fields), fields.values.astype(np.float64)
@@ -175,7 +201,7 @@ def fit_compact_codec(
     mode_counts = np.bincount(token_modes, minlength=len(modes)).astype(np.float64)
     return CodecTables(
         head=head,
-        quantizer=build_quantizer(modes, mode_counts, COMPACT_RATES),
+        quantizer=build_quantizer(modes, mode_counts, rates),
         mode_by_group_and_class=mode_by_group_and_class,
         group_by_mode=group_by_mode,
         transform=build_empty_layer(),

@@ -30,7 +30,7 @@ from polefuse.training.readout_fit import build_empty_readout, build_layer, fit_
 from polefuse.training.regression import FloatArray
 from polefuse.training.targets import ScoreTargets
 
-DENSE_BITS_PER_VALUE: Final = (5, 6, 7, 8, 9)
+DENSE_BITS_PER_VALUE: Final = (4, 5, 6, 7, 8, 9)
 
 _MAX_TOKEN_COUNT: Final = 100_000
 _COMPONENT_HEADROOM: Final = 1.5

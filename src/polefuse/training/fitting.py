@@ -29,8 +29,10 @@ from polefuse.training.targets import (
     CLASS_SCORES,
     GEOMETRY_BLOCKS,
     POSITION_SCORES,
+    SIZE_SCORES,
     ScoreTargets,
     build_targets,
+    infer_size_flags,
 )
 
 Objective = Literal["compact", "dense"]
@@ -38,6 +40,10 @@ Objective = Literal["compact", "dense"]
 # With n labels, fitting adds about token_width / n to the relative variance of a field.
 MIN_LABELS_PER_TOKEN_VALUE: Final = 10
 _GEOMETRY_LABEL_NAMES: Final = ("x_m and y_m", "heading_rad", "radial_speed_m_s", "bearing_rad")
+_NUMERIC_LABELS: Final = (
+    *zip(_GEOMETRY_LABEL_NAMES, GEOMETRY_BLOCKS, strict=True),
+    ("length_m and width_m", SIZE_SCORES),
+)
 _MIN_EXPLAINED_FRACTION: Final = 0.25
 _MIN_RECOGNIZED_FRACTION: Final = 0.9
 _RATE_NOISE_TOKEN_COUNT: Final = 50_000
@@ -54,8 +60,7 @@ class FittedModel(NamedTuple):
 
 def _check_label_counts(tokens: NDArray[np.float32], targets: ScoreTargets) -> None:
     required_count = MIN_LABELS_PER_TOKEN_VALUE * tokens.shape[1]
-    names, blocks = (*_GEOMETRY_LABEL_NAMES, "class"), (*GEOMETRY_BLOCKS, CLASS_SCORES)
-    for name, block in zip(names, blocks, strict=True):
+    for name, block in (*_NUMERIC_LABELS, ("class", CLASS_SCORES)):
         is_labelled = targets.weights[:, block.start] > 0
         if block not in (POSITION_SCORES, CLASS_SCORES) and not is_labelled.any():
             continue
@@ -71,7 +76,7 @@ def _check_label_counts(tokens: NDArray[np.float32], targets: ScoreTargets) -> N
 def _check_geometry(readout: Readout, tokens: NDArray[np.float32], targets: ScoreTargets) -> None:
     """Reject a geometric label that the tokens do not determine."""
     errors = compute_scores(readout, tokens) - targets.values
-    for name, block in zip(_GEOMETRY_LABEL_NAMES, GEOMETRY_BLOCKS, strict=True):
+    for name, block in _NUMERIC_LABELS:
         rows = targets.weights[:, block.start] > 0
         if not rows.any():
             continue
@@ -90,9 +95,10 @@ def _check_groups(head: TokenHead, fields: TokenFields, targets: ScoreTargets) -
         fraction = np.mean(fields.groups[targets.groups == group] == group)
         if fraction < _MIN_RECOGNIZED_FRACTION:
             raise InputError(
-                f"the tokens predict camera, radar and microphone for only {fraction:.0%} of the "
-                f"rows with the modalities of row {np.argmax(targets.groups == group)}; check "
-                "that tokens and labels are in the same order and that tokens encode modality"
+                f"the tokens predict camera, radar, microphone and the presence of length_m for "
+                f"only {fraction:.0%} of the rows like row {np.argmax(targets.groups == group)}; "
+                "check that tokens and labels are in the same order, that tokens encode modality, "
+                "and that length_m is given for exactly the tokens that measure a size"
             )
 
 
@@ -107,6 +113,7 @@ def fit_model(
     _check_label_counts(tokens, targets)
     readout = fit_readout(tokens, targets, hidden_width, training_steps)
     _check_geometry(readout, tokens, targets)
+    targets = infer_size_flags(targets, readout, tokens)
     head = calibrate_head(readout, tokens, targets)
     fields = read_fields(head, readout, tokens)
     _check_groups(head, fields, targets)

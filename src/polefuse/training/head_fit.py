@@ -11,16 +11,19 @@ from polefuse.codec.head import (
     FIELD_COUNT,
     GROUP_COUNT,
     HEADING_FIELD,
+    LENGTH_FIELD,
     OBJECTNESS_FIELD,
     RANGE_FIELD,
     RANGE_KNOT_COUNT,
     RANGE_KNOT_SPACING_M,
     SPEED_FIELD,
     UNUSED_GROUP,
+    WIDTH_FIELD,
     TokenHead,
 )
 from polefuse.codec.readout import (
     GEOMETRY_SCORE_COUNT,
+    MODALITY_COUNT,
     OBJECTNESS_SCORE,
     SCORE_COUNT,
     Readout,
@@ -35,6 +38,7 @@ from polefuse.training.targets import (
     HEADING_SCORES,
     OBJECTNESS_SCORES,
     POSITION_SCORES,
+    SIZE_SCORES,
     SPEED_SCORES,
     ScoreTargets,
 )
@@ -61,6 +65,8 @@ def _calibrate_geometry(scores: FloatArray, targets: ScoreTargets, calibration: 
     column_sets = [measured]
     if is_valid[:, measured].all(axis=1).sum() < MIN_LABEL_COUNT:
         column_sets = [np.intersect1d(measured, np.r_[block]) for block in GEOMETRY_BLOCKS]
+    if np.count_nonzero(targets.weights[:, SIZE_SCORES.start]) >= MIN_LABEL_COUNT:
+        column_sets.append(np.r_[SIZE_SCORES])
     for columns in filter(len, column_sets):
         row_weights = targets.weights[:, columns].min(axis=1)
         truth = targets.values[:, columns]
@@ -103,7 +109,9 @@ def _calibrate_classes(
     if len(scores) < MIN_LABEL_COUNT:
         return
     geometry_map = head.calibration[group, :, :GEOMETRY_SCORE_COUNT]
-    evidence_map = _extract_evidence(scores, one_hot, geometry_map, CLASS_SCORES)
+    last_block = SIZE_SCORES if head.is_measured[group, LENGTH_FIELD] else CLASS_SCORES
+    columns = slice(CLASS_SCORES.start, last_block.stop)
+    evidence_map = _extract_evidence(scores, one_hot, geometry_map, columns)
     feature_map = np.column_stack([evidence_map, np.eye(SCORE_COUNT + 1)[SCORE_COUNT]])
     row_weights = one_hot @ (1 / np.maximum(counts, MIN_LABEL_COUNT))
     weights = fit_softmax(scores @ feature_map, one_hot, row_weights, _CLASS_PENALTY)
@@ -148,6 +156,7 @@ def _find_measured_fields(targets: ScoreTargets) -> NDArray[np.bool_]:
     is_measured[BEARING_FIELD] = is_measured[RANGE_FIELD] or is_labelled[BEARING_SCORES.start]
     is_measured[HEADING_FIELD] = is_labelled[HEADING_SCORES.start]
     is_measured[SPEED_FIELD] = is_labelled[SPEED_SCORES.start]
+    is_measured[[LENGTH_FIELD, WIDTH_FIELD]] = is_labelled[SIZE_SCORES.start]
     is_measured[OBJECTNESS_FIELD:] = True
     return is_measured
 
@@ -164,6 +173,7 @@ def calibrate_head(
         class_prior=np.full((GROUP_COUNT, CLASS_COUNT), 1 / CLASS_COUNT, np.float32),
         range_noise=np.zeros((GROUP_COUNT, 2, 3), np.float32),
         class_noise=np.zeros((GROUP_COUNT, CLASS_COUNT, CLASS_NOISE_COUNT), np.float32),
+        modality_masks=np.arange(GROUP_COUNT) % (1 << MODALITY_COUNT),
     )
     # The appended constant makes every calibration step a matrix product.
     scores = np.column_stack([compute_scores(readout, tokens), np.ones(len(tokens))])

@@ -20,7 +20,7 @@ MIN_TOKEN_WIDTH: Final = 8
 MAX_TOKEN_WIDTH: Final = 512
 
 _REQUIRED_COLUMNS: Final = ("token", *MODALITY_NAMES, "is_object", "class", "x_m", "y_m")
-_OPTIONAL_COLUMNS: Final = ("heading_rad", "radial_speed_m_s", "bearing_rad")
+_OPTIONAL_COLUMNS: Final = ("heading_rad", "radial_speed_m_s", "bearing_rad", "length_m", "width_m")
 _MAX_ANGLE_RAD: Final = 4 * np.pi
 # Column name to its largest magnitude and the likely cause of exceeding it.
 _NUMERIC_LIMITS: Final = {
@@ -29,6 +29,8 @@ _NUMERIC_LIMITS: Final = {
     "heading_rad": (_MAX_ANGLE_RAD, "radians"),
     "radial_speed_m_s": (100.0, "metres per second"),
     "bearing_rad": (_MAX_ANGLE_RAD, "radians"),
+    "length_m": (50.0, "metres"),
+    "width_m": (50.0, "metres"),
 }
 
 
@@ -41,6 +43,7 @@ def write_label_file(path: Path, labels: LabelledTokens) -> None:
         labels.heading_rad,
         labels.radial_speed_m_s,
         labels.bearing_rad,
+        *labels.size_m.T,
     )
     columns = {
         "token": tokens,
@@ -113,6 +116,13 @@ def _read_numbers(table: pa.Table, name: str) -> NDArray[np.float32]:
     return np.asarray(values, np.float32)
 
 
+def _read_number_pairs(table: pa.Table, first_name: str, second_name: str) -> NDArray[np.float32]:
+    first, second = _read_numbers(table, first_name), _read_numbers(table, second_name)
+    problem = f"only one of {first_name} and {second_name} is null"
+    _reject_rows(np.isnan(first) != np.isnan(second), problem)
+    return np.column_stack([first, second])
+
+
 def _check_schema(table: pa.Table) -> None:
     known_names = _REQUIRED_COLUMNS + _OPTIONAL_COLUMNS
     for name in _REQUIRED_COLUMNS:
@@ -140,17 +150,18 @@ def _parse_table(table: pa.Table) -> LabelledTokens:
     modalities = [_read_flags(table, name) for name in MODALITY_NAMES]
     for name, flags in zip(MODALITY_NAMES, modalities, strict=True):
         _reject_rows(flags == UNLABELLED, f"{name} is null, expected true or false")
-    x_m, y_m = _read_numbers(table, "x_m"), _read_numbers(table, "y_m")
-    _reject_rows(np.isnan(x_m) != np.isnan(y_m), "only one of x_m and y_m is null")
+    size_m = _read_number_pairs(table, "length_m", "width_m")
+    _reject_rows(size_m.min(axis=1) <= 0, "length_m and width_m are {}, expected over 0", size_m)
     return LabelledTokens(
         tokens=_read_tokens(table),
         modalities=np.column_stack(modalities).astype(np.bool_),
         is_object=_read_flags(table, "is_object"),
         class_index=_read_classes(table),
-        position_xy_m=np.column_stack([x_m, y_m]),
+        position_xy_m=_read_number_pairs(table, "x_m", "y_m"),
         heading_rad=_read_numbers(table, "heading_rad"),
         radial_speed_m_s=_read_numbers(table, "radial_speed_m_s"),
         bearing_rad=_read_numbers(table, "bearing_rad"),
+        size_m=size_m,
     )
 
 

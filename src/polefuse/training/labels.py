@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 
 UNLABELLED = -1
 
-_HELD_OUT_FRACTION = 0.1
+_BLOCK_COUNT = 50
+_BLOCKS_PER_HELD_OUT_BLOCK = 10
 
 
 class LabelledTokens(NamedTuple):
@@ -26,6 +27,7 @@ class LabelledTokens(NamedTuple):
     heading_rad: NDArray[np.float32]  # [token]
     radial_speed_m_s: NDArray[np.float32]  # [token], positive away from the pole
     bearing_rad: NDArray[np.float32]  # [token], for tokens that measure no position
+    size_m: NDArray[np.float32]  # [token, 2]: length, width
 
     def select_rows(self, rows: NDArray[Any] | slice) -> "LabelledTokens":
         """Return the tokens and labels at rows (indices, a mask or a slice)."""
@@ -33,8 +35,12 @@ class LabelledTokens(NamedTuple):
         return LabelledTokens(*columns)
 
     def split_held_out(self) -> tuple["LabelledTokens", "LabelledTokens"]:
-        """Return the rows to fit on and the rows to validate on, chosen with a fixed seed."""
-        is_held_out = np.random.default_rng(0).random(len(self.tokens)) < _HELD_OUT_FRACTION
+        """Return the rows to fit on and the rows to validate on.
+
+        Whole blocks are held out, because neighbouring rows may show one object in nearby frames.
+        """
+        blocks = np.arange(len(self.tokens)) * _BLOCK_COUNT // len(self.tokens)
+        is_held_out = blocks % _BLOCKS_PER_HELD_OUT_BLOCK == _BLOCKS_PER_HELD_OUT_BLOCK // 2
         return self.select_rows(~is_held_out), self.select_rows(is_held_out)
 
 

@@ -13,6 +13,8 @@ from polefuse.codec.head import (
     HEADING_FIELD,
     HEADING_NOISE,
     LATERAL_NOISE,
+    LENGTH_FIELD,
+    LENGTH_NOISE,
     LONGITUDINAL_NOISE,
     RANGE_FIELD,
     SPEED_FIELD,
@@ -29,11 +31,18 @@ _MIN_VARIANCE: Final = 1e-4
 _REWEIGHTING_STEPS: Final = 4
 # Each class's variance is shrunk towards its group's, with the weight of this many tokens.
 _PRIOR_TOKEN_COUNT: Final = 5
+_REVERSAL_THRESHOLD_RAD: Final = 0.75 * np.pi
 
 
 def wrap_angles(angles_rad: FloatArray) -> FloatArray:
     """Return the equivalent angles in [-pi, pi)."""
     return (angles_rad + np.pi) % (2 * np.pi) - np.pi
+
+
+def compute_heading_errors(measured_rad: FloatArray, true_rad: FloatArray) -> FloatArray:
+    """Return the errors after turning back the headings that have front and back exchanged."""
+    errors = wrap_angles(measured_rad - true_rad)
+    return np.where(np.abs(errors) > _REVERSAL_THRESHOLD_RAD, wrap_angles(errors + np.pi), errors)
 
 
 def _fit_variance_terms(terms: FloatArray, squared_errors: FloatArray) -> FloatArray:
@@ -98,8 +107,12 @@ def fit_sensor_noise(head: TokenHead, fields: TokenFields, labels: LabelledToken
             errors = wrap_angles(values[:, BEARING_FIELD] - labels.bearing_rad[rows])
             head.class_noise[group, :, BEARING_NOISE] = _fit_class_variances(posterior, errors)
         if is_measured[HEADING_FIELD]:
-            errors = wrap_angles(values[:, HEADING_FIELD] - labels.heading_rad[rows])
+            errors = compute_heading_errors(values[:, HEADING_FIELD], labels.heading_rad[rows])
             head.class_noise[group, :, HEADING_NOISE] = _fit_class_variances(posterior, errors)
         if is_measured[SPEED_FIELD]:
             errors = values[:, SPEED_FIELD] - labels.radial_speed_m_s[rows]
             head.class_noise[group, :, SPEED_NOISE] = _fit_class_variances(posterior, errors)
+        for axis in range(2 * is_measured[LENGTH_FIELD]):
+            errors = values[:, LENGTH_FIELD + axis] - np.log(labels.size_m[rows, axis])
+            variances = _fit_class_variances(posterior, errors)
+            head.class_noise[group, :, LENGTH_NOISE + axis] = variances

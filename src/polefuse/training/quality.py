@@ -11,7 +11,7 @@ from polefuse.codec.encoding import encode_into
 from polefuse.codec.measurements import Measurements
 from polefuse.codec.tables import CodecTables, create_reference
 from polefuse.training.labels import UNLABELLED, LabelledTokens
-from polefuse.training.noise_fit import wrap_angles
+from polefuse.training.noise_fit import compute_heading_errors
 from polefuse.training.regression import FloatArray
 
 
@@ -28,6 +28,8 @@ class RateQuality(NamedTuple):
     heading_variance_ratio: float
     speed_error_m_s: float
     speed_variance_ratio: float
+    size_error_m: float
+    size_variance_ratio: float
     class_log_loss: float  # nats, with equally frequent classes
     objectness_log_loss: float  # nats
     modality_error_fraction: float  # of used tokens
@@ -99,13 +101,16 @@ def compare_measurements(
     has_wrong_modalities = (coded.modalities != labels.modalities).any(axis=1)
     log_odds = coded.objectness_log_ratio + object_log_odds
     objectness_losses = np.logaddexp(0, np.where(labels.is_object == 1, -log_odds, log_odds))
-    heading_errors = wrap_angles(coded.heading_rad - labels.heading_rad)
+    heading_errors = compute_heading_errors(coded.heading_rad, labels.heading_rad)
+    # A heading that got no bits has a uniform error, of which no part is a reversal.
+    heading_errors[coded.heading_variance_rad2 > np.pi**2 / 4] = np.nan
     speed_errors = coded.radial_speed_m_s - labels.radial_speed_m_s
     return RateQuality(
         rate,
         *_measure_position(coded, exact, labels),
         *_measure_scalar(heading_errors, coded.heading_variance_rad2),
         *_measure_scalar(speed_errors, coded.radial_speed_variance_m2_s2),
+        *_measure_scalar(coded.size_m - labels.size_m, coded.size_variance_m2),
         _measure_class_log_loss(coded, labels),
         _compute_mean(objectness_losses[is_used & (labels.is_object != UNLABELLED)]),
         _compute_mean(has_wrong_modalities[is_used]),

@@ -160,12 +160,15 @@ def build_quantizer(
         for member in range(len(ComponentQuantizer._fields))
     )
     # Every code has the same length, so a short mode code saves no bytes: it leaves more bits for
-    # the components. The shortest go to frequent modes with much distortion at the lowest rate.
-    lowest_rate_distortions = [
-        np.take_along_axis(table, allocate_bits(table, [8 * rates[0]])[1][:, None], axis=1).sum()
+    # the components. The shortest go to frequent modes with much distortion at the second rate,
+    # the lowest that carries all fields.
+    low_rate_distortions = [
+        np.take_along_axis(
+            table, allocate_bits(table, [8 * max(rates[:2])])[1][:, None], axis=1
+        ).sum()
         for table in distortions
     ]
-    codes, lengths = build_prefix_code(mode_counts * lowest_rate_distortions)
+    codes, lengths = build_prefix_code(mode_counts * low_rate_distortions)
     mode_by_prefix = np.zeros(1 << lengths.max(), np.uint8)
     for mode, (code, length) in enumerate(zip(codes, lengths, strict=True)):
         mode_by_prefix[code :: 1 << length] = mode

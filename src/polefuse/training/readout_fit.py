@@ -19,7 +19,7 @@ from polefuse.training.network import train_network
 from polefuse.training.regression import RIDGE_PENALTY, FloatArray, fit_least_squares
 from polefuse.training.targets import (
     BEARING_SCORES,
-    MODALITY_SCORES,
+    FLAG_SCORES,
     POSITION_SCORES,
     SCORE_BLOCKS,
     ScoreTargets,
@@ -58,7 +58,8 @@ def fit_modality_tolerance(
     readout: Readout, inputs: NDArray[np.float32], targets: ScoreTargets
 ) -> Readout:
     """Return readout with the tightest tolerance that safely accepts the used tokens."""
-    errors = (compute_scores(readout, inputs) - targets.values)[:, MODALITY_SCORES]
+    errors = (compute_scores(readout, inputs) - targets.values)[:, FLAG_SCORES]
+    errors *= targets.weights[:, FLAG_SCORES]
     tolerance = 2 * np.quantile(np.abs(errors[targets.groups != UNUSED_GROUP]), 0.999, axis=0)
     tolerance = np.clip(tolerance, *_MODALITY_TOLERANCE_LIMITS)
     return readout._replace(modality_tolerance=tolerance.astype(np.float32))
@@ -92,7 +93,7 @@ def _fit_network(
 ) -> Readout:
     importance = np.ones(SCORE_COUNT, np.float32)
     importance[POSITION_SCORES] = 4
-    importance[BEARING_SCORES] = importance[MODALITY_SCORES] = 0.2
+    importance[BEARING_SCORES] = importance[FLAG_SCORES] = 0.2
     splines, hidden = train_network(tokens, targets, importance, hidden_width, step_count)
     readout = build_empty_readout()._replace(splines=splines, hidden=hidden)
     return _fit_output_layers(tokens, targets, readout)

@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from polefuse.constants import MODALITY_NAMES
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.world.sector_world import SectorWorld, TokenEncoder, WorldFrame
+from polefuse.simulation.world.sensors.model import SensorModel
 from polefuse.simulation.world.sensors.state import NO_OBJECT
 from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
 from polefuse.training.labels import UNLABELLED, LabelledTokens, concatenate_labelled_tokens
@@ -51,16 +52,20 @@ def label_frame(frame: WorldFrame) -> LabelledTokens:
         heading_rad=_mask_values(heading_rad, has_camera),
         radial_speed_m_s=_mask_values(sources["radial_speed_m_s"], has_radar),
         bearing_rad=_mask_values(np.arctan2(sources["y_m"], sources["x_m"]), has_microphone),
+        size_m=get_token_sizes(frame),
     )
 
 
 def record_labelled_tokens(
-    scenario: Scenario, frame_stride: int = 10, encode_tokens: TokenEncoder | None = None
+    scenario: Scenario,
+    frame_stride: int = 10,
+    encode_tokens: TokenEncoder | None = None,
+    sensor_model: SensorModel | None = None,
 ) -> LabelledTokens:
     """Return all tokens of every frame_stride-th frame of each sector, over duration_s."""
     batches = []
     for sector in range(scenario.sector_count):
-        world = SectorWorld(scenario, sector, encode_tokens)
+        world = SectorWorld(scenario, sector, encode_tokens, sensor_model)
         for step in range(scenario.recorded_frame_count):
             frame = world.advance_frame()
             if step % frame_stride == 0:
