@@ -142,6 +142,7 @@ class Replay:
         self.planner = SectorPlanner(self.layout, bundle, policy, self.fusion)
         self.selectors = [TokenSelector(bundle) for _ in self.layout.pole_ids]
         self.monitors = [ViewMonitor(bundle) for _ in self.layout.pole_ids]
+        self.images: list[list] = []  # [frame][pole]: ViewMonitor.newest
         self._sent_tokens = np.zeros(recording.tokens.shape[1:], np.float16)  # by token index
         self.radio = SectorRadio(scenario, self.layout, 0)
         self.downlink = ChannelState(scenario, self.layout.sector, self.layout.pole_ids)
@@ -188,17 +189,20 @@ class Replay:
         return int(np.clip(HELLO_BUDGET_FRACTION * self.budget_bytes, *limits))
 
     def select_tokens(self, frame: int, pole: int, grant: Grant) -> Selection:
-        _, view = take_view(self.monitors[pole].newest, frame * FRAME_PERIOD_NS)
+        _, view = take_view(self.images[frame][pole], frame * FRAME_PERIOD_NS)
         if view is None:
             return Selection(np.zeros(0, np.int64), np.zeros(0, np.int64), b"")
         self._sent_tokens[pole] = view.token_bits.view(np.float16)
         return self.selectors[pole].select_tokens(frame, view, grant)
 
     def capture_views(self, frame: int) -> None:
-        arrays = self.recording.tokens, self.recording.salience, self.recording.location_xy_m
-        for pole, monitor in enumerate(self.monitors):
-            encoded = EncodedFrame(*(array[frame, pole] for array in arrays))
-            monitor.add_output(encoded, frame * FRAME_PERIOD_NS)
+        """Run the poles' trackers on frame, unless images holds their output already."""
+        if frame == len(self.images):
+            arrays = self.recording.tokens, self.recording.salience, self.recording.location_xy_m
+            for pole, monitor in enumerate(self.monitors):
+                encoded = EncodedFrame(*(array[frame, pole] for array in arrays))
+                monitor.add_output(encoded, frame * FRAME_PERIOD_NS)
+            self.images.append([monitor.newest for monitor in self.monitors])
 
     def transmit_uploads(self, frame: int, plan: Plan) -> tuple[dict[int, Upload], list[Datagram]]:
         """Return the uploads by pole, and their delivered datagrams in order of arrival."""
@@ -268,7 +272,7 @@ class Replay:
         self._record_predictions(frame, fused.objects, fused.hazards)
         self.totals.update(
             frame_count=1,
-            hint_bytes=int(plan.hint_lengths.sum()),
+            hint_bytes=int(plan.hint_lengths[plan.byte_limits > 0].sum()),
             token_count=len(poles),
             token_bytes=int(rates.sum()),
             delivered_bytes=sum(datagram.wire_bytes for datagram in delivered),

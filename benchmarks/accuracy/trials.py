@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import itertools
 import statistics
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -16,9 +17,10 @@ from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.evaluation.scoring import compute_accuracy, sum_counts
 from polefuse.planner.baselines import BaselineSettings
 from polefuse.planner.sector_planner import BASELINE_TYPES, SectorPlanner
+from polefuse.pole.views import Image
 from polefuse.simulation.scenario_file import parse_scenario
 
-TUNING_SEEDS = range(1_200_000, 1_200_024)
+TUNING_SEEDS = range(1_200_000, 1_200_012)
 REPLAY_DURATION_S = 40
 
 
@@ -60,12 +62,25 @@ def create_replay(trial: Trial, seed: int) -> Replay:
     return replay
 
 
-def run_sector(trial: Trial, seed: int) -> ReplayResult:
-    result = create_replay(trial, seed).run_frames()
-    return result._replace(counts=result.counts.pool_intersections())
+def run_sector(trials: Sequence[Trial], seed: int) -> list[ReplayResult]:
+    """Replay each of trials on one sector. Consecutive ones share the poles' tracked views."""
+    results = []
+    for _, group in itertools.groupby(
+        trials, lambda trial: (trial.world, trial.bundle, trial.scenario_keys)
+    ):
+        images: list[list] = []
+        for trial in group:
+            replay = create_replay(trial, seed)
+            replay.images = images
+            result = replay.run_frames()
+            results.append(result._replace(counts=result.counts.pool_intersections()))
+            for image in itertools.chain.from_iterable(images):
+                if isinstance(image, Image):
+                    image.is_sent = False
+    return results
 
 
-def summarize_results(results: list[ReplayResult]) -> dict[str, Any]:
+def summarize_results(results: Sequence[ReplayResult]) -> dict[str, Any]:
     accuracy = compute_accuracy(sum_counts([result.counts for result in results]))
     totals = sum((result.totals for result in results), Counter())
     frame_count = totals["frame_count"]
@@ -91,6 +106,5 @@ def run_trials(
     executor: Executor, trials: Iterable[Trial], seeds: Sequence[int] = TUNING_SEEDS
 ) -> Iterator[dict[str, Any]]:
     """Yield the figures of each of trials, pooled over seeds."""
-    futures = [[executor.submit(run_sector, trial, seed) for seed in seeds] for trial in trials]
-    for trial_futures in futures:
-        yield summarize_results([future.result() for future in trial_futures])
+    results = executor.map(functools.partial(run_sector, list(trials)), seeds)
+    return map(summarize_results, zip(*results, strict=True))

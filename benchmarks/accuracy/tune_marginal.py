@@ -5,6 +5,7 @@ members of a pair share one sector, so the difference of their accuracies exclud
 """
 
 import argparse
+import itertools
 import json
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -27,7 +28,8 @@ FRACTION_NAMES = {
     for name, field_type in parameter_type.__annotations__.items()
     if field_type == Fraction
 }
-PERTURBATION_SIGMA = 0.4
+PERTURBATION_SIGMA = 0.5
+PAIRS_PER_SECTOR = 4
 
 
 def read_initial_values(bundle_name: str, path: Path) -> dict:
@@ -54,7 +56,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output", type=Path, help="JSON file to resume from and to write")
     parser.add_argument("--bundle", default="compact")
-    parser.add_argument("--budgets", type=float, nargs="+", default=[0.2, 0.3])
+    parser.add_argument("--budgets", type=float, nargs="+", default=[0.25, 0.25, 0.5])
     parser.add_argument("--generations", type=int, default=30)
     parser.add_argument("--pairs", type=int, default=24)
     parser.add_argument("--learning-rate", type=float, default=0.4)
@@ -67,14 +69,18 @@ def main() -> None:
     with ProcessPoolExecutor(arguments.jobs) as executor:
         for generation in range(arguments.generations):
             directions = generator.standard_normal((arguments.pairs, dimension))
-            trials, seeds = [], []
-            for index, direction in enumerate(directions):
+            groups = []
+            for index, group in enumerate(directions.reshape(-1, PAIRS_PER_SECTOR, dimension)):
                 budget = arguments.budgets[(index + generation) % len(arguments.budgets)]
-                for sign in (1, -1):
-                    parameters = apply_step(values, sign * PERTURBATION_SIGMA * direction)
-                    trials.append(Trial(budget, arguments.bundle, parameters=parameters))
-                    seeds.append(TUNING_SEEDS[index % len(TUNING_SEEDS)])
-            results = executor.map(run_sector, trials, seeds)
+                steps = [sign * PERTURBATION_SIGMA * item for item in group for sign in (1, -1)]
+                groups.append(
+                    [
+                        Trial(budget, arguments.bundle, parameters=apply_step(values, x))
+                        for x in steps
+                    ]
+                )
+            seeds = generator.choice(TUNING_SEEDS, len(groups), replace=False).tolist()
+            results = itertools.chain.from_iterable(executor.map(run_sector, groups, seeds))
             scores = np.array([summarize_results([result])["accuracy"] for result in results])
             differences = scores[::2] - scores[1::2]
             gradient = differences @ directions / (len(differences) * differences.std())

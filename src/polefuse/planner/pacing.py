@@ -48,8 +48,7 @@ def pace_uploads(
             leaders[row] = pole
     byte_ns, sent_bytes = FRAME_PERIOD_NS / (PACING_GAIN * max(link_bytes, 1)), 0
     for group in range(_LAST_GROUP + 1):
-        is_by_size = group == _EVIDENCE_GROUP
-        for pole in expected_bytes.argsort() if is_by_size else poles_by_value[::-1].copy():
+        for pole in poles_by_value[::-1]:
             row = intersection_rows[pole]
             leader_group = (
                 _BEST_GROUP if (frame + row) % EVIDENCE_WINDOW_FRAMES else _EVIDENCE_GROUP

@@ -2,7 +2,7 @@
 
 import functools
 import hashlib
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -40,8 +40,7 @@ from polefuse.wire.upload import (
 Columns = dict[str, NDArray[Any]]
 
 _GRANT_ID_BYTES: Final = 7
-# The group clock differs from the observer's if two nodes' clocks are wrong.
-_FRAME_SHIFTS: Final = sorted(range(-3 * FRAME_WINDOW, 4 * FRAME_WINDOW, FRAME_WINDOW), key=abs)
+_RETAINED_FRAME_COUNT: Final = 4 * FRAME_WINDOW
 
 
 class _SeenRecord(NamedTuple):
@@ -122,24 +121,27 @@ class WireInspector:
                 fields += (index, self._pole_ids[pole_row], frame, wire_bytes, False, len(bodies))
             elif hello := parse_hello(datagram):
                 fields += (index, hello.pole, hello.frame, wire_bytes, True, len(bodies))
-        if current_frames:
-            self._discard_frames(current_frames[0] - FRAME_WINDOW + min(_FRAME_SHIFTS))
+        for frame in list(self._records)[:-_RETAINED_FRAME_COUNT]:
+            del self._records[frame]
         names = ("pole", "frame", "wire_bytes", "is_hello", "body_end")
         indices, columns = self._tabulate_fields(fields, names)
         columns["is_hello"] = columns["is_hello"].astype(np.bool_)
         return indices, columns | _tabulate_tokens(bodies, grant_bodies, columns.pop("body_end"))
 
-    def _discard_frames(self, oldest_frame: int) -> None:
-        for frame in [frame for frame in self._records if frame < oldest_frame]:
-            del self._records[frame]
+    def _list_possible_frames(self, nearest_frame: int) -> Iterator[int]:
+        """Yield nearest_frame, then the other granted frames with its residue.
+
+        The group clock differs from the observer's if the clocks of two nodes are wrong.
+        """
+        yield nearest_frame
+        yield from (frame for frame in self._records if (frame - nearest_frame) % FRAME_WINDOW == 0)
 
     def _open_upload(
         self, datagram: bytes, nearest_frame: int, row: int, ordinal: int
     ) -> tuple[int, bytes, bytes] | None:
         """Return the frame and the grant under which datagram is authentic, and its body."""
         pole = self._pole_ids[row]
-        for shift in _FRAME_SHIFTS:
-            frame = nearest_frame + shift
+        for frame in self._list_possible_frames(nearest_frame):
             for record, cipher in self._records.get(frame, {}).get(pole, ()):
                 node = select_receiver(record.receivers, frame, row, ordinal)
                 context = encode_nonce_prefix(frame), encode_destination(node)
