@@ -114,6 +114,7 @@ def get_grant(plan: Plan, pole_row: int) -> Grant:
         int(plan.wildcard_rates[pole_row]),
         int(plan.send_offsets_ns[pole_row]),
         int(plan.protections[pole_row]),
+        int(plan.bundle_tags[pole_row]),
         plan.token_rates[pole_row],
         plan.hints[pole_row, : plan.hint_lengths[pole_row]],
     )

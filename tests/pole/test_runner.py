@@ -1,3 +1,4 @@
+import itertools
 import socket
 import sys
 import threading
@@ -9,6 +10,7 @@ import pytest
 
 from polefuse.cli.pole import load_encoder
 from polefuse.codec.bundle import load_bundle
+from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.pole_file import PoleFile, ReplicaAddress, format_pole_file, load_pole_file
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
@@ -24,7 +26,7 @@ from polefuse.wire.downlink import (
     encode_downlink_body,
 )
 from polefuse.wire.grant import pack_grants
-from polefuse.wire.hello import parse_hello, verify_hello
+from polefuse.wire.hello import compute_bundle_tag, parse_hello, verify_hello
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.upload import (
     UPLOAD_HEADER,
@@ -80,8 +82,9 @@ class MockReplica:
             hello = parse_hello(datagram)
         plan, now_ns = allocate_plan(1), time.time_ns()
         plan.byte_limits[0], plan.wildcard_counts[0], plan.wildcard_rates[0] = 400, 1, 256
+        plan.bundle_tags[0] = compute_bundle_tag(bundle_hash)
         grant = GrantRecord(hello.frame + 1, 15, 0, (receiver.node,), pack_grants(plan, [0])[0])
-        reply = HelloReply(hello.frame, now_ns, now_ns, bundle_hash, 2, (receiver,))
+        reply = HelloReply(hello.frame, now_ns, now_ns, (bundle_hash,), 2, (receiver,))
         for datagram_type, content in [(HELLO_REPLY_TYPE, reply), (GRANT_TYPE, [grant])]:
             body = encode_downlink_body(content)
             sealed = self._sealer.seal_datagram(KEY, datagram_type, hello.boot_id, POLE, 0, body)
@@ -169,6 +172,34 @@ def test_pole_finds_the_address_of_a_name_that_answers(replicas, start_pole, mon
     start_pole(FailingEncoder(lambda: NoView.BLIND))
     replicas[0].receive_view_code()
     assert replicas[0].receive_view_code() == ViewState.BLIND
+
+
+def test_running_pole_adopts_a_new_key_and_ignores_a_damaged_file(tmp_path, replicas, start_pole):
+    future, path = start_pole(OneTokenEncoder()), tmp_path / "pole.toml"
+    replicas[0].receive_view_code()
+    text, new_key = path.read_text(), PoleKey(bytes(range(1, 17)))
+    path.write_text(text[:100])
+    for _ in range(5):
+        replicas[0].receive_view_code()
+    path.write_text(text.replace(KEY.secret.hex(), new_key.secret.hex()))
+    datagrams = iter(lambda: replicas[0].socket.recv(2048), None)
+    hellos = itertools.islice(filter(parse_hello, datagrams), 3)
+    assert any(verify_hello(new_key, item, parse_hello(item), 0) for item in hellos)
+    assert not future.done()
+
+
+def test_pole_loads_the_archive_of_the_bundle_that_the_service_names(
+    tmp_path, replicas, start_pole
+):
+    dense = load_bundle("dense")
+    (tmp_path / "bundles").mkdir()
+    (tmp_path / "bundles" / f"{dense.hash}.zip").write_bytes(pack_bundle("dense"))
+    future = start_pole(OneTokenEncoder())
+    replicas[0].answer_hello(dense.hash, replicas[0].address)
+    hellos = filter(None, map(parse_hello, iter(lambda: replicas[0].socket.recv(2048), None)))
+    fingerprints = (hello.bundle_fingerprint for hello in itertools.islice(hellos, 60))
+    assert dense.hash_bytes[:4] in fingerprints
+    assert not future.done()
 
 
 def test_lost_hello_does_not_move_uploads_to_another_address():

@@ -52,6 +52,7 @@ class Cluster:
     ):
         """The sector starts with two intersections; the world has spare_count more."""
         self.bundle = get_bundle(bundle)
+        self.bundles = {self.bundle.hash: self.bundle}
         self.world = SectorWorld(parse_scenario({"site": {"intersections": 2 + spare_count}}), 0)
         [sector] = build_sectors([self.world.layout], budget_mbit_s)
         self.all_intersections = sector.intersections
@@ -112,7 +113,13 @@ class Cluster:
         identity = Owner(node, next(self._sequence))
         now, worker_load = self.read_clocks(), self.worker_loads[node]
         replica = SectorReplica(
-            identity, self.settings, bundle or self.bundle, self.keys, now, worker_load
+            identity,
+            self.settings,
+            bundle or self.bundle,
+            self.keys,
+            now,
+            worker_load,
+            self.bundles,
         )
         self.replicas[node], self._storages[node] = replica, Storage(MemoryDisk())
         if not self.outcomes:

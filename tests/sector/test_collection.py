@@ -17,7 +17,7 @@ PLAN.byte_limits[:], PLAN.wildcard_counts[:], PLAN.wildcard_rates[:] = 6000, 10,
 
 
 def collect_uploads(uploads, trailing_bytes=b""):
-    collection = FrameCollection(0, 0, FramePlan("", (0,), 0), 0)
+    collection = FrameCollection(0, 0, FramePlan((0,), 0), 0)
     collection.log += b"".join(map(pack_log_entry, uploads)) + trailing_bytes
     return collection.take_batch(PLAN)
 

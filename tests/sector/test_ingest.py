@@ -133,7 +133,7 @@ def test_pole_with_another_bundle_is_refused_and_both_sides_say_so(caplog):
     assert list_fused_poles(cluster.run_frames(30)[2:]) == ALL_POLES - {2}
     assert cluster.get_status().wrong_bundle_poles == (2,)
     assert cluster.count_drops(DropReason.WRONG_BUNDLE) > 0
-    assert set(cluster.agents[2].bundle_hashes.values()) == {cluster.bundle.hash}
+    assert set(cluster.agents[2].accepted_hashes.values()) == {(cluster.bundle.hash,)}
     assert cluster.agents[2].newest_granted_frame == 0
     assert caplog.records[0].fields["pole_bundle_hash_prefix"] == "abababab"
 
@@ -142,13 +142,13 @@ def test_pole_with_another_bundle_is_refused_and_both_sides_say_so(caplog):
     assert all(cluster.get_status(node).wrong_bundle_poles == () for node in cluster.replicas)
 
 
-def test_owner_with_another_bundle_passes_the_sector_to_a_peer():
+def test_standby_with_another_bundle_does_not_become_the_owner():
     cluster = start_cluster()
     cluster.start_replica(1, dataclasses.replace(cluster.bundle, hash="ab" * 16))
     cluster.run_frames(80)
     del cluster.replicas[0]
     outcomes = cluster.run_frames(300)
-    assert sum(item.abstain_reasons.any() for item in outcomes) < 30
+    assert not any(item.abstain_reasons.any() for item in outcomes[5:])
     assert cluster.owner_node == 2
 
 

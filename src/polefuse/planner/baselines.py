@@ -62,6 +62,11 @@ def load_settings_table() -> SettingsTable:
     return msgspec.json.decode(SETTINGS_PATH.read_bytes(), type=SettingsTable)
 
 
+def list_tuned_settings(bundle: ModelBundle, policy: str) -> list[BaselineSettings]:
+    """Return the settings of policy at each budget, for the objective of bundle."""
+    return load_settings_table().get(bundle.objective, {}).get(policy, [BaselineSettings()])
+
+
 def select_settings(choices: list[BaselineSettings], bytes_per_pole: float) -> BaselineSettings:
     """Return the one of choices that was tuned at the nearest budget."""
     return min(choices, key=lambda entry: abs(math.log(entry.bytes_per_pole / bytes_per_pole)))
@@ -100,10 +105,11 @@ class EqualSharePolicy(Policy):
         self, layout: SectorLayout, bundle: ModelBundle, choices: list[BaselineSettings]
     ) -> None:
         self._layout, self._bundle, self._choices = layout, bundle, choices
+        self.pole_count = layout.pole_count  # that share the budget
 
     def draft_plan(self, request: PlanRequest) -> tuple[Plan, NDArray[np.int64]]:
         pole_count = self._layout.pole_count
-        settings = select_settings(self._choices, max(request.budget_bytes, 1) / pole_count)
+        settings = select_settings(self._choices, max(request.budget_bytes, 1) / self.pole_count)
         rates = self._bundle.rates
         rate = int(rates[rates <= settings.rate].max(initial=rates[0]))
         is_selected = np.zeros(pole_count, np.bool_)

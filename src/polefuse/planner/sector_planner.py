@@ -15,16 +15,16 @@ from polefuse.constants import (
 from polefuse.errors import InputError
 from polefuse.fusion.interface import Coverage, SlotView
 from polefuse.planner.baselines import (
-    BaselineSettings,
     EqualSharePolicy,
     FillingPolicy,
     SectorTopKPolicy,
-    load_settings_table,
+    list_tuned_settings,
 )
 from polefuse.planner.hints import get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
+from polefuse.planner.other_bundles import BundleUsers, add_other_grants
 from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.probes import add_probes, count_reserved_probes, select_probes
@@ -38,6 +38,7 @@ from polefuse.planner.tracked_tokens import (
     record_tokens,
     remove_ended_tokens,
 )
+from polefuse.wire.hello import compute_bundle_tag
 from polefuse.wire.plan import Plan
 from polefuse.wire.reassembly import Arrivals
 from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
@@ -75,8 +76,7 @@ def create_policy(name: str, layout: SectorLayout, bundle: ModelBundle, slot_cou
         raise InputError(f"planner.policy must be one of {', '.join(POLICY_NAMES)}, got {name!r}")
     if name == "marginal":
         return MarginalPolicy(layout, bundle, slot_count)
-    choices = load_settings_table().get(bundle.objective, {}).get(name, [BaselineSettings()])
-    return BASELINE_TYPES[name](layout, bundle, choices)
+    return BASELINE_TYPES[name](layout, bundle, list_tuned_settings(bundle, name))
 
 
 class SectorPlanner:
@@ -93,6 +93,7 @@ class SectorPlanner:
         self.is_seeing = np.ones(layout.pole_count, np.bool_)
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
+        self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
         self._probe_rate = int(bundle.rates[0])
         self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)
         self._next_probe_pole = 0
@@ -109,6 +110,7 @@ class SectorPlanner:
         budget_bytes: int,
         is_reachable: NDArray[np.bool_],
         mode: PlanMode = PlanMode.NORMAL,
+        other_bundles: BundleUsers | None = None,
     ) -> Plan:
         """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes.
 
@@ -116,6 +118,28 @@ class SectorPlanner:
         """
         link_bytes = self.radio.limit_budget(max(int(budget_bytes), 0))
         budget_bytes = int(ON_TIME_LINK_FRACTION * link_bytes)
+        if not other_bundles:
+            plan = self._plan_own_poles(frame, budget_bytes, link_bytes, is_reachable, mode)
+            plan.bundle_tags.fill(self._bundle_tag)
+            return plan
+        is_own = ~np.any(list(other_bundles.values()), axis=0)
+        own_bytes, own_link_bytes = (
+            total * int(is_own.sum()) // len(is_reachable) for total in (budget_bytes, link_bytes)
+        )
+        plan = self._plan_own_poles(frame, own_bytes, own_link_bytes, is_reachable & is_own, mode)
+        plan.bundle_tags.fill(self._bundle_tag)
+        # These poles get no probes, so they keep their grants while they are silent.
+        request = self._build_request(frame, budget_bytes, is_reachable.astype(np.float64))
+        return add_other_grants(plan, self._layout, request, other_bundles)
+
+    def _plan_own_poles(
+        self,
+        frame: int,
+        budget_bytes: int,
+        link_bytes: int,
+        is_reachable: NDArray[np.bool_],
+        mode: PlanMode,
+    ) -> Plan:
         if self._standing_grants and (
             plan := self._standing_grants.update_plan(
                 frame, budget_bytes, link_bytes, is_reachable, self._get_pole_weights(), mode
@@ -180,19 +204,25 @@ class SectorPlanner:
     def _get_pole_weights(self) -> NDArray[np.float32]:
         return self._fusion.pole_weights * self.is_seeing
 
-    def _choose_tokens(
-        self, frame: int, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
-    ) -> Plan:
-        radio, slots, tracked_tokens = self.radio, self._fusion.slots, self.tracked_tokens
-        request = PlanRequest(
+    def _build_request(
+        self, frame: int, budget_bytes: int, arrival_probabilities: NDArray[np.float64]
+    ) -> PlanRequest:
+        return PlanRequest(
             frame,
             min(max(frame - self._fusion.newest_frame, 0), MAX_LEAD_FRAMES),
             budget_bytes,
-            compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable),
+            arrival_probabilities,
             self._get_pole_weights(),
-            slots,
-            tracked_tokens,
+            self._fusion.slots,
+            self.tracked_tokens,
         )
+
+    def _choose_tokens(
+        self, frame: int, budget_bytes: int, link_bytes: int, is_reachable: NDArray[np.bool_]
+    ) -> Plan:
+        radio = self.radio
+        probabilities = compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable)
+        request = self._build_request(frame, budget_bytes, probabilities)
         plan, expected_bytes = self._policy.draft_plan(request)
         order = get_hint_headers(plan.hints)["upload_priority"].argsort(kind="stable")
         # The windows that cover a frame come from five plans, whose send times must agree.

@@ -2,8 +2,10 @@
 
 import functools
 import heapq
-from collections import Counter
+from collections import Counter, deque
 from typing import Final, NamedTuple
+
+from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.pole_file import PoleFile
@@ -32,7 +34,7 @@ from polefuse.wire.downlink import (
 )
 from polefuse.wire.drops import DropReason
 from polefuse.wire.grant import Grant, parse_grant
-from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello, seal_hello
+from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello, compute_bundle_tag, seal_hello
 from polefuse.wire.sizes import REPEAT_DELAY_NS
 from polefuse.wire.upload import REPEAT_ORDINAL, list_uploads, seal_upload, select_receiver
 from polefuse.wire.view_code import ViewState
@@ -47,7 +49,14 @@ _RETAINED_VIEW_COUNT: Final = LATEST_CLOSE_NS // FRAME_PERIOD_NS + 1
 ENCODER_TIMEOUT_NS: Final = 50 * MILLISECOND_NS
 
 
+class _Boot(NamedTuple):
+    boot_id: int
+    key: PoleKey
+    upload_cipher: AESCCM
+
+
 class _UnspentGrant(NamedTuple):
+    boot: _Boot
     pole_row: int
     grant: Grant
     record: GrantRecord  # the one with the newest receivers
@@ -61,7 +70,9 @@ class PoleAgent:
 
     Attributes:
         replicas: The sector's replicas: those of the pole file until the service names others.
-        bundle_hashes: By node, the hash of the bundle that its newest hello reply named.
+        bundles: Those that the pole has, by hash.
+        bundle_hash: The one that it asks the service to name in its grants.
+        accepted_hashes: By node, the bundles that its newest hello reply listed.
         reply_monotonic_ns: When the newest hello reply arrived, or else when the agent started.
         newest_granted_frame: 0 before the first grant.
     """
@@ -69,21 +80,21 @@ class PoleAgent:
     def __init__(
         self, pole_file: PoleFile, bundle: ModelBundle, boot_id: int, now: ClockReading
     ) -> None:
-        if not 0 < boot_id < 2**63:
-            raise ValueError(f"boot_id must be a positive 63-bit number, got {boot_id}")
         self.clock = PoleClock(now)
         self.replicas = pole_file.replicas
         self.views = ViewMonitor(bundle)
-        self.bundle_hashes: dict[int, str] = {}
+        self.bundles: dict[str, ModelBundle] = {}
+        self.bundle_hash = bundle.hash
+        self.accepted_hashes: dict[int, tuple[str, ...]] = {}
         self.reply_monotonic_ns = now[0]
         self.newest_granted_frame = 0
         self.drop_counts: Counter[DropReason] = Counter()
-        boot_id = tag_boot_id(pole_file.key, boot_id)
-        self._pole, self._boot_id, self._key = pole_file.pole, boot_id, PoleKey(pole_file.key)
-        self._upload_cipher = self._key.derive_upload_cipher(boot_id)
+        self._pole = pole_file.pole
+        self._boots: deque[_Boot] = deque(maxlen=2)  # the newest first
         self._parse_grant = functools.lru_cache(1)(parse_grant)
         self._phase_ns = pole_file.phase_ms * MILLISECOND_NS
-        self._bundle, self._builder = bundle, UploadBuilder(bundle)
+        self._builders: dict[int, UploadBuilder] = {}  # by bundle tag
+        self._preferred_hashes: tuple[str, ...] = ()
         self._site_revision = 0
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
         self._unspent_grants: dict[int, _UnspentGrant] = {}
@@ -93,6 +104,22 @@ class PoleAgent:
         self._hellos = HelloSchedule(self._pole, pole_file.hello_period, boot_frame)
         self._is_acknowledged = False  # the service has accepted a hello since the newest grant
         self._hello_deadline_ns = now[0]  # monotonic
+        self.set_key(pole_file.key, boot_id)
+        self.add_bundle(bundle)
+
+    def set_key(self, secret: bytes, boot_id: int) -> None:
+        """Start a boot under secret. The grants of the previous boot are still spent."""
+        if not 0 < boot_id < 2**63:
+            raise ValueError(f"boot_id must be a positive 63-bit number, got {boot_id}")
+        key, boot_id = PoleKey(secret), tag_boot_id(secret, boot_id)
+        self._boots.appendleft(_Boot(boot_id, key, key.derive_upload_cipher(boot_id)))
+        self._hellos.request_hello()
+
+    def add_bundle(self, bundle: ModelBundle) -> None:
+        """Make bundle available. The pole switches to it once the service prefers it."""
+        self.bundles[bundle.hash] = bundle
+        self._builders[compute_bundle_tag(bundle.hash)] = UploadBuilder(bundle)
+        self._select_bundle()
 
     def get_capture_ns(self, frame: int) -> int:
         """Return the time on the group clock at which frame is captured."""
@@ -134,13 +161,13 @@ class PoleAgent:
         """
         if (header := parse_downlink_header(datagram)) is None:
             self.drop_counts[DropReason.MALFORMED] += 1
-        elif header.boot_id != self._boot_id:
+        elif (boot := self._find_boot(header.boot_id)) is None:
             self.drop_counts[DropReason.REPLAYED] += 1
-        elif (body := open_downlink(self._key, datagram, header)) is None:
+        elif (body := open_downlink(boot.key, datagram, header)) is None:
             self.drop_counts[DropReason.UNAUTHENTICATED] += 1
         elif header.datagram_type == GRANT_TYPE:
             for record in decode_grant_records(body):
-                self._accept_record(now, header.pole_row, record)
+                self._accept_record(now, boot, header.pole_row, record)
         else:
             return self._accept_hello_reply(now, decode_hello_reply(body))
         return None
@@ -164,6 +191,16 @@ class PoleAgent:
     def _get_frame(self, time_ns: int) -> int:
         return (time_ns - self._phase_ns) // FRAME_PERIOD_NS
 
+    def _find_boot(self, boot_id: int) -> _Boot | None:
+        return next((boot for boot in self._boots if boot.boot_id == boot_id), None)
+
+    def _select_bundle(self) -> None:
+        available = filter(self.bundles.__contains__, self._preferred_hashes)
+        if (bundle_hash := next(available, self.bundle_hash)) != self.bundle_hash:
+            self.bundle_hash = bundle_hash
+            self.views.tracker.bundle = self.bundles[bundle_hash]
+            self._hellos.request_hello()
+
     def _get_encoder_timeout_ns(self) -> int:
         """Return the group time at which the oldest unspent grant stops waiting for a view."""
         return self.get_capture_ns(min(self._unspent_grants)) + ENCODER_TIMEOUT_NS
@@ -183,13 +220,17 @@ class PoleAgent:
         self._granted_mask |= 1 << age
         return True
 
-    def _accept_record(self, now: ClockReading, pole_row: int, record: GrantRecord) -> None:
+    def _accept_record(
+        self, now: ClockReading, boot: _Boot, pole_row: int, record: GrantRecord
+    ) -> None:
         grants, time_ns = self._unspent_grants, self.clock.read_time_ns(now)
         if not 0 <= record.receivers_frame - self._get_frame(time_ns) <= PLAN_LEAD_FRAMES:
-            self._hellos.request_clock_sample()  # the group clock may have stepped
+            self._hellos.request_hello()  # the group clock may have stepped
         for frame in record.frames:
             if self._claim_frame(frame):
-                grants[frame] = _UnspentGrant(pole_row, self._parse_grant(record.body), record)
+                grants[frame] = _UnspentGrant(
+                    boot, pole_row, self._parse_grant(record.body), record
+                )
                 self._is_acknowledged = False
             elif frame in grants and record.receivers_frame > grants[frame].record.receivers_frame:
                 grants[frame] = grants[frame]._replace(record=record)
@@ -202,8 +243,12 @@ class PoleAgent:
     def _accept_hello_reply(self, now: ClockReading, reply: HelloReply) -> int | None:
         if reply.revision > self._site_revision:
             self._site_revision, self.replicas = reply.revision, reply.replicas
+        if reply.revision == self._site_revision:
+            self._preferred_hashes = reply.bundle_hashes
         frame = reply.hello_frame
-        if frame is None or (sent := self._hellos.take_hello(frame)) is None:
+        sent = None if frame is None else self._hellos.take_hello(frame)
+        self._select_bundle()
+        if sent is None:
             return None  # a copy or an announcement, whose time may be of any age
         self._is_acknowledged = self.clock.is_verified
         previous_time_ns = self.clock.read_time_ns(now)
@@ -212,7 +257,7 @@ class PoleAgent:
             self._ungranted_views.clear()
             self.views.discard_image()
             self._hello_deadline_ns, self._is_acknowledged = now[0], False
-        self.bundle_hashes[sent.node], self.reply_monotonic_ns = reply.bundle_hash, now[0]
+        self.accepted_hashes[sent.node], self.reply_monotonic_ns = reply.bundle_hashes, now[0]
         return sent.node
 
     def _poll_hello(self, time_ns: int) -> list[tuple[int, bytes]]:
@@ -231,26 +276,30 @@ class PoleAgent:
             return []
         self._hellos.record_hello(frame, SentHello(node, time_ns - self.clock.offset_ns))
         self._is_acknowledged = False
-        fingerprint = self._bundle.hash_bytes[:BUNDLE_FINGERPRINT_BYTES]
+        fingerprint = bytes.fromhex(self.bundle_hash)[:BUNDLE_FINGERPRINT_BYTES]
         hello = Hello(
             self._pole,
             frame,
-            self._boot_id,
+            self._boots[0].boot_id,
             fingerprint,
             is_verified,
             self._hellos.is_uploading(frame),
         )
-        return [(node, seal_hello(self._key, hello, node))]
+        return [(node, seal_hello(self._boots[0].key, hello, node))]
 
     def _queue_upload(
         self, time_ns: int, frame: int, source: Image | ViewState, unspent: _UnspentGrant
     ) -> None:
-        pole_row, grant, record = unspent
+        boot, pole_row, grant, record = unspent
         capture_ns = self.get_capture_ns(frame)
         if time_ns >= capture_ns + LATEST_CLOSE_NS or skips_frame(grant.hint, frame):
             return
+        if (builder := self._builders.get(grant.bundle_tag)) is None:
+            return
+        if boot is not self._boots[0] or grant.bundle_tag != compute_bundle_tag(self.bundle_hash):
+            self._hellos.request_hello()  # the planner has not learned of the change yet
         view_code, view = take_view(source, capture_ns)
-        bodies = self._builder.build_bodies(frame, view, grant)
+        bodies = builder.build_bodies(frame, view, grant)
         if not bodies:
             return
         lead_frames = min(record.frame_count, _WINDOW_REQUEST_FRAMES)
@@ -260,6 +309,6 @@ class PoleAgent:
             _, ordinal, _, _ = upload
             node = select_receiver(record.receivers, frame, pole_row, ordinal)
             self._hellos.upload_frames[node] = frame
-            datagram = seal_upload(self._upload_cipher, frame, upload, node, needs_grant, view_code)
+            datagram = seal_upload(boot.upload_cipher, frame, upload, node, needs_grant, view_code)
             due_ns = send_ns + (REPEAT_DELAY_NS if ordinal == REPEAT_ORDINAL else 0)
             heapq.heappush(self._queue, (due_ns, capture_ns + DEADLINE_NS, node, datagram))

@@ -73,13 +73,15 @@ class HelloSchedule:
             return None
         return node
 
-    def request_clock_sample(self) -> None:
+    def request_hello(self) -> None:
         """Skip no hello until one is answered."""
         self._answered_frame = 0
 
     def is_uploading(self, frame: int) -> bool:
-        """Return whether the pole has uploaded shortly before frame."""
-        return any(self._has_uploaded(node, frame) for node in self.upload_frames)
+        """Return whether the pole has uploaded shortly before frame, and has no hello pending."""
+        return self._answered_frame > 0 and any(
+            self._has_uploaded(node, frame) for node in self.upload_frames
+        )
 
     def record_hello(self, frame: int, hello: SentHello) -> None:
         """Remember the hello that was sent in the claimed slot frame."""

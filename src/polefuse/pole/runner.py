@@ -25,6 +25,7 @@ from polefuse.errors import InputError
 from polefuse.pole.agent import ENCODER_TIMEOUT_NS, PoleAgent
 from polefuse.pole.clock import ClockReading
 from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView
+from polefuse.pole.installation import Installation
 from polefuse.pole.replica_directory import Endpoint, ReplicaDirectory
 from polefuse.pole.upload_builder import compile_pole_kernels
 from polefuse.pole.views import EncoderFailure
@@ -55,7 +56,8 @@ def run_pole(
     Exception, the pole is blind for that frame.
 
     Args:
-        pole_path: The pole's key file. It is rewritten when the sector moves to other nodes.
+        pole_path: The pole's key file. It is rewritten when the sector moves to other nodes,
+            and a new key in it takes effect without a restart.
         bundle: A shipped bundle's name or a bundle directory, instead of the key file's.
         stop_event: Also set by this function before it returns or raises.
 
@@ -76,6 +78,10 @@ def run_pole(
 
 def _read_clocks() -> ClockReading:
     return time.monotonic_ns(), time.time_ns()
+
+
+def _draw_boot_id() -> int:
+    return secrets.randbits(63) or 1
 
 
 def _convert_output(output: EncoderOutput, bundle: ModelBundle) -> EncoderOutput:
@@ -114,7 +120,8 @@ class _PoleRunner:
     ) -> None:
         self._name, self._bundle, self._stop_event = pole_file.name, bundle, stop_event
         self._directory = ReplicaDirectory(path, pole_file)
-        self._agent = PoleAgent(pole_file, bundle, secrets.randbits(63) or 1, _read_clocks())
+        self._installation = Installation(path, pole_file, bundle.token_width)
+        self._agent = PoleAgent(pole_file, bundle, _draw_boot_id(), _read_clocks())
         self._agent_lock = threading.Lock()
         self._wake_reader, self._wake_writer = socket.socketpair()
         self._sockets: dict[socket.AddressFamily, socket.socket] = {}
@@ -225,24 +232,33 @@ class _PoleRunner:
             node = self._agent.receive_datagram(_read_clocks(), datagram)
         if node is not None:
             self._directory.routes[node].confirm_endpoint()
-            self._check_bundle()
 
-    def _check_bundle(self) -> None:
-        """Stop a newly started pole whose bundle no replica has. Otherwise a node may be wrong."""
-        hashes = self._agent.bundle_hashes
-        self._is_bundle_confirmed |= self._bundle.hash in hashes.values()
-        has_all_replies = all(replica.node in hashes for replica in self._agent.replicas)
+    def _apply_installed_files(self) -> None:
+        agent, installation = self._agent, self._installation
+        if key := installation.read_new_key():
+            logger.info("pole %s: switching to the new key", self._name)
+            with self._agent_lock:
+                agent.set_key(key, _draw_boot_id())
+        with self._agent_lock:
+            hashes = {item for items in agent.accepted_hashes.values() for item in items}
+            has_all_replies = all(item.node in agent.accepted_hashes for item in agent.replicas)
+        for bundle in installation.load_new_bundles(hashes - agent.bundles.keys()):
+            logger.info("pole %s: loaded bundle %s", self._name, bundle.hash)
+            with self._agent_lock:
+                agent.add_bundle(bundle)
+        # Only a newly started pole exits. Later, it is more likely that a node is wrong.
+        self._is_bundle_confirmed |= not hashes.isdisjoint(agent.bundles)
         if has_all_replies and not self._is_bundle_confirmed:
-            service_hashes = ", ".join(sorted(set(hashes.values())))
             raise InputError(
                 f"pole {self._name} is refused because of a wrong bundle: {self._bundle.name} has "
-                f"hash {self._bundle.hash}, but the service uses {service_hashes}"
+                f"hash {self._bundle.hash}, but the service uses {', '.join(sorted(hashes))}"
             )
 
     def _run_maintenance(self) -> None:
         logged = None
         while not self._stop_event.wait(_MAINTENANCE_INTERVAL_S):
             self._directory.update_replicas(self._agent.replicas)
+            self._apply_installed_files()
             if (state := self._describe_state()) != logged:
                 logger.log(state[0], "pole %s: %s", self._name, state[1])
                 logged = state
@@ -264,8 +280,12 @@ class _PoleRunner:
         if fault:
             return logging.WARNING, f"cannot see: {fault}"
         for replica in agent.replicas:
-            if agent.bundle_hashes.get(replica.node, self._bundle.hash) != self._bundle.hash:
+            hashes = agent.accepted_hashes.get(replica.node, (agent.bundle_hash,))
+            if agent.bundle_hash not in hashes:
                 return logging.WARNING, f"{replica.host}:{replica.port} uses another bundle"
+            if hashes[0] not in agent.bundles:
+                path = self._installation.get_archive_path(hashes[0])
+                return logging.WARNING, f"using the previous bundle until {path} is installed"
         if abs(agent.clock.wall_error_ns) > _MAX_CAPTURE_DELAY_NS:
             error_ms = round(agent.clock.wall_error_ns // MILLISECOND_NS, -1)
             return logging.WARNING, f"system clock error is {error_ms:+} ms; using the service's"

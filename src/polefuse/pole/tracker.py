@@ -359,7 +359,7 @@ class TokenTracker:
     """The tracks of one pole."""
 
     def __init__(self, bundle: ModelBundle) -> None:
-        self._bundle = bundle
+        self.bundle = bundle
         self._tracks = np.zeros(TOKENS_PER_POLE, _TRACK)
         self._tracks["unseen_s"] = 2 * _TRACK_TIMEOUT_S
         self._capture_ns = 0
@@ -369,7 +369,7 @@ class TokenTracker:
     ) -> TrackedView:
         """Return the used rows of encoded, captured at capture_ns, under their indices."""
         elapsed_s = min(abs(capture_ns - self._capture_ns) / SECOND_NS, 2 * _TRACK_TIMEOUT_S)
-        self._capture_ns, bundle = capture_ns, self._bundle
+        self._capture_ns, bundle = capture_ns, self.bundle
         arrays = bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m
         fields = _track_tokens(
             self._tracks, bundle.reference, arrays, rows, elapsed_s, bundle.object_log_odds

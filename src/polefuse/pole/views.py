@@ -104,7 +104,7 @@ class ViewMonitor:
 
     def __init__(self, bundle: ModelBundle) -> None:
         self.newest: Image | ViewState = ViewState.OUTDATED
-        self._bundle, self._tracker = bundle, TokenTracker(bundle)
+        self.tracker = TokenTracker(bundle)
         self._image: Image | None = None  # outlives a failure, after which it may be repeated
         self._reported_capture_ns: int | None = None
         self._failure_cause = ""
@@ -145,7 +145,10 @@ class ViewMonitor:
         self.newest, self._failure_cause = ViewState.ENCODER_ERROR, cause
 
     def _add_view(self, encoded: EncodedFrame, frame_ns: int, wall_error_ns: int) -> None:
-        token_bits, reported_ns = self._bundle.get_token_bits(encoded.tokens), encoded.capture_ns
+        token_bits, reported_ns = (
+            self.tracker.bundle.get_token_bits(encoded.tokens),
+            encoded.capture_ns,
+        )
         rows, checksum = _list_used_rows(token_bits, encoded.salience, encoded.location_xy_m)
         capture_ns = frame_ns if reported_ns is None else reported_ns - wall_error_ns
         has_same_time = reported_ns is not None and reported_ns == self._reported_capture_ns
@@ -157,6 +160,6 @@ class ViewMonitor:
         elif self._image and (has_same_time or 0 < checksum == self._image.checksum):
             self._image.is_repeated, self.newest = True, self._image
         else:
-            view = self._tracker.track_view(capture_ns, encoded, rows)
+            view = self.tracker.track_view(capture_ns, encoded, rows)
             self.newest = self._image = Image(view, capture_ns, checksum)
             self._reported_capture_ns = reported_ns

@@ -90,6 +90,7 @@ class SectorDriver:
             {},
             self._read_clocks(),
             worker_load,
+            context.bundles.loaded,
         )
 
     def set_pole_keys(self, keys: dict[int, list[bytes]]) -> None:

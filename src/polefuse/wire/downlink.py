@@ -52,7 +52,7 @@ class HelloReply(msgspec.Struct, frozen=True, array_like=True):
     hello_frame: int | None  # None in an unsolicited announcement of new replicas
     arrival_ns: int  # of the hello, on the group clock
     departure_ns: int  # of this reply
-    bundle_hash: str
+    bundle_hashes: tuple[str, ...]  # those that the replica accepts, the preferred one first
     revision: int  # of the site; a pole ignores replicas from a lower revision than it has seen
     replicas: tuple[ReplicaAddress, ...]
 

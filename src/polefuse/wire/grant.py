@@ -18,8 +18,9 @@ _HEADER_FIELDS: Final = {
     "wildcard_rate": "H",
     "send_offset_ns": "I",
     "protection": "B",
+    "bundle_tag": "I",
     "named_count": "B",
-    "hint_length": "H",
+    "hint_length": "B",
 }
 _HEADER_STRUCT: Final = struct.Struct("<" + "".join(_HEADER_FIELDS.values()))
 _HEADER: Final = np.dtype([(name, f"<{code}") for name, code in _HEADER_FIELDS.items()])
@@ -37,6 +38,7 @@ class Grant(NamedTuple):
     wildcard_rate: int
     send_offset_ns: int
     protection: int
+    bundle_tag: int
     token_rates: NDArray[np.uint16]  # [TOKENS_PER_POLE]
     hint: NDArray[np.uint8]
 
@@ -64,6 +66,7 @@ def _write_grants(
         header["wildcard_rate"] = plan.wildcard_rates[row]
         header["send_offset_ns"] = plan.send_offsets_ns[row]
         header["protection"] = plan.protections[row]
+        header["bundle_tag"] = plan.bundle_tags[row]
         tokens, named_count = _view_named_tokens(content[end:], TOKENS_PER_POLE), 0
         for index in range(TOKENS_PER_POLE):
             token = tokens[named_count]
@@ -95,6 +98,7 @@ def _read_grants(content: NDArray[np.uint8], pole_rows: NDArray[np.int64], plan:
         plan.wildcard_rates[row] = header["wildcard_rate"]
         plan.send_offsets_ns[row] = header["send_offset_ns"]
         plan.protections[row] = header["protection"]
+        plan.bundle_tags[row] = header["bundle_tag"]
         named_count = int(np.int64(header["named_count"]))
         _read_token_rates(content[start:], named_count, plan.token_rates[row])
         start += _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES

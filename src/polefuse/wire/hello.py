@@ -37,6 +37,11 @@ class Hello(NamedTuple):
     is_uploading: bool  # the pole is spending grants, so the hello only keeps a path open
 
 
+def compute_bundle_tag(bundle_hash: str) -> int:
+    """Return the fingerprint of the bundle with the hexadecimal bundle_hash, as a number."""
+    return int(bundle_hash[: 2 * BUNDLE_FINGERPRINT_BYTES], 16)
+
+
 def compute_hello_bytes(
     pole_ids: NDArray[np.int64], frame: int | NDArray[np.int64], hello_period: int
 ) -> NDArray[np.int64]:

@@ -25,6 +25,7 @@ class Plan(NamedTuple):
     hints: NDArray[np.uint8]  # [pole, MAX_HINT_BYTES], passed to the pole's token selector
     hint_lengths: NDArray[np.int64]  # [pole]
     is_repeatable: NDArray[np.bool_]  # [pole], the row also suits the following frames
+    bundle_tags: NDArray[np.int64]  # [pole], of the bundle that encodes and decodes its tokens
 
 
 def allocate_plan(pole_count: int) -> Plan:
@@ -39,4 +40,5 @@ def allocate_plan(pole_count: int) -> Plan:
         hints=np.zeros((pole_count, MAX_HINT_BYTES), np.uint8),
         hint_lengths=np.zeros(pole_count, np.int64),
         is_repeatable=np.zeros(pole_count, np.bool_),
+        bundle_tags=np.zeros(pole_count, np.int64),
     )

@@ -5,6 +5,7 @@ from typing import Final
 
 from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.values import NO_FRAME, Owner
+from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import GrantSet, decode_boots
 from polefuse.server.sector.grant_ledger import GrantLedger, Window
@@ -50,10 +51,10 @@ class Downlink:
         sessions: SessionTable,
         ledger: GrantLedger,
         settings: SectorSettings,
-        bundle_hash: str,
+        bundles: SectorBundles,
     ) -> None:
         self._node, self._sessions, self._ledger = identity.node, sessions, ledger
-        self._settings, self._bundle_hash = settings, bundle_hash
+        self._settings, self._bundles = settings, bundles
         self._sealer = DownlinkSealer(identity.incarnation)
         self._datagrams: Datagrams = []
         self._repeated_replies: Datagrams = []
@@ -105,9 +106,10 @@ class Downlink:
         self._repeated_replies.clear()
 
     def announce_addresses(self, settings: SectorSettings) -> None:
-        """Use settings in hello replies. Announce changed addresses to every pole, twice."""
+        """Use settings in hello replies. Announce changed addresses or bundles, twice."""
         previous, self._settings = self._settings, settings
-        if settings is previous or settings.addresses == previous.addresses:
+        has_same_bundles = settings.sector.bundle_hashes == previous.sector.bundle_hashes
+        if has_same_bundles and settings.addresses == previous.addresses:
             return
         announcements = [
             (self._seal_reply(pole, session.boot_id, None, 0, 0), session.address)
@@ -176,6 +178,7 @@ class Downlink:
         self, pole: int, boot_id: int, hello_frame: int | None, arrival_ns: int, time_ns: int
     ) -> bytes:
         revision, addresses = self._settings.revision, self._settings.addresses
-        reply = HelloReply(hello_frame, arrival_ns, time_ns, self._bundle_hash, revision, addresses)
+        hashes = self._bundles.list_hashes(self._settings)
+        reply = HelloReply(hello_frame, arrival_ns, time_ns, hashes, revision, addresses)
         key, body = self._sessions.by_pole[pole].key, encode_downlink_body(reply)
         return self._sealer.seal_datagram(key, HELLO_REPLY_TYPE, boot_id, pole, 0, body)

@@ -8,7 +8,7 @@ import msgspec
 
 from polefuse.server.sector.shedding import MAX_CAPACITY
 
-FORMAT_VERSION: Final = 2
+FORMAT_VERSION: Final = 3
 _CACHED_BOOT_TABLE_COUNT: Final = 256
 
 
@@ -17,6 +17,7 @@ class Boot(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     boot_id: int
     boot_frame: int  # of that hello; the higher one wins
+    bundle_tag: int
 
 
 class GrantSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -46,7 +47,6 @@ NO_GRANTS: Final = GrantSet([], b"", [0], 0, encode_plan_part({}))
 class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORMAT_VERSION):
     """Its grants are sent only once it is decided. grant_ledger.py explains the two sets."""
 
-    bundle_hash: str
     receivers: tuple[int, ...]
     first_batch_offset_ns: int  # from capture; the frame does not close before that batch
     capacity: float = MAX_CAPACITY  # of LoadShedder
@@ -64,10 +64,10 @@ decode_grant_set: Final = msgspec.msgpack.Decoder(GrantSet).decode
 _DECODER: Final = msgspec.msgpack.Decoder(FramePlan)
 
 
-def decode_frame_plan(content: bytes, bundle_hash: str, revision: int) -> FramePlan | None:
-    """Return the plan in content; None if it is empty or of another version, bundle or revision."""
+def decode_frame_plan(content: bytes, revision: int) -> FramePlan | None:
+    """Return the plan in content; None if it is empty or of another version or revision."""
     try:
         plan = _DECODER.decode(content)
     except msgspec.DecodeError:
         return None
-    return plan if plan.bundle_hash == bundle_hash and plan.revision in (revision, None) else None
+    return plan if plan.revision in (revision, None) else None

@@ -144,7 +144,10 @@ class Ingest:
                 drop_counts[DropReason.UNKNOWN_POLE] += 1
             elif (cipher := session.upload_cipher) is None:
                 drop_counts[DropReason.UNGRANTED] += 1
-            elif (body := open_upload(cipher, datagram, nonce_prefix, destination)) is None:
+            elif (body := open_upload(cipher, datagram, nonce_prefix, destination)) is None and (
+                (cipher := session.get_previous_cipher(collection.frame)) is None
+                or (body := open_upload(cipher, datagram, nonce_prefix, destination)) is None
+            ):
                 drop_counts[DropReason.UNAUTHENTICATED] += 1
             elif masks[row] & bit:
                 drop_counts[DropReason.REPLAYED] += 1

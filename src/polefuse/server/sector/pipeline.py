@@ -1,13 +1,13 @@
 """Turns a closed frame's uploads into its outcome and the next plan."""
 
 from collections import deque
+from collections.abc import Mapping
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
-from polefuse.codec.decoding import decode_measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.fusion.interface import FusedFrame
@@ -22,6 +22,7 @@ from polefuse.results.tables import (
     SectorOutcome,
     TokenTable,
 )
+from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.evidence import ViewReports
 from polefuse.server.sector.outcomes import DecidedOutcomes
@@ -64,13 +65,14 @@ class SectorPipeline:
         policy: str,
         outcomes: DecidedOutcomes,
         counters: SectorCounters,
+        bundles: SectorBundles | None = None,
     ) -> None:
         self.layout = layout
         self.pole_ids: list[int] = layout.pole_ids.tolist()
         self.upload_frames = np.zeros(layout.pole_count, np.int64)  # of each pole's newest
         self.fusion = SectorFusion(layout, bundle)
         self.views = ViewReports(layout, outcomes)
-        self._bundle = bundle
+        self._bundle, self._bundles = bundle, bundles or SectorBundles(bundle)
         # It outlives a planner: its state is dated, and rebuilding it would delay a takeover.
         self._policy = create_policy(policy, layout, bundle, self.fusion.slot_count)
         self._outcomes, self._counters = outcomes, counters
@@ -94,14 +96,16 @@ class SectorPipeline:
         frame = collection.frame
         self._resume_from_decided(frame)
         self._observe_late_uploads()
-        uploads = self._take_uploads(collection, plan)
+        uploads, measurements = self._bundles.decode_uploads(
+            self._take_uploads(collection, plan), plan.bundle_tags
+        )
         self.views.record_uploads(frame, uploads)
         self.upload_frames[uploads.has_body] = frame
         batch = FrameBatch(
             frame,
             uploads.pole_rows,
             uploads.token_indices,
-            decode_measurements(self._bundle, uploads.log, uploads.payload_offsets, uploads.rates),
+            measurements,
             uploads.summaries,
             uploads.summary_lengths,
             uploads.is_complete,
@@ -132,13 +136,19 @@ class SectorPipeline:
         is_reachable: NDArray[np.bool_],
         hello_poles: set[int],
         mode: PlanMode,
+        bundle_users: Mapping[int, NDArray[np.bool_]] = {},
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
         if hello_poles:
             rows = [self._pole_rows[pole] for pole in hello_poles if pole in self._pole_rows]
             self._planner.observe_hellos(np.array(rows, np.int64))
         self._planner.is_seeing = self.views.find_seeing_poles()
-        return self._planner.plan_frame(frame, budget_bytes, is_reachable, mode)
+        other_bundles = {
+            bundle: is_user
+            for tag, is_user in bundle_users.items()
+            if (bundle := self._bundles.find_bundle(tag)) and bundle.hash != self._bundle.hash
+        }
+        return self._planner.plan_frame(frame, budget_bytes, is_reachable, mode, other_bundles)
 
     def _resume_from_decided(self, frame: int) -> None:
         """Replace the state that another replica's outcomes have superseded."""

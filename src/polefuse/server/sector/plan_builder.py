@@ -60,27 +60,18 @@ class _Draft:
 class PlanBuilder:
     """Holds the estimates, other than the planner's, on which plans depend."""
 
-    def __init__(
-        self, node: int, bundle_hash: str, sessions: SessionTable, ledger: GrantLedger
-    ) -> None:
+    def __init__(self, node: int, sessions: SessionTable, ledger: GrantLedger) -> None:
         self.receivers = ReceiverMonitor(node)
         self.shedder = LoadShedder()
         self.close_predictor = ClosePredictor()
-        self._bundle_hash, self._sessions, self._ledger = bundle_hash, sessions, ledger
+        self._sessions, self._ledger = sessions, ledger
         self._skipped_frame = NO_FRAME  # the newest that the shedder did not admit
         self._draft: _Draft | None = None
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
 
-    @property
-    def is_starved(self) -> bool:
-        """Whether this replica gets no usable uploads, so that a peer should own the sector."""
-        is_bundle_unused = self._draft is not None and self._draft.roster.is_bundle_unused
-        return self.receivers.is_starved or is_bundle_unused
-
     def build_empty_plan(self, settings: SectorSettings, owner_node: int) -> FramePlan:
         """Return a plan without grants. During an overload, its frame is not even fused."""
         return FramePlan(
-            self._bundle_hash,
             self._choose_receivers(settings, owner_node),
             EARLIEST_BATCH_OFFSET_NS,
             self.shedder.capacity,
@@ -108,7 +99,6 @@ class PlanBuilder:
         is_skipping = frame - self._skipped_frame <= GRANT_WINDOW_FRAMES
         has_window = settings.revision == last_settings.revision and not is_skipping
         return FramePlan(
-            bundle_hash=self._bundle_hash,
             receivers=self._choose_receivers(settings, owner_node),
             first_batch_offset_ns=self.close_predictor.choose_first_batch_offset_ns(frame),
             capacity=self.shedder.capacity,
@@ -149,6 +139,7 @@ class PlanBuilder:
             roster.is_booted,
             self._sessions.take_hello_poles(),
             self.shedder.plan_mode,
+            roster.bundle_users,
         )
         if pipeline.pole_ids != settings.pole_ids:
             plan = transfer_plan(plan, pipeline.pole_ids, settings.pole_ids)

@@ -2,7 +2,6 @@
 
 from typing import Final
 
-from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Instant, ProposalRequest
@@ -11,6 +10,7 @@ from polefuse.replication.replica import Replica
 from polefuse.replication.values import Owner
 from polefuse.results.tables import AbstainReason
 from polefuse.server.sector.batching import EARLIEST_BATCH_OFFSET_NS
+from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.closing import CloseTimer
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan, encode_frame_plan
@@ -32,19 +32,20 @@ class FrameProposer:
         self,
         replica: Replica,
         settings: SectorSettings,
-        bundle: ModelBundle,
+        bundles: SectorBundles,
         plans: PlanBuilder,
         ingest: Ingest,
         counters: SectorCounters,
     ) -> None:
         self.deadline_ns = NEVER_NS
         self.outcomes = DecidedOutcomes(self.get_settings)
-        self._replica, self._bundle = replica, bundle
+        self._replica, self._bundles = replica, bundles
         self._plans, self._ingest, self._counters = plans, ingest, counters
         self._is_takeover: dict[int, bool] = {}  # by requested frame
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
         self._close_timer: CloseTimer | None = None  # of the oldest requested frame
-        self._settings = {settings.build_configuration(bundle.hash).payload: settings}
+        model_hash = bundles.list_hashes(settings)[0]
+        self._settings = {settings.build_configuration(model_hash).payload: settings}
         self._pipeline_settings = self._target = settings
         self.pipeline = self._create_pipeline(settings)
 
@@ -135,7 +136,7 @@ class FrameProposer:
         next_owner = self._replica.choose_next_owner(
             now,
             collection.frame,
-            plans.is_starved and not is_takeover,
+            plans.receivers.is_starved and not is_takeover,
             plans.shedder.prefers_other_owner and not is_takeover,
         )
         is_on_time = plans.shedder.admit_fusion(time_ns - collection.capture_ns)
@@ -162,8 +163,9 @@ class FrameProposer:
         return outcome, encode_frame_plan(plan), next_owner
 
     def _create_pipeline(self, settings: SectorSettings) -> SectorPipeline:
+        model = self._bundles.get_model(settings)
         return SectorPipeline(
-            settings.layout, self._bundle, settings.policy, self.outcomes, self._counters
+            settings.layout, model, settings.policy, self.outcomes, self._counters, self._bundles
         )
 
     def _prepare_frame(self, frame: int) -> FrameCollection:
@@ -172,10 +174,12 @@ class FrameProposer:
         if settings is not previous:
             self._pipeline_settings = settings
             has_new_layout = settings.sector.intersections != previous.sector.intersections
-            if has_new_layout or settings.policy != previous.policy:
+            get_model = self._bundles.get_model
+            has_new_model = get_model(settings).hash != get_model(previous).hash
+            if has_new_layout or has_new_model or settings.policy != previous.policy:
                 self.pipeline = self._create_pipeline(settings)
         if collection := self._ingest.collections.get(frame):
             return collection
         node = self._replica.identity.node
-        empty_plan = FramePlan(self._bundle.hash, (node,), EARLIEST_BATCH_OFFSET_NS)
+        empty_plan = FramePlan((node,), EARLIEST_BATCH_OFFSET_NS)
         return FrameCollection(frame, settings.layout.get_capture_ns(frame), empty_plan, node)

@@ -15,6 +15,7 @@ from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.sector.batching import find_next_batch_ns, get_newest_batch_ns
+from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.downlink import Datagrams, Downlink
 from polefuse.server.sector.frame_plan import FramePlan, decode_frame_plan
@@ -27,6 +28,7 @@ from polefuse.server.sector.sessions import SessionTable
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.server.sector.status import SectorCounters, SectorStatus
 from polefuse.wire.drops import DropReason
+from polefuse.wire.hello import compute_bundle_tag
 
 # Replication's messages are MessagePack, in which this byte is never used.
 _RELAY_PREFIX: Final = b"\xc1"
@@ -39,7 +41,7 @@ class SectorReplica:
 
     After each input, the caller executes take_effects(), sends take_datagrams(), and calls
     handle_timer when the monotonic clock reaches get_deadline_ns(). identity.incarnation must be
-    a new random 63-bit number on every start.
+    a new random 63-bit number on every start. bundles holds, by hash, those that settings name.
     """
 
     def __init__(
@@ -50,22 +52,26 @@ class SectorReplica:
         pole_keys: Mapping[int, bytes],
         now: Instant,
         worker_load: WorkerLoad | None = None,
+        bundles: Mapping[str, ModelBundle] = {},
     ) -> None:
         self.identity = identity
-        self._bundle, self._settings = bundle, settings
-        target = settings.build_configuration(bundle.hash)
+        self._bundles, self._settings = SectorBundles(bundle, bundles), settings
+        target = settings.build_configuration(self._bundles.list_hashes(settings)[0])
         layout = settings.layout
         self._replica = Replica(
             identity, layout.phase_ns, settings.site_first_frame, target, now, worker_load
         )
         self._counters = counters = SectorCounters()
-        self._sessions = sessions = SessionTable(bundle)
+        self._sessions = sessions = SessionTable()
+        sessions.set_bundle_hashes(self._bundles.list_hashes(settings))
         self._ledger = ledger = GrantLedger()
-        self._downlink = Downlink(identity, sessions, ledger, settings, bundle.hash)
+        self._downlink = Downlink(identity, sessions, ledger, settings, self._bundles)
         self._ingest = ingest = Ingest(identity.node, layout, sessions, self._downlink, counters)
         self._relay = Relay(identity.node, ingest.open_collections, ingest.unrelayed_collections)
-        self._plans = plans = PlanBuilder(identity.node, bundle.hash, sessions, ledger)
-        self._proposer = FrameProposer(self._replica, settings, bundle, plans, ingest, counters)
+        self._plans = plans = PlanBuilder(identity.node, sessions, ledger)
+        self._proposer = FrameProposer(
+            self._replica, settings, self._bundles, plans, ingest, counters
+        )
         self._effects: Effects | None = self._replica.take_effects()
         self._batch_ns = 0  # the newest, on the group clock
         self._batch_deadline_ns = now.monotonic_ns
@@ -124,7 +130,9 @@ class SectorReplica:
     def set_target(self, settings: SectorSettings) -> None:
         """Request settings, which take effect from a future frame that the members agree on."""
         self._proposer.set_target(settings)
-        self._replica.set_target(settings.build_configuration(self._bundle.hash))
+        self._replica.set_target(
+            settings.build_configuration(self._bundles.list_hashes(settings)[0])
+        )
 
     def apply_permit(self, now: Instant, permit: Permit) -> None:
         """Allow this run what permit states. Repeat it until get_status shows its effect."""
@@ -203,10 +211,16 @@ class SectorReplica:
             blindness_causes=tuple(blindness_causes.values()),
             misaligned_poles=tuple(pole_ids[health.is_misaligned & is_owner].tolist()),
             previous_key_poles=self._sessions.list_previous_key_poles() if is_owner else (),
+            lagging_bundle_poles=self._list_lagging_poles() if is_owner else (),
             wrong_bundle_poles=tuple(
                 key for key, item in sessions.items() if item.has_wrong_bundle
             ),
         )
+
+    def _list_lagging_poles(self) -> tuple[int, ...]:
+        tags = set(map(compute_bundle_tag, self._bundles.list_hashes(self._settings)[1:]))
+        sessions = self._sessions.by_pole.items()
+        return tuple(pole for pole, session in sessions if session.bundle_tag in tags)
 
     def _list_silent_poles(self, now: Instant) -> tuple[int, ...]:
         settings, sessions = self._settings, self._sessions.by_pole
@@ -267,7 +281,11 @@ class SectorReplica:
             revision = self._proposer.get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
             # Poles need a new member's address before it receives their uploads.
             self._downlink.announce_addresses(newest)
-        plan = decode_frame_plan(decision.plan, self._bundle.hash, revision)
+            list_hashes = self._bundles.list_hashes
+            self._sessions.set_bundle_hashes(list_hashes(self._settings) + list_hashes(newest))
+        if self._sessions.get_roster(self._proposer.pipeline.pole_ids).is_bundle_unused:
+            self._replica.report_starvation(decision.frame)
+        plan = decode_frame_plan(decision.plan, revision)
         if plan and decision.next_owner:
             self._apply_plan(time_ns, frame, plan, decision.next_owner)
             if not is_own:

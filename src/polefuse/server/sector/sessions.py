@@ -1,6 +1,6 @@
 """What a replica knows about each pole: its key, its boot and its address."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Final, NamedTuple
 
@@ -8,12 +8,12 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from numpy.typing import NDArray
 
-from polefuse.codec.bundle import ModelBundle
+from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.server.logs import log_warning
 from polefuse.server.sector.frame_plan import Boot, decode_boots, encode_plan_part
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.drops import DropReason
-from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello
+from polefuse.wire.hello import Hello, compute_bundle_tag
 
 # Whatever the runtime uses to identify a datagram's source.
 Address = Any
@@ -21,6 +21,7 @@ Address = Any
 NO_BOOT_ID: Final = 0
 # Ages, in frames, at which a hello is current.
 _CURRENT_HELLO_AGES: Final = range(-1, 6)
+_PREVIOUS_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + _CURRENT_HELLO_AGES.stop
 
 
 @dataclass(slots=True)
@@ -31,6 +32,9 @@ class PoleSession:
     boot_id: int = NO_BOOT_ID
     boot_frame: int = 0
     upload_cipher: AESCCM | None = None  # of boot_id
+    # The boot before boot_id. After a change of key, the pole still spends its grants.
+    previous_boot_id: int = NO_BOOT_ID
+    bundle_tag: int = 0
     address: Address = None
     heard_frame: int = 0  # of the newest hello, received directly or through a peer
     has_wrong_bundle: bool = False
@@ -38,6 +42,12 @@ class PoleSession:
     hello_frame: int = 0
     unverified_hello_frame: int = 0
     reply_frame: int = 0
+
+    def get_previous_cipher(self, frame: int) -> AESCCM | None:
+        """Return the upload cipher of the previous boot, if that may have a grant for frame."""
+        if self.previous_boot_id == NO_BOOT_ID or frame > self.boot_frame + _PREVIOUS_BOOT_FRAMES:
+            return None
+        return self.key.derive_upload_cipher(self.previous_boot_id)
 
     @property
     def boot_secret(self) -> bytes:
@@ -51,6 +61,7 @@ class Roster(NamedTuple):
     is_booted: NDArray[np.bool_]  # [pole]
     boots: dict[int, Boot]  # by pole row
     encoded_boots: bytes
+    bundle_users: dict[int, NDArray[np.bool_]]  # by bundle tag, [pole]
     is_bundle_unused: bool  # poles have been heard, and every one of them has another bundle
 
 
@@ -62,11 +73,10 @@ def is_current_hello(hello: Hello, current_frame: int) -> bool:
 class SessionTable:
     """The sessions of a sector's poles, by pole ID."""
 
-    def __init__(self, bundle: ModelBundle) -> None:
+    def __init__(self) -> None:
         self.by_pole: dict[int, PoleSession] = {}
         self.newest_boot_frame = 0
-        self._bundle = bundle
-        self._fingerprint = bundle.hash_bytes[:BUNDLE_FINGERPRINT_BYTES]
+        self._accepted_tags: set[int] = set()
         self._hello_poles: set[int] = set()
         self._roster: Roster | None = None
         self._row_sessions: tuple[Sequence[int], list[PoleSession | None]] | None = None
@@ -83,6 +93,13 @@ class SessionTable:
             if not session or session.boot_secret != key.get_boot_secret(session.boot_id):
                 session = PoleSession(key)
             session.key, self.by_pole[pole] = key, session
+
+    def set_bundle_hashes(self, bundle_hashes: Iterable[str]) -> None:
+        """Grant only the poles that use one of bundle_hashes."""
+        self._accepted_tags, self._roster = set(map(compute_bundle_tag, bundle_hashes)), None
+        for pole, session in self.by_pole.items():
+            if session.boot_id != NO_BOOT_ID:
+                self._check_bundle(pole, session)
 
     def list_previous_key_poles(self) -> tuple[int, ...]:
         """Return the poles whose newest boot uses a key that is being replaced."""
@@ -114,21 +131,8 @@ class SessionTable:
             return
         session.heard_frame = hello.frame
         self._hello_poles.add(hello.pole)
-        has_wrong_bundle = hello.bundle_fingerprint != self._fingerprint
-        if has_wrong_bundle and not session.has_wrong_bundle:
-            self._roster = None
-            log_warning(
-                "pole_refused",
-                pole=hello.pole,
-                reason="the pole's model bundle differs from the site's",
-                pole_bundle_hash_prefix=hello.bundle_fingerprint.hex(),
-                site_bundle=self._bundle.name,
-                site_bundle_hash=self._bundle.hash,
-            )
-        session.has_wrong_bundle = has_wrong_bundle
-        boot_id = NO_BOOT_ID if has_wrong_bundle else hello.boot_id
-        if boot_id != session.boot_id:
-            self._set_boot(session, boot_id, hello.frame)
+        boot = Boot(hello.boot_id, hello.frame, int.from_bytes(hello.bundle_fingerprint))
+        self._set_boot(hello.pole, session, boot)
 
     def take_hello_poles(self) -> set[int]:
         """Return the poles whose hellos were applied since the previous call."""
@@ -139,13 +143,18 @@ class SessionTable:
         """Return the roster of pole_ids: the same object until a boot changes."""
         if self._roster is None or self._roster.pole_ids is not pole_ids:
             boots = {
-                row: Boot(session.boot_id, session.boot_frame)
+                row: Boot(session.boot_id, session.boot_frame, session.bundle_tag)
                 for row, session in enumerate(map(self.by_pole.get, pole_ids))
-                if session and session.boot_id != NO_BOOT_ID
+                if session and session.boot_id != NO_BOOT_ID and not session.has_wrong_bundle
             }
             is_booted = np.array([row in boots for row in range(len(pole_ids))], np.bool_)
+            tags = np.full(len(pole_ids), -1)
+            tags[is_booted] = [boot.bundle_tag for boot in boots.values()]
+            users = {tag: tags == tag for tag in sorted(set(tags[is_booted].tolist()))}
             is_unused = not boots and any(item.has_wrong_bundle for item in self.by_pole.values())
-            self._roster = Roster(pole_ids, is_booted, boots, encode_plan_part(boots), is_unused)
+            self._roster = Roster(
+                pole_ids, is_booted, boots, encode_plan_part(boots), users, is_unused
+            )
         return self._roster
 
     def get_row_sessions(self, pole_ids: Sequence[int]) -> list[PoleSession | None]:
@@ -161,16 +170,27 @@ class SessionTable:
         self._merged_boots = encoded_boots
         for row, boot in decode_boots(encoded_boots).items():
             session = self.by_pole.get(pole_ids[row])
-            if (
-                session
-                and boot.boot_id != session.boot_id
-                and boot.boot_frame >= session.boot_frame
-            ):
-                session.has_wrong_bundle = False
-                self._set_boot(session, boot.boot_id, boot.boot_frame)
+            if session and boot.boot_frame >= session.boot_frame:
+                self._set_boot(pole_ids[row], session, boot)
 
-    def _set_boot(self, session: PoleSession, boot_id: int, boot_frame: int) -> None:
-        session.boot_id, session.boot_frame, self._roster = boot_id, boot_frame, None
-        self.newest_boot_frame = max(self.newest_boot_frame, boot_frame)
-        has_boot = boot_id != NO_BOOT_ID
-        session.upload_cipher = session.key.derive_upload_cipher(boot_id) if has_boot else None
+    def _set_boot(self, pole: int, session: PoleSession, boot: Boot) -> None:
+        if (boot.boot_id, boot.bundle_tag) == (session.boot_id, session.bundle_tag):
+            return
+        if boot.boot_id != session.boot_id:
+            session.previous_boot_id, session.boot_id = session.boot_id, boot.boot_id
+            session.upload_cipher = session.key.derive_upload_cipher(boot.boot_id)
+        session.boot_frame, session.bundle_tag = boot.boot_frame, boot.bundle_tag
+        self.newest_boot_frame, self._roster = max(self.newest_boot_frame, boot.boot_frame), None
+        self._check_bundle(pole, session)
+
+    def _check_bundle(self, pole: int, session: PoleSession) -> None:
+        has_wrong_bundle = session.bundle_tag not in self._accepted_tags
+        if has_wrong_bundle and not session.has_wrong_bundle:
+            log_warning(
+                "pole_refused",
+                pole=pole,
+                reason="the pole's model bundle differs from this node's",
+                pole_bundle_hash_prefix=f"{session.bundle_tag:08x}",
+                accepted_hash_prefixes=[f"{tag:08x}" for tag in self._accepted_tags],
+            )
+        session.has_wrong_bundle = has_wrong_bundle

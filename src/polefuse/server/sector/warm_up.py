@@ -49,7 +49,7 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
         )
         plan = unpack_grants(pack_grants(plan, [0, 1])[0], [0, 1], layout.pole_count)
         plan = exclude_skipping_poles(plan, frame)
-        frame_plan = FramePlan(bundle.hash, (0,), 0)
+        frame_plan = FramePlan((0,), 0)
         collection = FrameCollection(frame, layout.get_capture_ns(frame), frame_plan, owner_node=0)
         collection.log += pack_log_entry((0, 0, True, EMPTY_BODY))
         pipeline.compute_close_offset_ns(collection, plan, 0)
