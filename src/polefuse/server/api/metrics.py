@@ -30,6 +30,11 @@ _NODE_METRICS: Final[list[tuple[str, str, Callable[[NodeStatus], float]]]] = [
         "Equal on all nodes that use the same site file and access list.",
         lambda node: int(node.configuration_checksum or "0", 16),
     ),
+    (
+        "certificate_expiry_timestamp_seconds",
+        "When the node's certificate or its authority expires.",
+        lambda node: node.credentials.expires_at.timestamp(),
+    ),
     ("disk_capacity_bytes", "Size of the data disk.", lambda node: node.disk.capacity_bytes),
     ("disk_free_bytes", "Space that history may still take.", lambda node: node.disk.free_bytes),
     ("worker_restarts_total", "Workers that exited.", lambda node: node.worker_restart_count),
@@ -171,6 +176,8 @@ def _build_family(
 def _build_families(node: NodeStatus) -> Iterator[Metric]:
     for name, text, read_node in _NODE_METRICS:
         yield _build_family(name, text, [], [([], read_node(node))])
+    yield _build_family("build_info", "The software version.", ["version"], [([node.version], 1)])
+    yield _build_family("model_info", "The site file's bundle.", ["hash"], [([node.model_hash], 1)])
     for name, text, read_worker in _WORKER_METRICS:
         yield _build_family(
             name, text, ["worker"], [([item.index], read_worker(item)) for item in node.workers]
@@ -196,12 +203,7 @@ def _build_families(node: NodeStatus) -> Iterator[Metric]:
         (
             ([sector.id, fault], len(poles) * sector.state.is_owner)
             for sector in node.sectors
-            for fault, poles in (
-                ("silent", sector.state.silent_poles),
-                ("frozen", sector.state.frozen_poles),
-                ("misaligned", sector.state.misaligned_poles),
-                ("wrong_bundle", sector.state.wrong_bundle_poles),
-            )
+            for fault, poles in sector.state.list_pole_faults().items()
         ),
     )
     yield _build_latency_histogram(node.sectors)

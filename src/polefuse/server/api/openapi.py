@@ -54,6 +54,7 @@ _PARAMETERS: Final = {
     for parameter in (
         _describe_parameter("intersection", "path", "Intersection ID."),
         _describe_parameter("sector", "path", "Sector ID."),
+        _describe_parameter("hash", "path", "A bundle's hash.", kind="string"),
         _describe_parameter("frame", "path", "Unix time in units of 100 ms."),
         _describe_parameter("first_frame", "query", "First frame of the range."),
         _describe_parameter("last_frame", "query", "Last frame of the range, inclusive."),
@@ -178,6 +179,15 @@ _OPERATIONS: Final = (
         dict[int, Permit],
         (400, 401, 403),
         request_type=dict[int, Permit],
+    ),
+    _Operation(
+        "getBundle",
+        "/v1/admin/bundles/{hash}",
+        "The archive of a model bundle. Needs an admin token.",
+        str,
+        (401, 403, 404),
+        ("hash",),
+        "application/zip",
     ),
     _Operation("getMetrics", "/metrics", "Prometheus metrics.", str, (401,), (), "text/plain"),
     _Operation("getHealth", "/healthz", "Whether this worker runs.", Health),
