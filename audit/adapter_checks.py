@@ -125,7 +125,7 @@ def has_same_positions(message: dict, objects: list[dict]) -> bool:
 def check_sensor_messages(history: History) -> Iterator[Violation]:
     """Each on-time result with an object becomes one SDSM, in order, with the same positions."""
     for intersection, payloads in history.sensor_messages.items():
-        messages = [payload["value"]["SensorDataSharingMessage"] for payload in payloads]
+        messages = [payload["value"] for payload in payloads]
         frames = list(map(parse_message_frame, messages))
         for previous, frame in pairwise(frames):
             if frame <= previous:

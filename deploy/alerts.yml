@@ -9,11 +9,23 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready; a second failure stops its sectors"
       - alert: PolefuseSectorUnavailable
-        expr: sum by (sector) (polefuse_replica_ready) < 2
+        expr: (sum by (sector) (polefuse_replica_ready) < 2) or (max by (sector) (max_over_time(polefuse_replica_ready[1d])) unless on (sector) polefuse_replica_ready and on () count(up{job="polefuse"} == 0) >= 3)
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "Sector {{ $labels.sector }} has no quorum"
+      - alert: PolefuseAdapterDown
+        expr: up{job="polefuse-ntcip"} == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The NTCIP adapter {{ $labels.instance }} is down; without a standby, its controllers see an empty road"
+      - alert: PolefuseControllerNotDriven
+        expr: max by (intersection, controller) (polefuse_controller_writing * (1 - polefuse_controller_fail_safe)) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Controller {{ $labels.controller }} accepts no writes, or gets only fail-safe calls"
       - alert: PolefuseDiskFailing
         expr: max by (instance) (polefuse_disk_failing) == 1
         for: 30s

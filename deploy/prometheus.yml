@@ -10,3 +10,6 @@ scrape_configs:
     authorization: {credentials_file: subscriber.token}
     static_configs:
       - targets: ["alpha:7400", "beta:7400", "gamma:7400"]
+  - job_name: polefuse-ntcip
+    static_configs:
+      - targets: ["alpha:7390", "beta:7390"]

@@ -1,9 +1,10 @@
 import math
 from pathlib import Path
 
+import msgspec
 import pytest
 
-from polefuse.adapters.detectors import DetectorBank, load_controller_settings
+from polefuse.adapters.detectors import DetectorBank, load_controller_settings, load_controllers
 from polefuse.adapters.sdsm import SdsmEncoder
 from polefuse.config.site import Intersection
 from polefuse.errors import InputError
@@ -27,18 +28,34 @@ ALL_CALLS = {("vehicle", 1): 1, ("vehicle", 2): 2, ("pedestrian", 1): 8}
 def test_footprint_calls_zones_of_its_kind(item, expected):
     bank = DetectorBank(load_controller_settings(CONTROLLER_PATH))
     bank.add_result(build_result([item], 5000), unix_s=5.1, monotonic_s=0)
-    assert list(bank.compute_group_bits(0).values()) == expected
+    assert list(bank.get_group_bits(0).values()) == expected
 
 
 def test_start_abstains_and_stale_results_call_all_detectors():
     bank = DetectorBank(load_controller_settings(CONTROLLER_PATH))
-    assert bank.compute_group_bits(0) == ALL_CALLS
+    assert bank.get_group_bits(0) == ALL_CALLS
     bank.add_result(build_result([], 5000), unix_s=5.0, monotonic_s=0)
     bank.add_result(build_result([], 5900, "abstain"), unix_s=5.9, monotonic_s=0.9)
-    assert not any(bank.compute_group_bits(0.9).values())
-    assert bank.compute_group_bits(1.0) == ALL_CALLS
+    assert not any(bank.get_group_bits(0.9).values())
+    assert bank.get_group_bits(1.0) == ALL_CALLS
     bank.add_result(build_result([], 6000), unix_s=8.0, monotonic_s=3)
-    assert bank.compute_group_bits(3) == ALL_CALLS
+    assert bank.get_group_bits(3) == ALL_CALLS
+
+
+def test_incomplete_results_lead_to_all_calls():
+    bank = DetectorBank(load_controller_settings(CONTROLLER_PATH))
+    bank.add_result(build_result([], 5000), unix_s=5.0, monotonic_s=0)
+    incomplete = msgspec.structs.replace(build_result([], 5900), is_incomplete=True)
+    bank.add_result(incomplete, unix_s=5.9, monotonic_s=0.9)
+    assert bank.get_group_bits(1.0) == ALL_CALLS
+
+
+def test_two_files_cannot_write_one_detector_group(tmp_path):
+    (tmp_path / "a.toml").write_text(CONTROLLER_PATH.read_text())
+    (tmp_path / "b.toml").write_text(CONTROLLER_PATH.read_text().replace("161", "162"))
+    assert [item.port for item in load_controllers([tmp_path])] == [161, 162]
+    with pytest.raises(InputError, match="both write vehicle detector group 1"):
+        load_controllers([tmp_path, CONTROLLER_PATH])
 
 
 @pytest.mark.parametrize(
@@ -60,7 +77,7 @@ def test_sdsm_units_axes_and_object_ids():
     encoder = SdsmEncoder(Intersection(0, "A", 37.9, -122.7, ()), 0.3)
     objects = [build_object("bus", 1.5, -20), build_object("pedestrian", 0, 0, object_id=65537)]
     first, second = (
-        encoder.build_message(build_result(items, 61_250))["value"]["SensorDataSharingMessage"]
+        encoder.build_message(build_result(items, 61_250))["value"]
         for items in (objects, objects[1:])
     )
     bus, pedestrian = (item["detObjCommon"] for item in first["objects"])
@@ -70,7 +87,7 @@ def test_sdsm_units_axes_and_object_ids():
     assert (bus["pos"], bus["speed"], bus["heading"]) == (
         {"offsetX": -200, "offsetY": 15},
         250,
-        7200,
+        2950,  # 3 m/s east and 4 m/s north, although the body points east
     )
     assert (bus["posConfidence"]["pos"], pedestrian["objType"]) == ("a1m", "vru")
     assert bus["objectID"] != pedestrian["objectID"]

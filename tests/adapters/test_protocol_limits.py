@@ -2,20 +2,28 @@
 
 import asyncio
 import contextlib
+import json
 import socket
+import statistics
+import time
 from types import SimpleNamespace
 
 import aiomqtt
 
 from polefuse.adapters.detectors import ControllerSettings, Zone
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
-from polefuse.adapters.ntcip import actuate_detectors
+from polefuse.adapters.ntcip import DetectorActuator
 from tests.adapters.fixtures import build_object, build_result, run_program, run_snmp_agent
 from tests.server.cluster import find_free_port, wait_until
 
 HOST = "127.0.0.1"
 # The broker closes a silent connection after 3 s, and checks for that every few seconds.
 WILL_TIMEOUT_S = 10
+
+
+def is_listening(port):
+    with socket.socket() as connection:
+        return connection.connect_ex((HOST, port)) == 0
 
 
 async def generate_no_events():
@@ -89,12 +97,8 @@ def test_bridge_repeats_online_after_the_will_of_a_previous_process():
         bridge.cancel()
         return message.payload
 
-    def is_broker_listening():
-        with socket.socket() as connection:
-            return connection.connect_ex((HOST, port)) == 0
-
     with run_program("mosquitto", "-p", port):
-        wait_until(is_broker_listening)
+        wait_until(lambda: is_listening(port))
         assert asyncio.run(wait_for_online_after_will()) == b"online"
 
 
@@ -135,7 +139,7 @@ def test_refused_write_names_the_detector_group(tmp_path, caplog):
 
     def write_calls(port):
         settings = ControllerSettings(0, HOST, "secret", zones, port)
-        asyncio.run(actuate_detectors(generate_no_events(), settings))
+        asyncio.run(DetectorActuator(settings).actuate_detectors(generate_no_events()))
         return "noSuchName" in caplog.text
 
     with run_snmp_agent(tmp_path) as port:
@@ -153,6 +157,48 @@ def test_requests_for_all_detectors_fit_the_minimum_snmp_message_size():
         agent.bind((HOST, 0))
         agent.settimeout(30)
         settings = ControllerSettings(0, HOST, "c" * 64, zones, agent.getsockname()[1])
-        asyncio.run(actuate_detectors(generate_no_events(), settings))
+        asyncio.run(DetectorActuator(settings).actuate_detectors(generate_no_events()))
         for _ in range(4):
             assert len(agent.recv(4096)) <= 484
+
+
+def test_slow_link_skips_results_and_reports_congestion():
+    broker_port, intersection_count = find_free_port(), 40
+
+    async def proxy_connection(reader, writer):
+        """Carry 50 kB/s to the broker, about a fifth of the demand."""
+        broker_reader, broker_writer = await asyncio.open_connection(HOST, broker_port)
+        answers = asyncio.create_task(copy_stream(broker_reader, writer))
+        while data := await reader.read(1000):
+            broker_writer.write(data)
+            await asyncio.sleep(len(data) / 50_000)
+        answers.cancel()
+
+    async def collect_messages():
+        proxy = await asyncio.start_server(proxy_connection, HOST, 0)
+        port = proxy.sockets[0].getsockname()[1]
+        settings = BridgeSettings(HOST, port, "test", 0, None, None, None)
+        sites = [
+            SimpleNamespace(id=key, latitude=0, longitude=0) for key in range(intersection_count)
+        ]
+        ages_ms, topics, states = [], set(), set()
+        async with aiomqtt.Client(HOST, broker_port) as broker, asyncio.timeout(60):
+            await broker.subscribe([("test/+/sdsm", 0), ("test/bridge", 0)])
+            client = SimpleNamespace(subscribe=generate_results)
+            bridge = asyncio.create_task(publish_results(client, sites, settings))
+            while len(ages_ms) < 300:
+                message = await anext(broker.messages)
+                if message.topic.matches("test/bridge"):
+                    states.add(message.payload)
+                    continue
+                capture_ms = json.loads(message.payload)["value"]["sDSMTimeStamp"]["second"]
+                ages_ms.append((time.time() * 1000 - capture_ms) % 60_000)
+                topics.add(message.topic.value)
+        bridge.cancel()
+        return statistics.median(ages_ms[150:]), len(topics), states
+
+    with run_program("mosquitto", "-p", broker_port):
+        wait_until(lambda: is_listening(broker_port))
+        age_ms, topic_count, states = asyncio.run(collect_messages())
+    assert age_ms < 1000
+    assert (topic_count, b"congested" in states) == (intersection_count, True)

@@ -74,7 +74,9 @@ def receive_message(port, topic):
 
 def test_bridge_publishes_valid_sdsm_and_survives_a_broker_restart(cluster):
     port = find_free_port()
-    with run_polefuse("mqtt", 0, "--broker", "127.0.0.1", "--port", port) as bridge:
+    with run_polefuse(
+        "mqtt", 0, "--broker", "127.0.0.1", "--port", port, "--format", "ode"
+    ) as bridge:
         with run_program("mosquitto", "-p", port):
             receive_message(port, "polefuse/0/sdsm")
         with run_program("mosquitto", "-p", port):

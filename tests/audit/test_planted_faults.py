@@ -38,7 +38,7 @@ def build_sensor_message(frame, offset_x=20, offset_y=200):
     minute, millisecond = divmod(frame * 100, 60_000)
     stamp = {"year": 1970, "month": 1, "day": 1, "hour": 0, "minute": minute, "second": millisecond}
     objects = [{"detObjCommon": {"pos": {"offsetX": offset_x, "offsetY": offset_y}}}]
-    return {"value": {"SensorDataSharingMessage": {"sDSMTimeStamp": stamp, "objects": objects}}}
+    return {"value": {"sDSMTimeStamp": stamp, "objects": objects}}
 
 
 class Recording:

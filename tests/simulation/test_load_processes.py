@@ -17,7 +17,16 @@ def test_views_arrive_in_order_and_stay_intact_until_their_frame_closes():
 
     def write_frames():
         for step in range(frame_count):
-            ring.write_frame(SimpleNamespace(step=step, tokens=step, salience=1, location_xy_m=2))
+            ring.write_frame(
+                SimpleNamespace(
+                    step=step,
+                    tokens=step,
+                    salience=1,
+                    location_xy_m=2,
+                    is_blind=False,
+                    is_truncated=False,
+                )
+            )
 
     writer = multiprocessing.get_context("fork").Process(target=write_frames, daemon=True)
     writer.start()

@@ -1,14 +1,16 @@
 """Detector zones, and the calls that results place on them."""
 
+from collections.abc import Container, Iterable, Sequence
 from pathlib import Path
-from typing import Annotated, Final, Literal
+from typing import Annotated, Any, Final, Literal
 
+import numpy as np
 import shapely
 from msgspec import Meta
-from shapely import affinity
 
 from polefuse.config.files import decode_toml, read_file
 from polefuse.config.site import Host, Id, Port, Record
+from polefuse.errors import InputError
 from polefuse.results.schema import DetectedObject, Result
 
 DetectorKind = Literal["vehicle", "pedestrian"]
@@ -18,6 +20,7 @@ GroupBits = dict[tuple[DetectorKind, int], int]
 _DETECTORS_PER_GROUP: Final = 8
 # Results cover this range, so a zone outside it would never place a call.
 _MAX_RANGE_M: Final = 40.0
+_CORNERS: Final = np.array([1 + 1j, -1 + 1j, -1 - 1j, 1 - 1j]) / 2  # in lengths and widths
 
 
 class Zone(Record, frozen=True):
@@ -46,21 +49,54 @@ class ControllerSettings(Record, frozen=True):
     min_score: Annotated[float, Meta(ge=0, le=1)] = 0.3
     fail_safe_s: Annotated[float, Meta(ge=0.5, le=10)] = 1.0
 
+    @property
+    def address(self) -> str:
+        return f"{self.host}:{self.port}"
+
+    @property
+    def key(self) -> tuple[int, str]:
+        """What identifies this file to a standby process."""
+        return self.intersection, self.address
+
 
 def load_controller_settings(path: Path) -> ControllerSettings:
     """Read and validate a controller file."""
     return read_file(path, lambda text: decode_toml(text, ControllerSettings))
 
 
-def _build_footprint(item: DetectedObject) -> shapely.Polygon:
-    half_length_m, half_width_m = item.length_m / 2, item.width_m / 2
-    box = shapely.box(
-        item.x_m - half_length_m,
-        item.y_m - half_width_m,
-        item.x_m + half_length_m,
-        item.y_m + half_width_m,
-    )
-    return affinity.rotate(box, item.heading_rad, use_radians=True)
+def load_controllers(paths: Iterable[Path]) -> list[ControllerSettings]:
+    """Read the controller files at paths. A directory stands for its *.toml files."""
+    controllers = []
+    paths_by_group: dict[tuple[str, str, int], Path] = {}
+    for given_path in paths:
+        for path in sorted(given_path.glob("*.toml")) or [given_path]:
+            controllers.append(settings := load_controller_settings(path))
+            for kind, group in _compute_group_bits(settings.zones, ()):
+                if other_path := paths_by_group.get((settings.address, kind, group)):
+                    raise InputError(
+                        f"{other_path} and {path} both write {kind} detector group {group} of "
+                        f"{settings.address}"
+                    )
+                paths_by_group[settings.address, kind, group] = path
+    return controllers
+
+
+def _compute_group_bits(zones: Sequence[Zone], called_indices: Container[int]) -> GroupBits:
+    bits: GroupBits = {}
+    for index, zone in enumerate(zones):
+        group_index, bit = divmod(zone.detector - 1, _DETECTORS_PER_GROUP)
+        key = zone.kind, group_index + 1
+        bits[key] = bits.get(key, 0) | (index in called_indices) << bit
+    return bits
+
+
+def _build_footprints(objects: Sequence[DetectedObject]) -> Any:
+    """Return an array with the polygon of each object."""
+    rows = [(item.x_m, item.y_m, item.heading_rad, item.length_m, item.width_m) for item in objects]
+    x_m, y_m, heading_rad, length_m, width_m = np.reshape(rows, (-1, 5)).T[:, :, None]
+    offsets = length_m * _CORNERS.real + 1j * width_m * _CORNERS.imag  # [object, corner]
+    corners = x_m + 1j * y_m + offsets * np.exp(1j * heading_rad)
+    return shapely.polygons(np.stack([corners.real, corners.imag], axis=-1))
 
 
 class DetectorBank:
@@ -71,33 +107,33 @@ class DetectorBank:
         self._zone_index = shapely.STRtree(
             [shapely.Polygon(zone.polygon_m) for zone in settings.zones]
         )
-        self._occupied_zones: set[int] = set()
+        self._all_bits = _compute_group_bits(settings.zones, range(len(settings.zones)))
+        self._bits = self._all_bits
         self._valid_until_s = -float("inf")
 
     def add_result(self, result: Result, unix_s: float, monotonic_s: float) -> None:
-        """Update the occupancy, which is valid until fail_safe_s after result's capture."""
+        """Update the occupancy, which is valid until fail_safe_s after result's capture.
+
+        An incomplete result cannot show that a zone is empty, so it does not extend that time.
+        """
         if result.status != "result":
             return
-        age_s = max(unix_s - result.capture_time_ms / 1000, 0)
-        self._valid_until_s = monotonic_s + self._settings.fail_safe_s - age_s
-        self._occupied_zones = {
-            index
-            for item in result.objects
-            if item.score >= self._settings.min_score
-            for index in self._zone_index.query(_build_footprint(item), "intersects").tolist()
-            if (self._settings.zones[index].kind == "pedestrian")
-            == (item.class_name == "pedestrian")
+        if not result.is_incomplete:
+            age_s = max(unix_s - result.capture_time_ms / 1000, 0)
+            self._valid_until_s = monotonic_s + self._settings.fail_safe_s - age_s
+        zones = self._settings.zones
+        objects = [item for item in result.objects if item.score >= self._settings.min_score]
+        overlaps = self._zone_index.query(_build_footprints(objects), "intersects")
+        occupied = {
+            zone
+            for row, zone in overlaps.T.tolist()
+            if (zones[zone].kind == "pedestrian") == (objects[row].class_name == "pedestrian")
         }
+        self._bits = _compute_group_bits(zones, occupied)
 
     def is_stale(self, monotonic_s: float) -> bool:
         return monotonic_s >= self._valid_until_s
 
-    def compute_group_bits(self, monotonic_s: float) -> GroupBits:
+    def get_group_bits(self, monotonic_s: float) -> GroupBits:
         """Return the bits of every group that has a configured detector."""
-        bits: GroupBits = {}
-        for index, zone in enumerate(self._settings.zones):
-            group_index, bit = divmod(zone.detector - 1, _DETECTORS_PER_GROUP)
-            is_called = self.is_stale(monotonic_s) or index in self._occupied_zones
-            key = zone.kind, group_index + 1
-            bits[key] = bits.get(key, 0) | is_called << bit
-        return bits
+        return self._all_bits if self.is_stale(monotonic_s) else self._bits

@@ -4,18 +4,20 @@ import asyncio
 import logging
 import secrets
 import ssl
+import sys
 import time
 from collections.abc import Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
-from http import HTTPStatus
 from typing import Final
 
 import aiomqtt
 import msgspec
 
-from polefuse.adapters.sdsm import SdsmEncoder
-from polefuse.client import Client, Gap, RequestError, Result
+from polefuse.adapters.events import follow_intersection
+from polefuse.adapters.outbox import Outbox
+from polefuse.adapters.sdsm import MessageFormat, SdsmEncoder
+from polefuse.client import Client, Gap, Result
 from polefuse.config.site import Intersection
 
 _RECONNECT_INTERVAL_S: Final = 1.0
@@ -38,52 +40,61 @@ class BridgeSettings:
     tls_context: ssl.SSLContext | None
     username: str | None
     password: str | None = field(repr=False)
+    message_format: MessageFormat = MessageFormat.JER
 
 
 async def _publish_state(broker: aiomqtt.Client, topic: str, state: str) -> None:
     await broker.publish(topic, state, _STATE_QOS, retain=True)
 
 
-async def _publish_intersection(
-    client: Client, broker: aiomqtt.Client, intersection: Intersection, settings: BridgeSettings
-) -> None:
-    encoder, previous_status = SdsmEncoder(intersection, settings.min_score), "unavailable"
-    topic = f"{settings.topic_prefix}/{intersection.id}"
-    async with aclosing(client.subscribe(intersection.id)) as events:
+async def _queue_events(client: Client, intersection: int, outbox: Outbox) -> None:
+    async with aclosing(follow_intersection(client, intersection)) as events:
         async for event in events:
-            if isinstance(event, Gap):
-                continue
-            status = "unavailable"
+            if not isinstance(event, Gap):
+                outbox.add_event(intersection, event)
+
+
+async def _publish_batches(
+    broker: aiomqtt.Client,
+    outbox: Outbox,
+    intersections: Sequence[Intersection],
+    settings: BridgeSettings,
+) -> None:
+    encoders = {
+        item.id: SdsmEncoder(item, settings.min_score, settings.message_format)
+        for item in intersections
+    }
+    statuses = dict.fromkeys(encoders, "unavailable")
+    while True:
+        batch, publications = await outbox.take_batch(), []
+        for intersection, event in batch:
+            topic, status = f"{settings.topic_prefix}/{intersection}", "unavailable"
             if (
                 isinstance(event, Result)
                 and time.time() - event.capture_time_ms / 1000 < _MAX_RESULT_AGE_S
             ):
                 status = event.status
-                if message := encoder.build_message(event):
-                    await broker.publish(f"{topic}/sdsm", msgspec.json.encode(message))
-            if status != previous_status:
-                await _publish_state(broker, f"{topic}/status", status)
-                previous_status = status
+                if message := encoders[intersection].build_message(event):
+                    payload = msgspec.json.encode(message)
+                    publications.append(broker.publish(f"{topic}/sdsm", payload))
+            if status != statuses[intersection]:
+                publications.append(_publish_state(broker, f"{topic}/status", status))
+                statuses[intersection] = status
+        start_s = time.monotonic()
+        await asyncio.gather(*publications)
+        # The answer to this request proves that the broker has read the batch. QoS 1 would prove it
+        # too, but makes a broker keep old results for absent subscribers.
+        await broker.unsubscribe(f"{settings.topic_prefix}/bridge")
+        outbox.observe_batch(len(batch), time.monotonic() - start_s)
 
 
-async def _publish_until_removed(
-    client: Client, broker: aiomqtt.Client, intersection: Intersection, settings: BridgeSettings
-) -> None:
-    try:
-        await _publish_intersection(client, broker, intersection, settings)
-    except RequestError as error:
-        if error.http_status != HTTPStatus.GONE:
-            raise
-        _logger.warning("%s", error)
-
-
-async def _publish_heartbeats(broker: aiomqtt.Client, topic: str) -> None:
-    """Repeat "online" on topic, and raise MqttError when the connection has ended.
+async def _publish_heartbeats(broker: aiomqtt.Client, topic: str, outbox: Outbox) -> None:
+    """Repeat the bridge's state on topic, and raise MqttError when the connection has ended.
 
     A previous process's will can overwrite the retained state, and a broker's crash loses the will.
     """
     while True:
-        await _publish_state(broker, topic, "online")
+        await _publish_state(broker, topic, "congested" if outbox.is_congested else "online")
         await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
 
 
@@ -102,15 +113,15 @@ async def _run_session(
         keepalive=_KEEPALIVE_S,
         timeout=_OPERATION_TIMEOUT_S,
     ) as broker:
-        broker.pending_calls_threshold = len(intersections) + 1
+        broker.pending_calls_threshold = sys.maxsize  # Outbox limits them.
         # The statuses retained from the previous session are stale.
         topics = (f"{settings.topic_prefix}/{item.id}/status" for item in intersections)
         await asyncio.gather(*(_publish_state(broker, topic, "unavailable") for topic in topics))
-        tasks = [
-            asyncio.create_task(_publish_until_removed(client, broker, intersection, settings))
-            for intersection in intersections
-        ]
-        tasks.append(asyncio.create_task(_publish_heartbeats(broker, will.topic)))
+        outbox = Outbox()
+        coroutines = [_queue_events(client, item.id, outbox) for item in intersections]
+        coroutines.append(_publish_batches(broker, outbox, intersections, settings))
+        coroutines.append(_publish_heartbeats(broker, will.topic, outbox))
+        tasks = list(map(asyncio.create_task, coroutines))
         try:
             await asyncio.gather(*tasks)
         finally:

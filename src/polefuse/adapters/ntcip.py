@@ -1,4 +1,4 @@
-"""Writing detector calls to an NTCIP 1202 v03 controller over SNMPv1."""
+"""Keeping one controller's detector calls equal to its intersection's results."""
 
 import asyncio
 import contextlib
@@ -6,127 +6,88 @@ import logging
 import math
 import time
 from collections.abc import AsyncIterable
-from typing import Any, Final
+from typing import Final
 
-from pysnmp.error import PySnmpError
-from pysnmp.hlapi.v3arch import asyncio as snmp
-
+from polefuse.adapters.controller_link import ControllerLink
 from polefuse.adapters.detectors import ControllerSettings, DetectorBank, GroupBits
-from polefuse.errors import InputError
 from polefuse.results.schema import Result
 
-_ASC_OID: Final = "1.3.6.1.4.1.1206.4.2.1"
-_ACTUATION_OIDS: Final = {
-    "vehicle": f"{_ASC_OID}.2.12.1.2",  # vehicleDetectorControlGroupActuation
-    "pedestrian": f"{_ASC_OID}.2.13.1.2",  # pedestrianDetectorControlGroupActuation
-}
-# A controller clears the bits after unitBackupTime without a write; its smallest value is 1 s.
+# A controller clears the bits after its backup time without a write; the smallest value is 1 s.
 # The retry of a lost write follows the previous one by a heartbeat, a timeout and two polls.
 _HEARTBEAT_INTERVAL_S: Final = 0.3
 _POLL_INTERVAL_S: Final = 0.1
-_REQUEST_TIMEOUT_S: Final = 0.4
-_SNMP_VERSION_1: Final = 0
-# An SNMPv1 agent need not accept more than 484 bytes, and a group takes 23.
-_MAX_GROUPS_PER_REQUEST: Final = 16
 
 _logger = logging.getLogger(__name__)
 
 
-class _Controller:
-    """Writes group bits, and logs each change between success and failure."""
+class DetectorActuator:
+    """Writes calls on each change and heartbeat, except while another process does."""
 
-    def __init__(self, community: str, target: Any) -> None:
-        self._engine = snmp.SnmpEngine()
-        self._community = snmp.CommunityData(community, mpModel=_SNMP_VERSION_1)
-        self._target = target
+    def __init__(self, settings: ControllerSettings) -> None:
+        self.settings = settings
+        self._link, self._bank = ControllerLink(settings), DetectorBank(settings)
+        self._changed = asyncio.Event()
+        self._written_bits: GroupBits | None = None  # None unless the newest write was accepted
         self._error = "no write yet"
+        self._resume_s = -math.inf
 
-    async def write_bits(self, bits: GroupBits) -> bool:
-        """Set all groups, and return whether the controller accepted them."""
-        groups = list(bits.items())
-        errors = await asyncio.gather(
-            *(
-                self._send_request(dict(groups[start : start + _MAX_GROUPS_PER_REQUEST]))
-                for start in range(0, len(groups), _MAX_GROUPS_PER_REQUEST)
-            )
-        )
-        error = next(filter(None, errors), "")
+    @property
+    def is_writing(self) -> bool:
+        """Whether this process drives the controller, and its newest write was accepted."""
+        return self._written_bits is not None
+
+    @property
+    def is_fail_safe(self) -> bool:
+        """Whether all detectors must call, for lack of a recent and complete result."""
+        return self._bank.is_stale(time.monotonic())
+
+    def suspend_writes(self, duration_s: float) -> None:
+        """Leave the controller to another process for duration_s."""
+        self._resume_s = time.monotonic() + duration_s
+
+    async def actuate_detectors(self, events: AsyncIterable[object]) -> None:
+        """Follow events until they end or the task is cancelled, then call all detectors."""
+        reader, written_s = asyncio.create_task(self._follow_results(events)), 0.0
+        try:
+            while not reader.done():
+                self._changed.clear()
+                now_s = time.monotonic()
+                bits = self._bank.get_group_bits(now_s)
+                if now_s < self._resume_s:
+                    self._written_bits = None
+                elif bits != self._written_bits or now_s - written_s >= _HEARTBEAT_INTERVAL_S:
+                    await self._write_bits(bits)
+                    written_s = now_s
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_POLL_INTERVAL_S):
+                        await self._changed.wait()
+            reader.result()
+        finally:
+            reader.cancel()
+            if time.monotonic() >= self._resume_s:
+                await self._write_bits(self._bank.get_group_bits(math.inf))
+            self._link.close()
+
+    async def _write_bits(self, bits: GroupBits) -> None:
+        error = await self._link.write_bits(bits)
+        self._written_bits = None if error else bits
         if error != self._error:
-            _logger.warning(
-                "the controller %s",
-                f"did not accept a write: {error}" if error else "accepts writes",
-            )
+            self._log_change(f"did not accept a write: {error}" if error else "accepts writes")
             self._error = error
-        return not error
 
-    async def _send_request(self, bits: GroupBits) -> str:
-        """Return the error of one SetRequest, or an empty string."""
-        bindings = [
-            snmp.ObjectType(
-                snmp.ObjectIdentity(f"{_ACTUATION_OIDS[kind]}.{group}"), snmp.Integer(value)
-            )
-            for (kind, group), value in bits.items()
-        ]
-        indication, status, error_index, _ = await snmp.set_cmd(
-            self._engine,
-            self._community,
-            self._target,
-            snmp.ContextData(),
-            *bindings,
-            lookupMib=False,
-        )
-        if status and 0 < error_index <= len(bits):
-            # An agent that refuses one binding applies none of the request's others.
-            kind, group = list(bits)[int(error_index) - 1]
-            return f"{status} for {kind} detector group {group}"
-        return str(indication or status or "")
+    async def _follow_results(self, events: AsyncIterable[object]) -> None:
+        was_fail_safe = None
+        async for event in events:
+            if isinstance(event, Result):
+                self._bank.add_result(event, time.time(), now_s := time.monotonic())
+                if self.is_writing and self._bank.get_group_bits(now_s) != self._written_bits:
+                    self._changed.set()
+            if was_fail_safe != (was_fail_safe := self.is_fail_safe):
+                self._log_change(
+                    "has no recent, complete result: all detectors call"
+                    if was_fail_safe
+                    else "follows results"
+                )
 
-    def close(self) -> None:
-        self._engine.close_dispatcher()
-
-
-async def _follow_results(
-    events: AsyncIterable[object], bank: DetectorBank, changed: asyncio.Event
-) -> None:
-    was_stale = None
-    async for event in events:
-        if isinstance(event, Result):
-            bank.add_result(event, time.time(), time.monotonic())
-            changed.set()
-        if was_stale != (was_stale := bank.is_stale(time.monotonic())):
-            _logger.warning(
-                "no recent result: calling all detectors" if was_stale else "following results"
-            )
-
-
-async def actuate_detectors(events: AsyncIterable[object], settings: ControllerSettings) -> None:
-    """Write calls on each change and heartbeat until events ends, then call all detectors."""
-    try:
-        target = await snmp.UdpTransportTarget.create(
-            (settings.host, settings.port), timeout=_REQUEST_TIMEOUT_S, retries=0
-        )
-    except PySnmpError:
-        raise InputError(f"host = {settings.host!r} does not resolve to an IPv4 address") from None
-    controller, bank, changed = (
-        _Controller(settings.community, target),
-        DetectorBank(settings),
-        asyncio.Event(),
-    )
-    reader = asyncio.create_task(_follow_results(events, bank, changed))
-    written_bits, written_s = None, 0.0
-    try:
-        while not reader.done():
-            changed.clear()
-            now_s = time.monotonic()
-            bits = bank.compute_group_bits(now_s)
-            if bits != written_bits or now_s - written_s >= _HEARTBEAT_INTERVAL_S:
-                written_bits = bits if await controller.write_bits(bits) else None
-                written_s = now_s
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_POLL_INTERVAL_S):
-                    await changed.wait()
-        reader.result()
-    finally:
-        reader.cancel()
-        await controller.write_bits(bank.compute_group_bits(math.inf))
-        controller.close()
+    def _log_change(self, text: str) -> None:
+        _logger.warning("controller %s %s", self.settings.address, text)

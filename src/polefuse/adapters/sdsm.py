@@ -1,8 +1,10 @@
 """A result as the JSON form of an SAE J3224 Sensor Data Sharing Message."""
 
+import cmath
 import itertools
 import math
 from datetime import UTC, datetime
+from enum import StrEnum
 from typing import Any, Final
 
 from polefuse.config.site import Intersection
@@ -16,6 +18,8 @@ _COORDINATE_STEPS_PER_DEGREE: Final = 10**7
 _OFFSET_STEP_M: Final = 0.1
 _SPEED_STEP_M_S: Final = 0.02
 _MAX_SPEED_STEPS: Final = 8190  # 8191 means unavailable
+# Below this speed, the direction of the velocity is noise, and the body's orientation is sent.
+_MIN_MOVING_SPEED_M_S: Final = 0.2
 _HEADING_STEP_COUNT: Final = 28_800  # of 0.0125 degrees, clockwise from north
 _UNAVAILABLE_ACCURACY: Final = {"semiMajor": 255, "semiMinor": 255, "orientation": 65535}
 # The 95% radius of a circular Gaussian, in standard deviations.
@@ -33,6 +37,11 @@ _CONFIDENCE_BY_RADIUS_M: Final = {
 }
 
 
+class MessageFormat(StrEnum):
+    JER = "jer"  # the JSON encoding rules (ITU-T X.697) applied to SAE J2735
+    ODE = "ode"  # USDOT's Operational Data Environment, which also names the message's type
+
+
 def _classify_position_confidence(item: DetectedObject) -> str:
     xx, xy, yy = item.covariance_m2
     radius_m = _CONFIDENCE_SIGMAS * math.sqrt((xx + yy) / 2 + math.hypot((xx - yy) / 2, xy))
@@ -40,8 +49,12 @@ def _classify_position_confidence(item: DetectedObject) -> str:
 
 
 def _convert_object(item: DetectedObject, object_id: int) -> dict[str, Any]:
-    heading_turns = 0.25 - item.heading_rad / math.tau
-    speed_steps = round(math.hypot(item.vx_m_s, item.vy_m_s) / _SPEED_STEP_M_S)
+    # The speed has no sign, so the heading must be the direction of motion.
+    speed_m_s, heading_rad = cmath.polar(complex(item.vx_m_s, item.vy_m_s))
+    if speed_m_s < _MIN_MOVING_SPEED_M_S:
+        speed_m_s, heading_rad = 0, item.heading_rad
+    heading_turns = 0.25 - heading_rad / math.tau
+    speed_steps = round(speed_m_s / _SPEED_STEP_M_S)
     return {
         "objType": "vru" if item.class_name in ("cyclist", "pedestrian") else "vehicle",
         "objTypeCfd": max(1, round(100 * item.score)),  # 0 means unknown
@@ -70,7 +83,13 @@ def _convert_time(unix_ms: int) -> dict[str, int]:
 class SdsmEncoder:
     """Encodes one intersection's results, giving each object a stable 16-bit ID."""
 
-    def __init__(self, intersection: Intersection, min_score: float) -> None:
+    def __init__(
+        self,
+        intersection: Intersection,
+        min_score: float,
+        message_format: MessageFormat = MessageFormat.JER,
+    ) -> None:
+        self._message_format = message_format
         self._intersection = intersection
         self._min_score = min_score
         self._message_counter = itertools.count()
@@ -98,7 +117,9 @@ class SdsmEncoder:
                 for item in objects
             ],
         }
-        return {"messageId": _MESSAGE_ID, "value": {"SensorDataSharingMessage": message}}
+        if self._message_format == MessageFormat.ODE:
+            message = {"SensorDataSharingMessage": message}
+        return {"messageId": _MESSAGE_ID, "value": message}
 
     def _assign_short_ids(self, result: Result) -> None:
         if result.status != "result":

@@ -6,6 +6,8 @@ from typing import Annotated
 
 import typer
 
+from polefuse.adapters.events import find_intersections
+from polefuse.adapters.sdsm import MessageFormat
 from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
 from polefuse.cli.extras import require_extra
 from polefuse.client import Client
@@ -32,6 +34,9 @@ def run_command(
     ] = None,
     topic_prefix: Annotated[str, typer.Option(help="Give each bridge its own.")] = "polefuse",
     min_score: Annotated[float, typer.Option(min=0, max=1, help="Omit objects below it.")] = 0.3,
+    message_format: Annotated[
+        MessageFormat, typer.Option("--format", help="SAE J2735 JER, or the JSON of USDOT's ODE.")
+    ] = MessageFormat.JER,
     site_directory: SiteOption = Path(),
     urls: UrlsOption = None,
     token_file: TokenFileOption = None,
@@ -62,13 +67,10 @@ def run_command(
         tls_context,
         username,
         password,
+        message_format,
     )
 
     async def run_bridge(client: Client) -> None:
-        sectors = (await client.get_topology()).sectors
-        by_id = {item.id: item for sector in sectors for item in sector.intersections}
-        if unknown_ids := set(intersection_ids) - by_id.keys():
-            raise InputError(f"unknown intersection {min(unknown_ids)}")
-        await publish_results(client, [by_id[key] for key in set(intersection_ids)], settings)
+        await publish_results(client, await find_intersections(client, intersection_ids), settings)
 
     run_with_client(site_directory, urls, token_file, run_bridge)

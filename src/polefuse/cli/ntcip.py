@@ -7,25 +7,42 @@ import typer
 
 from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
 from polefuse.cli.extras import require_extra
+from polefuse.cli.server_addresses import parse_address
+
+_DEFAULT_PORT = 7390
 
 
 def run_command(
-    controller_file: Annotated[
-        Path, typer.Argument(help="TOML file with the controller and its zones.")
+    controller_paths: Annotated[
+        list[Path],
+        typer.Argument(metavar="PATH...", help="Controller files, or directories of *.toml files."),
     ],
+    listen: Annotated[
+        str | None,
+        typer.Option(metavar="HOST[:PORT]", help="Serve /metrics, and answer a standby."),
+    ] = None,
+    standby_of: Annotated[
+        str | None,
+        typer.Option(metavar="HOST[:PORT]", help="Write only while that process does not."),
+    ] = None,
     site_directory: SiteOption = Path(),
     urls: UrlsOption = None,
     token_file: TokenFileOption = None,
 ) -> None:
-    """Actuate a controller's detectors over NTCIP 1202. Without results, all of them call."""
+    """Actuate controllers' detectors over NTCIP 1202. Without results, all of them call."""
     with require_extra("ntcip"):
-        from polefuse.adapters.detectors import load_controller_settings
-        from polefuse.adapters.ntcip import actuate_detectors
+        from polefuse.adapters.detectors import load_controllers
+        from polefuse.adapters.fleet import drive_controllers
 
-    settings = load_controller_settings(controller_file)
+    controllers = load_controllers(controller_paths)
+    listen_address = parse_address(listen, "--listen", _DEFAULT_PORT) if listen else None
+    primary_url = None
+    if standby_of:
+        host, port = parse_address(standby_of, "--standby-of", _DEFAULT_PORT)
+        primary_url = f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
     run_with_client(
         site_directory,
         urls,
         token_file,
-        lambda client: actuate_detectors(client.subscribe(settings.intersection), settings),
+        lambda client: drive_controllers(client, controllers, listen_address, primary_url),
     )

@@ -1,0 +1,104 @@
+"""Many controllers in one process, their metrics, and a standby process for them."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator, Sequence
+from typing import Final
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
+
+from polefuse.adapters.detectors import ControllerSettings
+from polefuse.adapters.events import follow_intersection
+from polefuse.adapters.ntcip import DetectorActuator
+from polefuse.client import Client
+from polefuse.errors import InputError
+
+_POLL_INTERVAL_S: Final = 0.1
+# A standby writes to a controller once the primary has not listed it for this long.
+_LEASE_S: Final = 0.5
+
+
+class _FleetCollector(Collector):
+    def __init__(self, actuators: Sequence[DetectorActuator]) -> None:
+        self._actuators = actuators
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        labels = ["intersection", "controller"]
+        writing = GaugeMetricFamily(
+            "polefuse_controller_writing",
+            "Whether the controller accepts writes from this process.",
+            labels=labels,
+        )
+        fail_safe = GaugeMetricFamily(
+            "polefuse_controller_fail_safe",
+            "Whether this process lacks a recent, complete result for the controller.",
+            labels=labels,
+        )
+        for actuator in self._actuators:
+            values = [str(actuator.settings.intersection), actuator.settings.address]
+            writing.add_metric(values, actuator.is_writing)
+            fail_safe.add_metric(values, actuator.is_fail_safe)
+        yield from (writing, fail_safe)
+
+
+def _build_application(actuators: Sequence[DetectorActuator]) -> web.Application:
+    registry = CollectorRegistry()
+    registry.register(_FleetCollector(actuators))
+
+    async def get_metrics(_: web.Request) -> web.Response:
+        return web.Response(body=generate_latest(registry), content_type="text/plain")
+
+    async def list_controllers(_: web.Request) -> web.Response:
+        return web.json_response([item.settings.key for item in actuators if item.is_writing])
+
+    application = web.Application()
+    application.add_routes(
+        [web.get("/metrics", get_metrics), web.get("/controllers", list_controllers)]
+    )
+    return application
+
+
+async def _follow_primary(primary_url: str, actuators: Sequence[DetectorActuator]) -> None:
+    """Keep the actuators suspended whose controllers accept the primary's writes."""
+    timeout = aiohttp.ClientTimeout(total=_LEASE_S)
+    async with aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session:
+        while True:
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+                async with session.get(f"{primary_url}/controllers") as response:
+                    keys = msgspec.json.decode(await response.read(), type=set[tuple[int, str]])
+                for actuator in actuators:
+                    if actuator.settings.key in keys:
+                        actuator.suspend_writes(_LEASE_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def drive_controllers(
+    client: Client,
+    controllers: Sequence[ControllerSettings],
+    listen_address: tuple[str, int] | None = None,
+    primary_url: str | None = None,
+) -> None:
+    """Drive controllers until cancelled; with primary_url, only those that it does not drive."""
+    actuators = [DetectorActuator(settings) for settings in controllers]
+    async with contextlib.AsyncExitStack() as stack:
+        if listen_address:
+            runner = web.AppRunner(_build_application(actuators), access_log=None)
+            await runner.setup()
+            stack.push_async_callback(runner.cleanup)
+            try:
+                await web.TCPSite(runner, *listen_address).start()
+            except OSError as error:
+                host, port = listen_address
+                raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from None
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
+        if primary_url:
+            tasks.create_task(_follow_primary(primary_url, actuators))
+        for actuator in actuators:
+            actuator.suspend_writes(_LEASE_S if primary_url else 0)
+            events = follow_intersection(client, actuator.settings.intersection)
+            tasks.create_task(actuator.actuate_detectors(events))

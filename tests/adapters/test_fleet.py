@@ -1,0 +1,75 @@
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import aiohttp
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from benchmarks.controllers import HOST, start_mock_controllers
+from polefuse.adapters.detectors import ControllerSettings, Zone
+from polefuse.adapters.fleet import drive_controllers
+from polefuse.adapters.snmp import encode_set_request, parse_response
+from polefuse.client import RequestError
+from tests.adapters.fixtures import build_result
+from tests.server.cluster import find_free_port
+
+ZONES = [Zone("vehicle", 1, [(0, 0), (1, 0), (0, 1)])]
+REMOVED_INTERSECTION = 2
+
+
+@settings(derandomize=True, max_examples=300, deadline=None)
+@given(st.integers(0, 2**31 - 1), st.integers(0, 40), st.integers(0, 3), st.binary(max_size=3))
+def test_damaged_response_is_parsed_or_raises_value_error(request_id, start, length, insertion):
+    request = encode_set_request(
+        "secret", request_id, {(1, 3, 1206, key): 255 for key in range(16)}
+    )
+    response = request.replace(b"\xa3", b"\xa2", 1)
+    assert parse_response(response) == (request_id, "", 0)
+    with contextlib.suppress(ValueError):
+        parse_response(response[:start] + insertion + response[start + length :])
+
+
+async def generate_empty_road(intersection):
+    if intersection == REMOVED_INTERSECTION:
+        raise RequestError(404, "unknown intersection")
+    while True:
+        yield build_result([])
+        await asyncio.sleep(0.1)
+
+
+async def replace_primary():
+    mocks, port = await start_mock_controllers(3), find_free_port()
+    client, url = SimpleNamespace(subscribe=generate_empty_road), f"http://{HOST}:{port}"
+
+    def start_adapter(community, **options):
+        controllers = [
+            ControllerSettings(key, HOST, community, ZONES, mock.port)
+            for key, mock in enumerate(mocks)
+        ]
+        return asyncio.create_task(drive_controllers(client, controllers, **options))
+
+    async def wait_for_only_writer(community):
+        """Wait until the newest six writes to each controller have community and its calls."""
+        async with asyncio.timeout(30):
+            for key, mock in enumerate(mocks):
+                expected = [(True, key == REMOVED_INTERSECTION)] * 6
+                while [(community in data, data[-1]) for _, data in mock.writes[-6:]] != expected:
+                    await asyncio.sleep(0.05)
+
+    primary = start_adapter("primary", listen_address=(HOST, port))
+    standby = start_adapter("standby", primary_url=url)
+    await wait_for_only_writer(b"primary")
+    async with aiohttp.request("GET", f"{url}/metrics") as response:
+        metrics = await response.text()
+    assert f'fail_safe{{controller="{HOST}:{mocks[2].port}",intersection="2"}} 1.0' in metrics
+    assert f'writing{{controller="{HOST}:{mocks[0].port}",intersection="0"}} 1.0' in metrics
+    primary.cancel()
+    await wait_for_only_writer(b"standby")
+    primary = start_adapter("primary", listen_address=(HOST, port))
+    await wait_for_only_writer(b"primary")
+    assert not primary.done() and not standby.done()
+
+
+def test_standby_writes_only_while_the_primary_does_not():
+    asyncio.run(replace_primary())
