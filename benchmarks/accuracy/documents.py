@@ -8,7 +8,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter
 
 from benchmarks.accuracy.points import CEILING, list_points
-from benchmarks.accuracy.results import CEILING_MARGIN, PointResult, Results, collect_curves
+from benchmarks.accuracy.results import PointResult, Results, collect_curves
 from benchmarks.accuracy.tables import TABLE_BUILDERS
 
 POLICY_STYLES = {
@@ -19,31 +19,35 @@ POLICY_STYLES = {
     "object_list": {"color": "#e69f00", "marker": "v"},
     "confidence": {"color": "#555555", "marker": "x"},
 }
-PLOT_LIMITS_MBIT_S = {"compact": (0.1, 80), "dense": (0.8, 80)}
-PLOTTED_POINT_RANGE = 16
+# The bundle, the PointResult attribute on the x axis, its label and its limits.
+PANELS = (
+    ("compact", "sent_mbit_s", "Uplink", (0.1, 5)),
+    ("compact", "total_mbit_s", "Uplink and downlink", (0.4, 8)),
+    ("dense", "sent_mbit_s", "Uplink", (0.8, 70)),
+)
+PLOTTED_POINT_RANGE = 20
 
 
 def draw_plot(results: Results, path: Path) -> None:
-    figure = Figure(figsize=(11, 4.2), layout="constrained")
+    figure = Figure(figsize=(12, 4.2), layout="constrained")
     ceiling = results[CEILING].accuracy
-    all_axes = figure.subplots(1, 2, sharey=True, width_ratios=(3, 2))
-    for axes, (bundle, limits) in zip(all_axes, PLOT_LIMITS_MBIT_S.items(), strict=True):
-        axes.axhspan(
-            ceiling - CEILING_MARGIN, ceiling, color="0.92", label="within 2 of the ceiling"
-        )
+    all_axes = figure.subplots(1, len(PANELS), sharey=True)
+    for axes, (bundle, name, label, limits) in zip(all_axes, PANELS, strict=True):
+        axes.axhline(ceiling, color="0.4", linestyle="--", linewidth=1, label="ceiling")
         for policy, curve in collect_curves(results, bundle).items():
-            coordinates = zip(
-                *((result.sent_mbit_s, result.accuracy) for result in curve), strict=True
-            )
-            axes.plot(*coordinates, label=policy, markersize=4, **POLICY_STYLES[policy])
+            rates = [getattr(result, name) for result in curve]
+            accuracies = [result.accuracy for result in curve]
+            axes.plot(rates, accuracies, label=policy, markersize=4, **POLICY_STYLES[policy])
         axes.set(title=f"{bundle} bundle", xscale="log", xlim=limits)
-        axes.set_xlabel("Uplink sent per sector of 100 poles, Mbit/s")
+        axes.set_xlabel(f"{label} per 100 poles, Mbit/s")
         axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
         axes.xaxis.set_major_formatter("{x:g}")
         axes.xaxis.set_minor_formatter(NullFormatter())
         axes.grid(color="0.85", linewidth=0.5)
-    all_axes[0].set(ylabel="On-time accuracy", ylim=(ceiling - PLOTTED_POINT_RANGE, ceiling + 1))
-    all_axes[0].legend(loc="lower center", frameon=False)
+    all_axes[0].set(
+        ylabel="On-time accuracy, field world", ylim=(ceiling - PLOTTED_POINT_RANGE, ceiling + 1)
+    )
+    all_axes[0].legend(loc="lower right", frameon=False)
     figure.savefig(path, dpi=130)
 
 

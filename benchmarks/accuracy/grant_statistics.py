@@ -4,14 +4,10 @@ import numpy as np
 import pyarrow.compute as pc
 
 from benchmarks.accuracy.points import CUT_DURATION_S, CUT_START_S
-from polefuse.constants import BUS, EVIDENCE_WINDOW_FRAMES, FRAMES_PER_SECOND, TOKENS_PER_POLE
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAMES_PER_SECOND
 from polefuse.evaluation.reading import open_buffer
 from polefuse.simulation.event_targets import select_poles
-from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
-from polefuse.simulation.world.labelled_tokens import get_token_object_ids, label_frame
-from polefuse.simulation.world.sector_world import SectorWorld
-from polefuse.simulation.world.sensors.state import NO_OBJECT
 
 
 def _read_pole_table(simulation: SectorSimulation, name: str):
@@ -36,40 +32,13 @@ def _tabulate_grants(simulation: SectorSimulation) -> tuple[np.ndarray, np.ndarr
     return byte_limits, token_counts
 
 
-def _count_token_bytes(simulation: SectorSimulation) -> dict[str, int]:
-    """Split the token bytes sent by the true object of each token."""
-    scenario, layout = simulation.context.scenario, simulation.context.layout
-    table, frame_indices, pole_rows = _read_pole_table(simulation, "uploads")
-    rows = np.arange(len(table)).repeat(pc.list_value_length(table["token_indices"]).to_numpy())
-    rates = np.zeros((scenario.recorded_frame_count, layout.pole_count, TOKENS_PER_POLE), np.int64)
-    token_indices = pc.list_flatten(table["token_indices"]).to_numpy()
-    token_rates = pc.list_flatten(table["token_rates"]).to_numpy()
-    rates[frame_indices[rows], pole_rows[rows], token_indices] = token_rates
-    world = SectorWorld(scenario, layout.sector)
-    for _ in range(WARM_UP_FRAMES):
-        world.advance_frame()
-    duplicate_bytes = bus_bytes = 0
-    for frame_rates in rates.reshape(len(rates), -1):
-        frame = world.advance_frame()
-        object_ids = get_token_object_ids(frame).ravel()
-        is_real = (frame_rates > 0) & (object_ids != NO_OBJECT)
-        first_rows = np.unique(object_ids[is_real], return_index=True)[1]
-        duplicate_bytes += int(np.delete(frame_rates[is_real], first_rows).sum())
-        bus_bytes += int(frame_rates[label_frame(frame).class_index == BUS].sum())
-    return {
-        "token_bytes": int(rates.sum()),
-        "duplicate_bytes": duplicate_bytes,
-        "bus_bytes": bus_bytes,
-    }
-
-
 def measure_herd(simulation: SectorSimulation) -> dict[str, int]:
-    """Return token bytes by object, and the fewest grants of an intersection in any window."""
+    """Return the fewest grants of an intersection in any window."""
     layout = simulation.context.layout
     is_member = layout.pole_intersection_rows[:, None] == np.arange(layout.intersection_count)
     grant_counts = np.sign(_tabulate_grants(simulation)[1]) @ is_member
     windows = np.lib.stride_tricks.sliding_window_view(grant_counts, EVIDENCE_WINDOW_FRAMES, 0)
-    return _count_token_bytes(simulation) | {"min_window_grants": int(windows.sum(axis=2).min())}
+    return {"min_window_grants": int(windows.sum(axis=2).min())}
 
 
 def measure_cut(simulation: SectorSimulation) -> dict[str, list[int]]:

@@ -6,18 +6,20 @@ from typing import Any, NamedTuple
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.scenario_file import parse_scenario
 
-REPORT_SEEDS = (101, 102, 103, 104, 105)
+REPORT_SEEDS = (301, 302, 303, 304)
 TUNED_POLICIES = ("filling", "sector_top_k", "rotating")
 BUDGETS_MBIT_S = {
-    "compact": (0.125, 0.18, 0.25, 0.35, 0.5, 0.7, 1, 2, 20),
-    "dense": (0.25, 1, 2, 3.5, 5, 7, 10, 14, 20),
+    "compact": (0.125, 0.18, 0.25, 0.35, 0.5, 1, 2, 20),
+    "dense": (1, 2.5, 5, 10, 20),
 }
 # Float16 tokens are the same in both bundles, and need more than 20 Mbit/s to near the ceiling.
-CONFIDENCE_BUDGETS_MBIT_S = (0.25, 1, 5, 10, 20, 30, 45, 70, 100)
-HERD_SITES = (("dense", 20), ("dense", 5), ("compact", 0.5))
+CONFIDENCE_BUDGETS_MBIT_S = (1, 5, 20, 70)
+HERD_SITES = (("dense", 5), ("compact", 0.5))
 HERD_POLICIES = ("marginal", "sector_top_k")
 RADIO_SITES = (("compact", 20), ("dense", 20), ("compact", 1))
-HALVED_SITES = (("dense", 20), ("compact", 1), ("compact", 0.5))
+HALVED_SITES = (("dense", 20), ("compact", 1))
+RATIO_SITES = (*(("compact", budget) for budget in (0.25, 0.5, 1)), ("dense", 5), ("dense", 10))
+HEADLINE_SITES = (*(("compact", budget) for budget in (20, 1, 0.25)), ("dense", 20), ("dense", 5))
 
 WORLD_KEYS = {
     "standard": {},
@@ -60,6 +62,7 @@ def list_points() -> list[Point]:
         points.append(Point(study, *site, policy))
     for study, site in itertools.product(("perfect", "stragglers", "cut"), RADIO_SITES):
         points.append(Point(study, *site))
+    points += [Point("standard", *site) for site in HEADLINE_SITES]
     return points + [Point("halved", *site) for site in HALVED_SITES]
 
 
@@ -85,4 +88,5 @@ def build_scenario(point: Point, seed: int, intersection_count: int, duration_s:
         "model": {"bundle": point.bundle},
         "planner": {"policy": point.policy},
     }
+    keys |= WORLD_KEYS["standard" if point.study == "standard" else "field"]
     return parse_scenario(keys | study_keys.get(point.study, {}))

@@ -13,7 +13,6 @@ from polefuse.evaluation.report import sum_mappings
 from polefuse.evaluation.scoring import ScoreCounts, compute_accuracy, sum_counts
 
 INTERSECTIONS_PER_SECTOR = 25
-CEILING_MARGIN = 2.0
 
 
 class PointResult:
@@ -30,7 +29,10 @@ class PointResult:
         self.byte_counts = sum_mappings(report["uplink_bytes"] for report in self.reports)
         self.sectors = [sector for report in self.reports for sector in report["sectors"]]
         sector_frames = self.sum_reports("expected_count") / INTERSECTIONS_PER_SECTOR
-        self.sent_mbit_s = self.byte_counts["sent"] * 8e-6 * FRAMES_PER_SECOND / sector_frames
+        scale = 8e-6 * FRAMES_PER_SECOND / sector_frames
+        self.sent_mbit_s = scale * self.byte_counts["sent"]
+        self.downlink_mbit_s = scale * self.sum_reports("downlink_bytes")
+        self.total_mbit_s = self.sent_mbit_s + self.downlink_mbit_s
 
     def sum_reports(self, name: str) -> int:
         return sum(report[name] for report in self.reports)
@@ -49,9 +51,11 @@ def collect_curves(results: Results, bundle: str) -> dict[str, list[PointResult]
 
 
 def interpolate_crossing(rates: Sequence[float], accuracies: Sequence[float], goal: float) -> float:
-    """Return the rate at which accuracies first reach goal, linear in log(rate); NaN if never."""
+    """Return the rate at which accuracies first reach goal, linear in log(rate), or else NaN."""
     for index, accuracy in enumerate(accuracies):
         if accuracy >= goal:
-            pair = slice(max(index - 1, 0), index + 1)
+            if index == 0:
+                break
+            pair = slice(index - 1, index + 1)
             return math.exp(np.interp(goal, accuracies[pair], np.log(rates[pair])))
     return math.nan

@@ -9,7 +9,6 @@ import numpy as np
 from benchmarks.accuracy import points
 from benchmarks.accuracy.points import CEILING, Point
 from benchmarks.accuracy.results import (
-    CEILING_MARGIN,
     PointResult,
     Results,
     collect_curves,
@@ -33,13 +32,19 @@ def format_site(bundle: str, budget_mbit_s: float) -> str:
 
 
 def build_headline_rows(results: Results) -> Rows:
-    yield ["Site", "Accuracy", "Worst seed", "mAP", "mAP at 0.5 m", "Hazard AP", "Sent, Mbit/s"]
-    sites = [("compact", budget) for budget in (20, 1, 0.5, 0.25)] + [("dense", 20), ("dense", 5)]
-    labelled = {format_site(*site): results[Point("curve", *site)] for site in sites}
-    for label, result in ({"Ceiling": results[CEILING]} | labelled).items():
+    yield [
+        *("World", "Site", "Accuracy", "Worst seed", "mAP", "mAP at 0.5 m", "Hazard AP"),
+        *("Uplink", "Downlink"),
+    ]
+    rows = [("Field", "Ceiling", results[CEILING])]
+    for world, study in (("Field", "curve"), ("Standard", "standard")):
+        sites = points.HEADLINE_SITES
+        rows += [(world, format_site(*site), results[Point(study, *site)]) for site in sites]
+    for world, label, result in rows:
         scores, worst = result.scores, min(report["accuracy"] for report in result.reports)
-        figures = scores.accuracy, worst, scores.mean_ap, scores.mean_ap_at_half_metre
-        yield [label, *(format_figure(x) for x in (*figures, scores.hazard_ap, result.sent_mbit_s))]
+        figures = [scores.accuracy, worst, scores.mean_ap, scores.mean_ap_at_half_metre]
+        figures += [scores.hazard_ap, result.sent_mbit_s, result.downlink_mbit_s]
+        yield [world, label, *map(format_figure, figures)]
 
 
 def build_curve_rows(bundle: str, results: Results) -> Rows:
@@ -50,39 +55,47 @@ def build_curve_rows(bundle: str, results: Results) -> Rows:
         yield [f"`{policy}`", *(cells.get(budget, "") for budget in budgets)]
 
 
-def _find_crossings(curve: list[PointResult], ceiling: PointResult) -> np.ndarray:
-    """Return the rates within the margin of ceiling: budget, sent, then sent for each seed."""
-    sent = [result.sent_mbit_s for result in curve]
-    budgets = [result.point.budget_mbit_s for result in curve]
-    pooled = [result.accuracy for result in curve], ceiling.accuracy - CEILING_MARGIN
-    crossings = [interpolate_crossing(rates, *pooled) for rates in (budgets, sent)]
-    for index, report in enumerate(ceiling.reports):
-        accuracies = [result.reports[index]["accuracy"] for result in curve]
-        crossings.append(
-            interpolate_crossing(sent, accuracies, report["accuracy"] - CEILING_MARGIN)
-        )
-    return np.array(crossings)
+def _find_equal_rate(
+    curve: list[PointResult], name: str, goal: float, seed_index: int | None = None
+) -> float:
+    """Return the rate called name at which curve reaches goal, pooled or on one seed."""
+    accuracies = [
+        item.accuracy if seed_index is None else item.reports[seed_index]["accuracy"]
+        for item in curve
+    ]
+    return interpolate_crossing([getattr(item, name) for item in curve], accuracies, goal)
 
 
 def build_ratio_rows(results: Results) -> Rows:
-    yield ["Bundle", "Policy", "Budget, Mbit/s", "Ratio", "Sent, Mbit/s", "Ratio", "Ratio by seed"]
-    for bundle in points.BUDGETS_MBIT_S:
-        curves = collect_curves(results, bundle)
-        reference = _find_crossings(curves["marginal"], results[CEILING])
-        for policy, curve in curves.items():
-            crossings = _find_crossings(curve, results[CEILING])
-            ratios = crossings / reference
-            cells = [format_figure(x) for x in (crossings[0], ratios[0], crossings[1], ratios[1])]
-            cells.append(f"{ratios[2:].min():.2f} to {ratios[2:].max():.2f}")
-            if math.isnan(crossings[0]):
-                cells = ["not reached"] + [""] * 4
-            yield [f"`{bundle}`", f"`{policy}`", *cells]
+    yield [
+        *("Baseline's site", "Best baseline", "Accuracy", "Uplink", "Both directions"),
+        *("`marginal`: uplink", "Both directions", "Uplink ratio", "By seed"),
+    ]
+    for site in points.RATIO_SITES:
+        curves = collect_curves(results, site[0])
+        product = curves.pop("marginal")
+        baselines = [item for curve in curves.values() for item in curve]
+        baselines = [item for item in baselines if item.point.budget_mbit_s == site[1]]
+        best = max(baselines, key=lambda item: item.accuracy)
+        uplink = _find_equal_rate(product, "sent_mbit_s", best.accuracy)
+        total = _find_equal_rate(product, "total_mbit_s", best.accuracy)
+        ratios = [
+            best.sent_mbit_s / _find_equal_rate(product, "sent_mbit_s", report["accuracy"], index)
+            for index, report in enumerate(best.reports)
+        ]
+        figures = best.accuracy, best.sent_mbit_s, best.total_mbit_s, uplink, total
+        yield [
+            format_site(*site),
+            f"`{best.point.policy}`",
+            *map(format_figure, (*figures, best.sent_mbit_s / uplink)),
+            ", ".join("none" if math.isnan(ratio) else f"{ratio:.1f}" for ratio in ratios),
+        ]
 
 
 def build_herd_rows(results: Results) -> Rows:
     yield [
         *("Site", "Policy", "Off the route, no herd", "With herd", "Loss", "Bus AP"),
-        *("Fewest grants in 3 frames", "Duplicate bytes", "Bus bytes"),
+        "Fewest grants in 3 frames",
     ]
     for site in points.HERD_SITES:
         for policy in points.HERD_POLICIES:
@@ -94,9 +107,6 @@ def build_herd_rows(results: Results) -> Rows:
             before, after = (
                 compute_accuracy(sum_counts(side)).accuracy for side in zip(*parts, strict=True)
             )
-            totals = {
-                name: sum(sector[name] for sector in herd.sectors) for name in herd.sectors[0]
-            }
             yield [
                 format_site(*site),
                 f"`{policy}`",
@@ -105,8 +115,6 @@ def build_herd_rows(results: Results) -> Rows:
                     for x in (before, after, before - after, herd.scores.ap_by_class["bus"])
                 ),
                 str(min(sector["min_window_grants"] for sector in herd.sectors)),
-                f"{totals['duplicate_bytes'] / totals['token_bytes']:.0%}",
-                f"{totals['bus_bytes'] / totals['token_bytes']:.0%}",
             ]
 
 

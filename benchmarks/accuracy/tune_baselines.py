@@ -20,7 +20,7 @@ from polefuse.planner.baselines import (
 )
 
 POLE_COUNT = 100
-RATES = {"compact": (3, 4, 5, 6, 8), "dense": (80, 96, 112, 128, 144)}
+RATES = {"compact": (2, 3, 4, 5, 6, 8), "dense": (64, 80, 96, 112, 128, 144)}
 FILTER_CHOICES = {
     "max_range_m": (35, 45, 55, 65, 80, 110, 255),
     "min_confidence_percent": (0, 15, 30, 45, 60, 75),
@@ -29,7 +29,8 @@ FILTER_CHOICES = {
 UPLOAD_CHOICES = (0.5, 0.67, 0.8, 1, 1.25, 1.5, 2, 2.5, 3, 3.5, 8)
 AGE_CHOICES = (0, 1, 3, 10, 30, 100, 250)
 MIN_TOKEN_CHOICES = (1, 2, 4, 6, 9, 13, 20)
-MIN_IMPROVEMENT = 0.02
+FORECAST_CHOICES = (0.003, 0.01, 0.03, 0.1, 0.3, 0.6, 2.0)
+MIN_IMPROVEMENT = 0.05
 ROUND_COUNT = 2
 
 
@@ -46,11 +47,12 @@ def list_choices(bundle: str, policy: str) -> dict[str, tuple]:
     """Return the settings that policy's definition leaves open, with their ordered values."""
     if policy == "confidence":
         return FILTER_CHOICES
-    choices = {"uploads_per_frame": UPLOAD_CHOICES}
+    choices = {"uploads_per_frame": UPLOAD_CHOICES, "rate": RATES[bundle]}
     if policy != "object_list":
-        choices |= {"rate": RATES[bundle], "age_bonus_percent": AGE_CHOICES}
+        choices |= {"age_bonus_percent": AGE_CHOICES}
     if policy in ("filling", "sector_top_k"):
         choices |= {"min_token_count": MIN_TOKEN_CHOICES}
+        choices |= dict.fromkeys(("min_hazard_forecast", "min_upload_forecast"), FORECAST_CHOICES)
     if policy == "filling":
         choices |= {"cell_size_m": (1.0, 2.0, 3.0, 5.0), "demand": (0.3, 0.8, 1.5, 2.5)}
     return choices | FILTER_CHOICES
