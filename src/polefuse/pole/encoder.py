@@ -29,7 +29,10 @@ EncoderOutput = EncodedFrame | NoView
 
 
 class Encoder(Protocol):
-    """Turns a pole's sensor data into feature tokens."""
+    """Turns a pole's sensor data into feature tokens.
+
+    If it also has a method set_bundle, that is called with each ModelBundle that the pole adopts.
+    """
 
     def encode_frame(self, frame: int) -> EncoderOutput:
         """Return the newest view at the capture time of frame."""

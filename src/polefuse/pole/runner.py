@@ -12,7 +12,7 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.codec.bundle import SHIPPED_NAMES, ModelBundle, load_bundle
+from polefuse.codec.bundle import BUILT_IN_NAMES, ModelBundle, load_bundle
 from polefuse.config.pole_file import PoleFile, load_pole_file
 from polefuse.constants import (
     FRAME_PERIOD_NS,
@@ -69,7 +69,7 @@ def run_pole(
     pole_file = load_pole_file(path)
     if bundle is None:
         name = pole_file.bundle
-        bundle = name if name in SHIPPED_NAMES else path.parent / name
+        bundle = name if name in BUILT_IN_NAMES else path.parent / name
     model = load_bundle(bundle)
     logger.info("pole %s: loading the kernels of bundle %s", pole_file.name, model.name)
     compile_pole_kernels(model)
@@ -144,8 +144,11 @@ class _PoleRunner:
             future.result()
 
     def _run_encoder(self, encoder: Encoder) -> None:
-        agent, previous_frame = self._agent, None
+        agent, previous_frame, encoder_hash = self._agent, None, None
+        set_bundle = getattr(encoder, "set_bundle", None)
         while not self._stop_event.is_set():
+            if set_bundle and encoder_hash != agent.bundle_hash:
+                set_bundle(agent.bundles[encoder_hash := agent.bundle_hash])
             with self._agent_lock:
                 now = _read_clocks()
                 frame, time_ns = agent.get_nearest_frame(now), agent.clock.read_time_ns(now)

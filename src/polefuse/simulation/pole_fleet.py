@@ -126,6 +126,8 @@ class PoleFleet:
         if agent := self._agents[row]:
             # A pole numbers its view by its own clock, right or wrong.
             frame = agent.get_nearest_frame((capture_ns, capture_ns + self._clock_offsets_ns[row]))
+            if isinstance(view, EncodedFrame) and view.capture_ns is not None:
+                view = view._replace(capture_ns=view.capture_ns + self._clock_offsets_ns[row])
             agent.submit_frame(self._read_clock(row), frame, view)
             self._set_timer(row, agent)
 
