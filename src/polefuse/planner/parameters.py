@@ -86,8 +86,8 @@ class GrantRules(NamedTuple):
     radar_penalty: Fraction = 0.4  # the same loss as scarce_radar_penalty, at larger budgets
     age_bonus: NonNegative = 0.02  # relative value per frame since the pole sent the token
     # If an equal share of the budget holds this many tokens, grants cover windows of frames.
-    window_token_count: TokenCount = 16
-    window_retained_information: Fraction = 0.9  # of the one rate
+    window_token_count: TokenCount = 15
+    window_retained_information: Fraction = 0.85  # of the one rate
     window_age_bonus: NonNegative = 1.0
     window_gain_factor: Positive = 3.0  # on min_gain_per_byte, as gains then ignore other poles
 
