@@ -24,10 +24,10 @@ STORED_BYTES_PER_RESULT = 330
 def _resolve_bundle(bundle: str) -> str:
     """Validate bundle, and return it in a form that does not depend on the working directory."""
     # Imported here so that a mistake in the other arguments is reported before Numba loads.
-    from polefuse.codec.bundle import SHIPPED_NAMES, load_bundle
+    from polefuse.codec.bundle import BUILT_IN_NAMES, load_bundle
 
     load_bundle(bundle)
-    return bundle if bundle in SHIPPED_NAMES else str(Path(bundle).resolve())
+    return bundle if bundle in BUILT_IN_NAMES else str(Path(bundle).resolve())
 
 
 def _estimate_disk_bytes(site: Site) -> Counter[int]:

@@ -17,6 +17,7 @@ from polefuse.simulation.output_directory import check_output_directory, open_ou
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.real.launcher import run_real
+from polefuse.simulation.replay.baselines import record_baselines
 from polefuse.simulation.scenario_file import load_scenario
 from polefuse.simulation.virtual.runner import VirtualRun
 
@@ -49,6 +50,7 @@ def run_command(
             else:
                 with contextlib.closing(VirtualRun(scenario, bundle, output_directory)) as run:
                     run.play_scenario(progress)
+            record_baselines(scenario, bundle, output_directory)
             progress.close()
             progress.print_message(f"Writing report.json and report.html to {output_directory}")
             report.run_command(output_directory)

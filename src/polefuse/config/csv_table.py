@@ -28,6 +28,7 @@ _DELIMITERS = ",;\t| "
 _NUMBER_PATTERN = r"^[+-]?([0-9]+[.,]?[0-9]*|[.,][0-9]+)([eE][+-]?[0-9]+)?$"
 _GROUPED_NUMBER_PATTERN = r"^[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}$"
 _MAX_EXACT_INTEGER = 2**53 - 1
+_MISSING_TEXTS = ("", "nan", "na", "null")
 
 
 def _to_mask(values: pa.Array) -> NDArray[np.bool_]:
@@ -43,21 +44,36 @@ class CsvTable:
         columns: dict[str, pa.Array],
         line_numbers: NDArray[np.int64],
         delimiter: str,
+        row_unit: str = "line",
     ) -> None:
         self.path = path
         self.line_numbers = line_numbers  # [row], counted from 1
         self.row_count = len(line_numbers)
         self._columns = columns
-        self._delimiter = delimiter
+        self._delimiter, self._row_unit = delimiter, row_unit
         self._decimal_mark: str | None = None  # fixed by the first fraction that is parsed
 
     def has_column(self, name: str) -> bool:
         return name in self._columns
 
+    def mark_filled_rows(self, name: str) -> NDArray[np.bool_]:
+        """Return whether the optional column name exists and has a value, for each row."""
+        if not self.has_column(name):
+            return np.zeros(self.row_count, np.bool_)
+        return ~_to_mask(pc.is_in(pc.utf8_lower(self._columns[name]), pa.array(_MISSING_TEXTS)))
+
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "CsvTable":
+        """Return a table of the rows in the mask is_selected."""
+        columns = {name: column.filter(is_selected) for name, column in self._columns.items()}
+        line_numbers = self.line_numbers[is_selected]
+        table = CsvTable(self.path, columns, line_numbers, self._delimiter, self._row_unit)
+        table._decimal_mark = self._decimal_mark
+        return table
+
     def build_error(self, row: int, name: str, problem: str) -> InputError:
         """Return an error that names the file, line, column and value of a cell."""
         value = self._columns[name][row].as_py()
-        location = f"{self.path}, line {self.line_numbers[row]}"
+        location = f"{self.path}, {self._row_unit} {self.line_numbers[row]}"
         return InputError(f"{location}: {name} = {value!r:.60}: {problem}")
 
     def check_rows(self, is_valid: NDArray[np.bool_], name: str, problem: str) -> None:
@@ -143,7 +159,7 @@ def _read_text(path: Path, max_bytes: int) -> str:
         ) from None
 
 
-def _normalize_name(cell: str) -> str:
+def normalize_column_name(cell: str) -> str:
     """Return "time_s" for "Time (s)"."""
     return "_".join(re.findall(r"[^\W_]+", cell.lower()))
 
@@ -157,7 +173,7 @@ def _find_header(
         end_offset += len(line)
         for delimiter in _DELIMITERS:
             cells = next(csv.reader([line], delimiter=delimiter))
-            names = [aliases.get(name, name) for name in map(_normalize_name, cells)]
+            names = [aliases.get(name, name) for name in map(normalize_column_name, cells)]
             missing = [name for name in required_columns if name not in names]
             if not missing:
                 return _Header(names, delimiter, line_number, end_offset)

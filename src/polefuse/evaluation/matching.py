@@ -6,10 +6,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT
+from polefuse.evaluation.areas import Areas, mark_scored_rows
 from polefuse.evaluation.columns import Columns, Integers, Mask
 from polefuse.jit import kernel
 
-SCORED_RADIUS_M: Final = 40.0
 UNMATCHED: Final = -1
 
 
@@ -18,7 +18,7 @@ class Matches(NamedTuple):
 
     truth_rows: Integers  # [prediction], or UNMATCHED
     is_prediction_scored: Mask  # [prediction], false for an ignored prediction
-    is_truth_scored: Mask  # [truth], whether it lies within SCORED_RADIUS_M
+    is_truth_scored: Mask  # [truth], whether it lies in the scored area
 
 
 @kernel
@@ -62,19 +62,16 @@ def _get_pairs(table: Columns) -> NDArray[np.float64]:
     return np.column_stack([table[name] for name in names]).astype(np.float64)
 
 
-def _is_within_radius(pairs: NDArray[np.float64]) -> Mask:
-    squares = pairs**2
-    range_m2 = np.maximum(squares[:, 0] + squares[:, 1], squares[:, 2] + squares[:, 3])
-    return np.asarray(range_m2 <= SCORED_RADIUS_M**2)
-
-
 def _compute_groups(table: Columns, intersection_limit: int) -> Integers:
     results = np.asarray(table["frame"], np.int64) * intersection_limit + table["intersection"]
     return np.asarray(results * CLASS_COUNT + table.get("class", 0), np.int64)
 
 
 def match_predictions(
-    predictions: Columns, truth: Columns, thresholds_m: tuple[float, ...]
+    predictions: Columns,
+    truth: Columns,
+    thresholds_m: tuple[float, ...],
+    areas: Areas | None = None,
 ) -> list[Matches]:
     """Match objects or hazards in descending score order, once per threshold."""
     limit = 1 + max(int(table["intersection"].max(initial=0)) for table in (predictions, truth))
@@ -83,7 +80,9 @@ def match_predictions(
     order = np.lexsort((-predictions["score"], groups))
     truth_order = np.argsort(truth_groups, kind="stable")
     inputs = groups[order], pairs[order], truth_groups[truth_order], truth_pairs[truth_order]
-    is_inside, is_truth_scored = _is_within_radius(pairs), _is_within_radius(truth_pairs)
+    is_inside, is_truth_scored = (
+        mark_scored_rows(table, areas or {}) for table in (predictions, truth)
+    )
     all_matches = []
     for threshold_m in thresholds_m:
         sorted_rows = _match_sorted(*inputs, threshold_m)

@@ -58,6 +58,10 @@ _COLUMN_TYPES = {
     "downlink": _SECTOR_KEY | {"wire_bytes": pa.int32()},
     "objects": _OBJECT | {"score": pa.float32()} | _COVARIANCE,
     "truth_objects": _OBJECT,
+    # For a recording: the polygon in which it is scored, and the output of the plain tracker.
+    "areas": {"intersection": pa.int32(), "x_m": pa.float64(), "y_m": pa.float64()},
+    "baseline_objects": _OBJECT
+    | {"score": pa.float32(), "baseline": pa.string(), "source_pole": pa.int32()},
     "hazards": _HAZARD | {"score": pa.float32(), "is_alarm": pa.bool_()},
     "truth_hazards": _HAZARD,
     "poles": {"sector": pa.int32(), "pole": pa.int32(), "intersection": pa.int32()},

@@ -10,6 +10,7 @@ import numpy as np
 
 from polefuse.constants import CLASS_COUNT, DEADLINE_NS, FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.evaluation.alarms import AlarmStatistics
+from polefuse.evaluation.baselines import BASELINE_NAMES
 from polefuse.evaluation.incidents import Incident
 from polefuse.evaluation.scoring import Accuracy, ScoreCounts, compute_accuracy, sum_counts
 from polefuse.evaluation.summary import (
@@ -66,6 +67,7 @@ class Report(Accuracy):
 
     worst_tenth_accuracy: float | None
     busiest_tenth_accuracy: float | None
+    baselines: dict[str, Accuracy]  # on objects only; empty unless a recording was replayed
     hazard_events: HazardEvents
     conflicts: HazardEvents
     tracks: Tracks
@@ -134,6 +136,14 @@ def _score_tenths(summaries: Sequence[SectorSummary]) -> tuple[float | None, flo
         compute_accuracy(sum_counts(worst[:tenth])).accuracy,
         compute_accuracy(sum_counts(busiest[:tenth])).accuracy,
     )
+
+
+def _score_baselines(summaries: Sequence[SectorSummary]) -> dict[str, Accuracy]:
+    parts = [summary.baseline_counts for summary in summaries if len(summary.baseline_counts.truth)]
+    return {
+        name: compute_accuracy(sum_counts(parts).pool_intersections(slice(row, row + 1)))
+        for row, name in enumerate(BASELINE_NAMES if parts else ())
+    }
 
 
 def _merge_alarms(sectors: Sequence[AlarmStatistics], expected_count: int) -> HazardEvents:
@@ -219,6 +229,7 @@ def build_report(summaries: Sequence[SectorSummary], servers: Sequence[ServerUsa
         **msgspec.structs.asdict(compute_accuracy(pooled)),
         worst_tenth_accuracy=worst_tenth_accuracy,
         busiest_tenth_accuracy=busiest_tenth_accuracy,
+        baselines=_score_baselines(summaries),
         hazard_events=_merge_alarms([sector.alarms for sector in sectors], expected_count),
         conflicts=_merge_alarms([sector.conflicts for sector in sectors], expected_count),
         tracks=_merge_tracks([sector.tracks for sector in sectors]),

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT, CLASS_NAMES
+from polefuse.evaluation.areas import Areas
 from polefuse.evaluation.columns import Columns, Integers
 from polefuse.evaluation.matching import UNMATCHED, Matches, match_predictions
 
@@ -40,6 +41,7 @@ class Accuracy(msgspec.Struct):
     accuracy: float | None
     mean_ap: float | None
     mean_ap_at_half_metre: float | None
+    mean_ap_at_one_metre: float | None
     hazard_ap: float | None
     ap_by_class: dict[str, float | None]
 
@@ -60,7 +62,11 @@ def _increment_bins(histogram: NDArray[np.int32], bins: Integers) -> None:
 
 
 def count_matches(
-    counts: ScoreCounts, intersection_ids: Integers, predictions: Columns, truth: Columns
+    counts: ScoreCounts,
+    intersection_ids: Integers,
+    predictions: Columns,
+    truth: Columns,
+    areas: Areas | None = None,
 ) -> list[Matches]:
     """Match objects or hazards and add them to counts, whose rows are sorted intersection_ids."""
     is_objects = "class" in truth
@@ -71,7 +77,7 @@ def count_matches(
     )
     steps = np.rint(np.clip(predictions["score"], 0, 1) * SCORE_STEP_COUNT).astype(np.int64)
     thresholds_m = OBJECT_THRESHOLDS_M if is_objects else (HAZARD_THRESHOLD_M,)
-    all_matches = match_predictions(predictions, truth, thresholds_m)
+    all_matches = match_predictions(predictions, truth, thresholds_m, areas)
     for threshold_index, matches in enumerate(all_matches):
         curve_offset = threshold_index * CLASS_COUNT
         bins = (curves + curve_offset) * (SCORE_STEP_COUNT + 1) + steps
@@ -107,7 +113,14 @@ def compute_accuracy(counts: ScoreCounts) -> Accuracy:
     if mean_ap is not None and hazard_ap is not None:
         accuracy = (1 - HAZARD_WEIGHT) * mean_ap + HAZARD_WEIGHT * hazard_ap
     ap_by_class = dict(zip(CLASS_NAMES, map(_average_defined, object_ap[:2].T), strict=True))
-    return Accuracy(accuracy, mean_ap, _average_defined(object_ap[2]), hazard_ap, ap_by_class)
+    return Accuracy(
+        accuracy,
+        mean_ap,
+        _average_defined(object_ap[2]),
+        _average_defined(object_ap[0]),
+        hazard_ap,
+        ap_by_class,
+    )
 
 
 def score_predictions(

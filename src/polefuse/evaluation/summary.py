@@ -11,6 +11,8 @@ import numpy as np
 
 from polefuse.errors import InputError
 from polefuse.evaluation.alarms import AlarmStatistics, measure_alarms, measure_conflicts
+from polefuse.evaluation.areas import Areas, group_areas
+from polefuse.evaluation.baselines import count_baselines
 from polefuse.evaluation.columns import Columns, Integers, Mask, select_rows
 from polefuse.evaluation.delivery_checks import (
     Outcomes,
@@ -66,6 +68,7 @@ class SectorStatistics(msgspec.Struct):
 class SectorSummary(NamedTuple):
     statistics: SectorStatistics
     score_counts: ScoreCounts
+    baseline_counts: ScoreCounts  # one row per baseline; none unless a recording was replayed
 
 
 def _build_histogram(durations_ns: Integers) -> Histogram:
@@ -91,6 +94,18 @@ def _read_scored_rows(
     )
 
 
+def _read_areas(datasets: Datasets) -> Areas:
+    table = datasets["areas"].to_table(use_threads=False)
+    return group_areas({name: table[name].to_numpy() for name in table.column_names})
+
+
+def _count_baselines(records: SectorRecords, areas: Areas) -> ScoreCounts:
+    objects = records.read_columns("baseline_objects")
+    if not len(objects["frame"]):
+        return allocate_counts(0)
+    return count_baselines(objects, records.read_columns("truth_objects"), areas)
+
+
 def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
     """Score sector and check its promises."""
     records = SectorRecords(datasets, sector)
@@ -102,14 +117,15 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
     check_evidence(records, outcomes, log)
 
     score_counts = allocate_counts(len(records.intersection_ids))
+    areas = _read_areas(datasets)
     hazards = _read_scored_rows(records, outcomes, "hazards", records.frames)
-    (hazard_matches,) = count_matches(score_counts, records.intersection_ids, *hazards)
+    (hazard_matches,) = count_matches(score_counts, records.intersection_ids, *hazards, areas)
     byte_counts: Counter[str] = Counter()
     track_meter = TrackMeter()
     for start in range(0, len(records.frames), _WINDOW_FRAMES):
         frames = records.frames[start : start + _WINDOW_FRAMES]
         objects = _read_scored_rows(records, outcomes, "objects", frames)
-        matches = count_matches(score_counts, records.intersection_ids, *objects)
+        matches = count_matches(score_counts, records.intersection_ids, *objects, areas)
         track_meter.add_frames(*objects, matches[0].is_truth_scored)
         window = UplinkWindow(records, frames, log)
         window.check_budget()
@@ -151,14 +167,16 @@ def summarize_sector(datasets: Datasets, sector: int) -> SectorSummary:
         max_latency_ns_by_frame=latency_ns.reshape(is_unusable.shape).max(axis=1).tolist(),
         unusable_count_by_frame=is_unusable.sum(axis=1).tolist(),
     )
-    return SectorSummary(statistics, score_counts)
+    return SectorSummary(statistics, score_counts, _count_baselines(records, areas))
 
 
 def save_summary(summary: SectorSummary, path: Path) -> None:
     """Write summary to the .npz file at path."""
     statistics = np.frombuffer(msgspec.json.encode(summary.statistics), np.uint8)
     path.parent.mkdir(parents=True, exist_ok=True)
-    np.savez_compressed(path, statistics=statistics, **summary.score_counts._asdict())
+    arrays = summary.score_counts._asdict()
+    arrays |= {f"baseline_{name}": item for name, item in summary.baseline_counts._asdict().items()}
+    np.savez_compressed(path, statistics=statistics, **arrays)
 
 
 def load_summary(path: Path) -> SectorSummary:
@@ -166,7 +184,10 @@ def load_summary(path: Path) -> SectorSummary:
     try:
         with np.load(path) as arrays:
             statistics = msgspec.json.decode(arrays["statistics"].tobytes(), type=SectorStatistics)
-            counts = ScoreCounts(*(arrays[name] for name in ScoreCounts._fields))
+            counts = [
+                ScoreCounts(*(arrays[prefix + name] for name in ScoreCounts._fields))
+                for prefix in ("", "baseline_")
+            ]
     except _FORMAT_ERRORS as error:
         raise InputError(f"{path} is truncated, or is not a summary of version 2") from error
-    return SectorSummary(statistics, counts)
+    return SectorSummary(statistics, *counts)

@@ -17,6 +17,7 @@ from polefuse.evaluation.report import (
     Percentiles,
     Report,
 )
+from polefuse.evaluation.scoring import Accuracy
 from polefuse.evaluation.violations import PROMISES
 
 VERDICTS = {
@@ -65,6 +66,17 @@ def _describe_accuracy(report: Report) -> dict[str, str]:
         "Inside 95% ellipse": _format_number(tracks.ellipse_coverage, "{:.1%}"),
         "Worst tenth": _format_number(report.worst_tenth_accuracy),
         "Busiest tenth": _format_number(report.busiest_tenth_accuracy),
+    }
+
+
+def describe_comparison(own: Accuracy, baselines: dict[str, Accuracy]) -> dict[str, str]:
+    """Return one line of mAP for polefuse and one for each baseline."""
+    rows = {name.replace("_", " ").capitalize(): item for name, item in baselines.items()}
+    return {
+        label: f"{_format_number(item.mean_ap_at_half_metre)} at 0.5 m, "
+        f"{_format_number(item.mean_ap_at_one_metre)} at 1 m, "
+        f"{_format_number(item.mean_ap)} at 1 and 2 m"
+        for label, item in ({"polefuse": own} | rows if rows else {}).items()
     }
 
 
@@ -158,6 +170,7 @@ def describe_report(report: Report) -> dict[str, dict[str, str]]:
     """Return the text of report by section and label."""
     sections = {
         "Accuracy": _describe_accuracy(report),
+        "mAP compared": describe_comparison(report, report.baselines),
         "Delivery": _describe_delivery(report),
         "Incidents": _describe_incidents(report),
         "Cost": _describe_cost(report),

@@ -14,7 +14,7 @@ MATCH_DISTANCE_M: Final = 2.0
 MIN_TRACK_SCORE: Final = 0.5
 VELOCITY_STEP_M_S: Final = 0.01
 # The 95% quantile of the chi-squared distribution with two degrees of freedom.
-_ELLIPSE_LIMIT: Final = -2 * math.log(0.05)
+ELLIPSE_LIMIT: Final = -2 * math.log(0.05)
 _UNMATCHED_COST_M: Final = 1e6
 
 
@@ -90,14 +90,19 @@ class TrackMeter:
         )
 
     def _add_errors(self, objects: Columns, truth: Columns) -> None:
-        x_m, y_m, vx_m_s, vy_m_s = (
-            objects[name] - truth[name] for name in ("x_m", "y_m", "vx_m_s", "vy_m_s")
-        )
+        vx_m_s, vy_m_s = (objects[name] - truth[name] for name in ("vx_m_s", "vy_m_s"))
         steps = np.rint(np.hypot(vx_m_s, vy_m_s) / VELOCITY_STEP_M_S)
         self._velocity_errors.update(steps[np.isfinite(steps)].astype(np.int64).tolist())
-        xx, xy, yy = (objects[f"covariance_{entry}_m2"] for entry in ("xx", "xy", "yy"))
-        squared_distances = (yy * x_m**2 - 2 * xy * x_m * y_m + xx * y_m**2) / (xx * yy - xy**2)
-        self._inside_count += int((squared_distances <= _ELLIPSE_LIMIT).sum())
+        self._inside_count += int(
+            np.sum(compute_squared_distances(objects, truth) <= ELLIPSE_LIMIT)
+        )
+
+
+def compute_squared_distances(objects: Columns, truth: Columns) -> NDArray[np.float64]:
+    """Return the squared Mahalanobis distance from each object to the same row of truth."""
+    x_m, y_m = (objects[name] - truth[name] for name in ("x_m", "y_m"))
+    xx, xy, yy = (objects[f"covariance_{entry}_m2"] for entry in ("xx", "xy", "yy"))
+    return np.asarray((yy * x_m**2 - 2 * xy * x_m * y_m + xx * y_m**2) / (xx * yy - xy**2))
 
 
 def _match_frame(

@@ -67,13 +67,18 @@ def run_pole(
     """
     path = Path(pole_path)
     pole_file = load_pole_file(path)
-    if bundle is None:
-        name = pole_file.bundle
-        bundle = name if name in BUILT_IN_NAMES else path.parent / name
-    model = load_bundle(bundle)
+    model = load_pole_bundle(path, pole_file, bundle)
     logger.info("pole %s: loading the kernels of bundle %s", pole_file.name, model.name)
     compile_pole_kernels(model)
     _PoleRunner(path, pole_file, model, stop_event or threading.Event()).run_threads(encoder)
+
+
+def load_pole_bundle(path: Path, pole_file: PoleFile, bundle: str | Path | None) -> ModelBundle:
+    """Load bundle, or else the bundle that pole_file, which was read from path, names."""
+    if bundle is None:
+        name = pole_file.bundle
+        bundle = name if name in BUILT_IN_NAMES else path.parent / name
+    return load_bundle(bundle)
 
 
 def _read_clocks() -> ClockReading:

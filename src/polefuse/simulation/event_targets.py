@@ -4,7 +4,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.simulation.scenario import (
-    POLES_PER_INTERSECTION,
     CutPoles,
     DegradePoles,
     RebootPoles,
@@ -12,6 +11,7 @@ from polefuse.simulation.scenario import (
     SkewClock,
     StallSubscribers,
 )
+from polefuse.simulation.world.grid import list_poles
 
 PoleEvent = CutPoles | DegradePoles | RebootPoles | SkewClock
 
@@ -27,16 +27,20 @@ def select_poles(scenario: Scenario, event: PoleEvent) -> NDArray[np.bool_]:
     generator = _create_generator(scenario, event.start_offset_ns)
     fraction = (event.pole_fraction or 0) if isinstance(event, SkewClock) else event.fraction
     pattern = event.pattern if isinstance(event, CutPoles) else "random"
-    intersection_count = scenario.site.intersections
+    intersection_count, poles = scenario.site.intersections, list_poles(scenario)
+    intersections, mask = poles["intersection"], np.zeros(poles["pole"].max() + 1, np.bool_)
     if pattern == "whole_intersections":
         selected = _select_lowest(generator.random(intersection_count), fraction)
-        return np.repeat(selected, POLES_PER_INTERSECTION)
-    priorities = generator.random(scenario.pole_count)
+        mask[poles["pole"]] = selected[intersections]
+        return mask
+    priorities = generator.random(len(poles))
     if pattern == "one_per_intersection":
         # No intersection loses a second pole before every intersection has lost one.
-        corners = np.tile(np.arange(POLES_PER_INTERSECTION), (intersection_count, 1))
-        priorities += generator.permuted(corners, axis=1).ravel()
-    return _select_lowest(priorities, fraction)
+        corners = np.arange(len(poles)) - np.searchsorted(intersections, intersections)
+        ranks = np.tile(np.arange(corners.max() + 1), (intersection_count, 1))
+        priorities += generator.permuted(ranks, axis=1)[intersections, corners]
+    mask[poles["pole"]] = _select_lowest(priorities, fraction)
+    return mask
 
 
 def select_subscribers(scenario: Scenario, event: StallSubscribers) -> NDArray[np.bool_]:

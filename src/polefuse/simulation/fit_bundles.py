@@ -3,15 +3,25 @@
 from pathlib import Path
 from typing import Annotated, Final
 
+import msgspec
 import numpy as np
 import typer
 
-from polefuse.codec.bundle import SHIPPED_DIRECTORY, SHIPPED_NAMES, load_bundle
+from polefuse.codec.bundle import (
+    DETECTION_BUNDLE_NAME,
+    SHIPPED_DIRECTORY,
+    SHIPPED_NAMES,
+    load_bundle,
+    write_bundle,
+    write_parameters,
+)
+from polefuse.codec.sensor_calibration import SensorSettings
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.labelled_tokens import record_labelled_tokens
 from polefuse.simulation.world.sector_world import TokenEncoder
 from polefuse.simulation.world.sensors.model import SensorModel, build_sensor_model
+from polefuse.training.detection_model import FieldVariances, draw_detections, fit_detection_model
 from polefuse.training.fitting import fit_model, save_model
 from polefuse.training.label_file import write_label_file
 from polefuse.training.labels import LabelledTokens, concatenate_labelled_tokens
@@ -64,13 +74,20 @@ def record_fitting_tokens(encode_tokens: TokenEncoder | None = None) -> Labelled
     return concatenate_labelled_tokens(batches)
 
 
+def write_detection_bundle(directory: Path) -> None:
+    """Write the bundle for detectors that no recording has calibrated."""
+    write_bundle(directory, *fit_detection_model(draw_detections(50_000), FieldVariances()))
+    write_parameters(directory, "sensors", msgspec.to_builtins(SensorSettings()))
+
+
 def rebuild_bundles(
     output_directory: Annotated[Path, typer.Option("--output")] = SHIPPED_DIRECTORY,
     label_path: Annotated[
         Path | None, typer.Option("--labels", help="Also save the tokens as a label file.")
     ] = None,
 ) -> None:
-    """Fit the codec and token head of both shipped bundles on simulated tokens."""
+    """Fit the codec and token head of each shipped bundle on simulated tokens."""
+    write_detection_bundle(output_directory / DETECTION_BUNDLE_NAME)
     labels = record_fitting_tokens()
     if label_path is not None:
         write_label_file(label_path, labels)

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Iterator
 
 from polefuse.codec.bundle import ModelBundle, load_bundle
+from polefuse.codec.sensor_calibration import read_sensor_settings
 from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.sector_planner import POLICY_NAMES
@@ -12,12 +13,14 @@ from polefuse.simulation.compilation import compile_in_background
 from polefuse.simulation.nonlinear_encoder import NonlinearEncoder
 from polefuse.simulation.progress import ProgressDisplay
 from polefuse.simulation.radio.delay_trace import load_delay_trace
-from polefuse.simulation.scenario import Scenario, SetRadio, SiteSettings
+from polefuse.simulation.replay.files import load_recording
+from polefuse.simulation.replay.world import ReplayWorld, World, check_calibrated_poses
+from polefuse.simulation.scenario import Scenario, SensorSettings, SetRadio, SiteSettings
 from polefuse.simulation.simulated_site import build_unaddressed_site
 from polefuse.simulation.virtual.contexts import build_virtual_contexts
 from polefuse.simulation.virtual.sector_simulation import SectorSimulation
 from polefuse.simulation.world.grid import build_sector_layout
-from polefuse.simulation.world.sector_world import SectorWorld
+from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame
 from polefuse.simulation.world.trajectories import load_trajectories
 
 
@@ -29,7 +32,12 @@ def _name_key(key: str) -> Iterator[None]:
         raise InputError(f"{key}: {error}") from None
 
 
-def create_world(scenario: Scenario, sector: int) -> SectorWorld:
+def create_world(scenario: Scenario, sector: int, bundle: ModelBundle | None = None) -> World:
+    """Return the source of a sector's views. bundle replaces the scenario's bundle."""
+    if scenario.sensors.recording is not None:
+        recording = load_recording(scenario.sensors.recording)
+        layout = build_sector_layout(scenario, sector)
+        return ReplayWorld(recording, layout, bundle or load_bundle(scenario.model.bundle))
     is_nonlinear = scenario.model.encoder == "nonlinear"
     return SectorWorld(scenario, sector, NonlinearEncoder() if is_nonlinear else None)
 
@@ -39,8 +47,11 @@ def prepare_scenario(scenario: Scenario, progress: ProgressDisplay) -> ModelBund
     bundle = load_inputs(scenario)
     progress.show_stage("Loading kernels (the first run compiles them, for one to three minutes)")
     with compile_in_background(build_sector_layout(scenario, 0), bundle, scenario.planner.policy):
-        token_width = create_world(scenario, 0).advance_frame().tokens.shape[-1]
-    if token_width != bundle.token_width:
+        frame = create_world(scenario, 0).advance_frame()
+    if (
+        isinstance(frame, WorldFrame)
+        and (token_width := frame.tokens.shape[-1]) != bundle.token_width
+    ):
         raise InputError(
             f"model.bundle: its token_width is {bundle.token_width}, "
             f"but that of model.encoder = {scenario.model.encoder!r} is {token_width}"
@@ -65,13 +76,20 @@ def load_inputs(scenario: Scenario, bundle: ModelBundle | None = None) -> ModelB
     with _name_key("traffic.trajectories"):
         if scenario.traffic.trajectories is not None:
             load_trajectories(scenario)
+    with _name_key("sensors.recording"):
+        if (directory := scenario.sensors.recording) is not None:
+            check_calibrated_poses(load_recording(directory), read_sensor_settings(bundle))
     return bundle
 
 
 def _play_one_intersection(scenario: Scenario, bundle: ModelBundle) -> None:
     """Trigger every lazy import and kernel specialization, which would stall a real-time run."""
     miniature = Scenario(
-        duration_s=0.1, site=SiteSettings(1), model=scenario.model, planner=scenario.planner
+        duration_s=0.1,
+        site=SiteSettings(1),
+        model=scenario.model,
+        planner=scenario.planner,
+        sensors=SensorSettings(recording=scenario.sensors.recording),
     )
     (context,) = build_virtual_contexts(miniature, bundle)
     simulation = SectorSimulation(context, create_world(miniature, 0), RecordBuffer())

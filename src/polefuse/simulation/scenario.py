@@ -77,6 +77,7 @@ class SensorSettings(_Table, frozen=True):
     frame_rate_hz: Annotated[float, Meta(ge=0.1, le=1_000)] | None = None
     camera_field_deg: Annotated[float, Meta(gt=0, le=360)] | None = None
     merge_modalities: bool | None = None
+    recording: Annotated[str, Meta(min_length=1)] | None = None  # an absolute path after loading
 
 
 class RadioSettings(_Table, frozen=True):
@@ -286,10 +287,6 @@ class Scenario(_Table, frozen=True):
     @property
     def sector_count(self) -> int:
         return -(-self.site.intersections // self.site.intersections_per_sector)
-
-    @property
-    def pole_count(self) -> int:
-        return POLES_PER_INTERSECTION * self.site.intersections
 
     @property
     def recorded_frame_count(self) -> int:

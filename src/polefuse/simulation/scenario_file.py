@@ -8,8 +8,10 @@ from typing import Any, get_args
 
 import msgspec
 
+from polefuse.codec.bundle import BUILT_IN_NAMES
 from polefuse.config.files import decode_toml
 from polefuse.errors import InputError
+from polefuse.simulation.replay.scenario import adapt_to_recording
 from polefuse.simulation.scenario import (
     DegradePoles,
     Event,
@@ -24,7 +26,6 @@ BUILT_IN_DIRECTORY = Path(__file__).parent / "scenarios"
 DEFAULT_SCENARIO_NAME = "quickstart"
 MAX_SCENARIO_FILE_BYTES = 1 << 20
 
-_BUILT_IN_BUNDLES = ("compact", "dense")
 _EVENT_TYPES = {str(kind.__struct_config__.tag): kind for kind in get_args(Event)}
 _DEGRADATION_KEY_MODES = {"angle_deg": "misaligned", "offset_m": "misaligned", "delay_ms": "stale"}
 _VALIDATION_MESSAGE = re.compile(r"(?P<problem>.*?)(?: - at `\$\.?(?P<key>.*)`)?", re.DOTALL)
@@ -44,7 +45,8 @@ def load_scenario(source: str | Path | None = None, overrides: Sequence[str] = (
     when an override supplies them.
     """
     path = _find_scenario_path(DEFAULT_SCENARIO_NAME if source is None else str(source))
-    document = _read_document(path)
+    is_replay = any(override.startswith("sensors.recording") for override in overrides)
+    document = {} if source is None and is_replay else _read_document(path)
     _resolve_paths(document, path.absolute().parent)
     for override in overrides:
         _apply_override(document, override)
@@ -60,6 +62,8 @@ def parse_scenario(document: Document) -> Scenario:
         raise InputError(_describe_validation_error(document, str(error))) from None
     if (latency_ms := scenario.sensors.latency_ms) and latency_ms[0] > latency_ms[1]:
         raise InputError(f"sensors.latency_ms = {list(latency_ms)}: expected [minimum, maximum]")
+    if scenario.sensors.recording is not None:
+        scenario = adapt_to_recording(scenario, document)
     for index, event in enumerate(scenario.events):
         _validate_event(scenario, event, f"events[{index}]")
     events = [item for event in scenario.events for item in _expand_event(scenario, event)]
@@ -101,13 +105,14 @@ def _read_document(path: Path) -> Document:
 def _resolve_paths(document: Document, base_directory: Path) -> None:
     for table, key in _iterate_path_keys(document):
         value = table.get(key) if isinstance(table, dict) else None
-        if isinstance(value, str) and value and (key != "bundle" or value not in _BUILT_IN_BUNDLES):
+        if isinstance(value, str) and value and (key != "bundle" or value not in BUILT_IN_NAMES):
             table[key] = str(base_directory / value)
 
 
 def _iterate_path_keys(document: Document) -> Iterator[tuple[Any, str]]:
     yield document.get("model"), "bundle"
     yield document.get("traffic"), "trajectories"
+    yield document.get("sensors"), "recording"
     yield document.get("radio"), "delay_trace"
     if isinstance(events := document.get("events"), list):
         for event in events:

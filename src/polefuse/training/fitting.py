@@ -23,7 +23,7 @@ from polefuse.training.dense_fit import fit_dense_codec
 from polefuse.training.head_fit import PRIOR_OBJECT_LOG_ODDS, calibrate_head
 from polefuse.training.labels import LabelledTokens
 from polefuse.training.noise_fit import fit_sensor_noise
-from polefuse.training.quality import measure_rate_quality
+from polefuse.training.quality import mark_located_objects, measure_rate_noise
 from polefuse.training.readout_fit import DEFAULT_TRAINING_STEPS, fit_readout
 from polefuse.training.targets import (
     CLASS_SCORES,
@@ -125,11 +125,7 @@ def fit_model(
     else:
         tables = fit_dense_codec(head, tokens, targets)
     sample = labels.select_rows(slice(None, None, -(-len(tokens) // _RATE_NOISE_TOKEN_COUNT)))
-    qualities = measure_rate_quality(tables, PRIOR_OBJECT_LOG_ODDS, sample)
-    rate_noise = RateNoise(
-        np.array([quality.added_position_error_m**2 for quality in qualities]),
-        np.array([quality.retained_information for quality in qualities]),
-    )
+    rate_noise = measure_rate_noise(tables, sample.tokens[mark_located_objects(sample)])
     return FittedModel(objective, tables, rate_noise, PRIOR_OBJECT_LOG_ODDS)
 
 

@@ -161,11 +161,9 @@ def _find_measured_fields(targets: ScoreTargets) -> NDArray[np.bool_]:
     return is_measured
 
 
-def calibrate_head(
-    readout: Readout, tokens: NDArray[np.float32], targets: ScoreTargets
-) -> TokenHead:
-    """Return a head whose fields are calibrated and whose noise tables are still zero."""
-    head = TokenHead(
+def allocate_head(readout: Readout) -> TokenHead:
+    """Return a head in which no group is in use."""
+    return TokenHead(
         readout=readout,
         is_measured=np.zeros((GROUP_COUNT, FIELD_COUNT), np.bool_),
         calibration=np.zeros((GROUP_COUNT, SCORE_COUNT + 1, SCORE_COUNT), np.float32),
@@ -175,6 +173,13 @@ def calibrate_head(
         class_noise=np.zeros((GROUP_COUNT, CLASS_COUNT, CLASS_NOISE_COUNT), np.float32),
         modality_masks=np.arange(GROUP_COUNT) % (1 << MODALITY_COUNT),
     )
+
+
+def calibrate_head(
+    readout: Readout, tokens: NDArray[np.float32], targets: ScoreTargets
+) -> TokenHead:
+    """Return a head whose fields are calibrated and whose noise tables are still zero."""
+    head = allocate_head(readout)
     # The appended constant makes every calibration step a matrix product.
     scores = np.column_stack([compute_scores(readout, tokens), np.ones(len(tokens))])
     for group in range(GROUP_COUNT):

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import log_softmax
 
+from polefuse.codec.bundle import RateNoise
 from polefuse.codec.decoding import decode_payload
 from polefuse.codec.encoding import encode_into
 from polefuse.codec.measurements import Measurements
@@ -61,19 +62,48 @@ def _measure_scalar(errors: FloatArray, variances: FloatArray) -> tuple[float, f
     return _compute_mean(squares) ** 0.5, _compute_mean(squares / variances[is_valid])
 
 
+def mark_located_objects(labels: LabelledTokens) -> NDArray[np.bool_]:
+    """Return the rows that have a true position."""
+    return np.asarray(np.isfinite(labels.position_xy_m[:, 0]) & (labels.is_object != 0))
+
+
+def _mark_located_tokens(coded: Measurements, exact: Measurements) -> NDArray[np.bool_]:
+    return np.asarray(
+        np.isfinite(coded.position_covariance_m2 + exact.position_covariance_m2)[:, 0]
+    )
+
+
+def _measure_quantization(
+    coded: Measurements, exact: Measurements, rows: NDArray[np.bool_]
+) -> tuple[float, float]:
+    """Return the added position error per axis, and the retained information."""
+    determinants = _compute_determinants(coded.position_covariance_m2[rows])
+    retained = np.sqrt(_compute_determinants(exact.position_covariance_m2[rows]) / determinants)
+    added_errors = (coded.position_xy_m - exact.position_xy_m)[rows]
+    return _compute_mean(added_errors**2) ** 0.5, _compute_mean(retained)
+
+
+def measure_rate_noise(tables: CodecTables, tokens: NDArray[np.float16]) -> RateNoise:
+    """Return what each rate, ending with float16, costs those of tokens that have a position."""
+    rates = [*tables.quantizer.rates.tolist(), 2 * tokens.shape[1]]
+    decoded = [transcode_tokens(tables, tokens, rate) for rate in rates]
+    exact = decoded[-1]
+    costs = [
+        _measure_quantization(coded, exact, _mark_located_tokens(coded, exact)) for coded in decoded
+    ]
+    errors_m, retained = np.transpose(costs)
+    return RateNoise(errors_m**2, retained)
+
+
 def _measure_position(
     coded: Measurements, exact: Measurements, labels: LabelledTokens
 ) -> tuple[float, float, float, float]:
-    variances = coded.position_covariance_m2[:, 0] + exact.position_covariance_m2[:, 0]
-    rows = np.isfinite(variances + labels.position_xy_m[:, 0]) & (labels.is_object != 0)
-    added_errors = (coded.position_xy_m - exact.position_xy_m)[rows]
+    rows = _mark_located_tokens(coded, exact) & mark_located_objects(labels)
     determinants = _compute_determinants(coded.position_covariance_m2[rows])
-    retained = np.sqrt(_compute_determinants(exact.position_covariance_m2[rows]) / determinants)
     x, y = (coded.position_xy_m - labels.position_xy_m)[rows].T
     xx, xy, yy = coded.position_covariance_m2[rows].T
     return (
-        _compute_mean(added_errors**2) ** 0.5,
-        _compute_mean(retained),
+        *_measure_quantization(coded, exact, rows),
         _compute_mean((x * x + y * y) / 2) ** 0.5,
         _compute_mean((yy * x * x - 2 * xy * x * y + xx * y * y) / determinants) / 2,
     )

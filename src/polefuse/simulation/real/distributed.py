@@ -32,6 +32,7 @@ from polefuse.simulation.scenario import Scenario, SiteEvent
 from polefuse.simulation.sector_context import build_contexts
 from polefuse.simulation.simulated_site import build_simulated_sectors
 from polefuse.simulation.site_history import plan_site_history
+from polefuse.simulation.world.grid import list_pole_ids
 
 _READY_TIMEOUT_S = 120
 _READY_POLL_INTERVAL_S = 0.25
@@ -53,7 +54,7 @@ def run_load(
     site = site_directory.load_site()
     raise_descriptor_limit()
     api = NodeApi(site_directory)
-    pole_keys = site_directory.load_pole_keys(range(scenario.pole_count))
+    pole_keys = site_directory.load_pole_keys(list_pole_ids(scenario))
     worlds = [create_world(scenario, sector) for sector in sectors]
     progress.show_stage("Waiting for the nodes")
     _bootstrap_new_sectors(site_directory, site, sectors)

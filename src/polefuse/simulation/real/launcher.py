@@ -30,6 +30,7 @@ from polefuse.simulation.scenario import DegradeLinks, Scenario
 from polefuse.simulation.sector_context import build_contexts
 from polefuse.simulation.simulated_site import build_simulated_site, count_node_ports
 from polefuse.simulation.site_history import SiteHistory
+from polefuse.simulation.world.grid import list_pole_ids
 
 # cluster.json appears this far into the warm-up, when the results have converged.
 _SERVING_OFFSET_NS = 2 * SECOND_NS
@@ -64,7 +65,7 @@ def run_real(
         stack.callback(cluster.close)
         cluster.start_nodes()
         worlds = [create_world(scenario, sector) for sector in range(scenario.sector_count)]
-        pole_keys = site_directory.load_pole_keys(range(scenario.pole_count))
+        pole_keys = site_directory.load_pole_keys(list_pole_ids(scenario))
         cluster.bootstrap_site()
 
         contexts = build_contexts(

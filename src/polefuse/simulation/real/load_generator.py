@@ -22,8 +22,8 @@ from polefuse.simulation.real.recorder import RecorderQueue, run_recorder
 from polefuse.simulation.real.subscribers import run_subscribers
 from polefuse.simulation.real.view_ring import ViewRing, run_world
 from polefuse.simulation.real.watchdog import Watchdog
+from polefuse.simulation.replay.world import World
 from polefuse.simulation.sector_context import SectorContext, compute_attach_ns
-from polefuse.simulation.world.sector_world import SectorWorld
 
 _FORK_NS_PER_SECTOR = 150 * MILLISECOND_NS
 # The longest that a background thread keeps the interpreter from the thread with the deadlines.
@@ -50,7 +50,7 @@ class LoadGenerator:
         self._watchdog = watchdog
         self._processes: list[BaseProcess] = []
 
-    def start_sector(self, context: SectorContext, world: SectorWorld) -> None:
+    def start_sector(self, context: SectorContext, world: World) -> None:
         sector, api, board = context.sector.id, self._api, self._fault_board
         ring = ViewRing(context.layout.pole_count, context.bundle.token_width, sector)
         queue = RecorderQueue()

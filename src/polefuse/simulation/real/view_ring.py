@@ -7,17 +7,19 @@ import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, TOKENS_PER_POLE
 from polefuse.evaluation.records import RecordBuffer
-from polefuse.pole.encoder import EncodedFrame, EncoderOutput
+from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
 from polefuse.simulation.recording.expectations import advance_recorded_world
+from polefuse.simulation.replay.world import ReplayFrame, World
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.world.objects import RecordArray
-from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame, apply_view_flags
+from polefuse.simulation.world.sector_world import WorldFrame, apply_view_flags
 
 _SLOT_COUNT = 24
 # The poles take a view before its capture, and read it until its frame closes.
 _RETAINED_SLOT_COUNT = LATEST_CLOSE_NS // FRAME_PERIOD_NS + 3
 # Slots are freed in batches, so that the world computes several frames on warm caches.
 _BATCH_SLOT_COUNT = 5
+_NO_NEW_IMAGE = -1
 
 
 class ViewRing:
@@ -31,6 +33,7 @@ class ViewRing:
                 ("location_xy_m", np.float32, (pole_count, TOKENS_PER_POLE, 2)),
                 ("is_blind", np.bool_, (pole_count,)),
                 ("is_truncated", np.bool_, (pole_count,)),
+                ("capture_ns", np.int64, (pole_count,)),  # 0 unless a recording is replayed
             ],
             align=True,
         )
@@ -45,11 +48,19 @@ class ViewRing:
         self._read_count = self._freed_count = 0
         self._sector = sector
 
-    def write_frame(self, frame: WorldFrame) -> None:
+    def write_frame(self, frame: WorldFrame | ReplayFrame) -> None:
         """Copy frame into the ring, waiting for a free slot."""
         self._free_slots.acquire()
-        arrays = frame.tokens, frame.salience, frame.location_xy_m
-        self._slots[frame.step % _SLOT_COUNT] = *arrays, frame.is_blind, frame.is_truncated
+        index = frame.step % _SLOT_COUNT
+        if isinstance(frame, WorldFrame):
+            arrays = frame.tokens, frame.salience, frame.location_xy_m
+            self._slots[index] = *arrays, frame.is_blind, frame.is_truncated, 0
+        else:
+            self._slots["capture_ns"][index] = _NO_NEW_IMAGE
+            for row, view in enumerate(frame.views):
+                if isinstance(view, EncodedFrame):
+                    for name, values in view._asdict().items():
+                        self._slots[name][index, row] = values
         self._filled_slots.release()
 
     def read_views(self) -> list[EncoderOutput]:
@@ -58,6 +69,11 @@ class ViewRing:
         index = self._read_count % _SLOT_COUNT
         slot = self._slots[index]
         views = apply_view_flags(self._views[index], slot["is_blind"], slot["is_truncated"])
+        for row in np.flatnonzero(slot["capture_ns"]):
+            view, capture_ns = views[row], int(slot["capture_ns"][row])
+            assert isinstance(view, EncodedFrame)
+            is_new = capture_ns != _NO_NEW_IMAGE
+            views[row] = view._replace(capture_ns=capture_ns) if is_new else NoView.NO_NEW_IMAGE
         self._read_count += 1
         # Sectors take turns, since their worlds would otherwise occupy every core at once.
         if (self._read_count + self._sector) % _BATCH_SLOT_COUNT == 0:
@@ -67,9 +83,7 @@ class ViewRing:
         return views
 
 
-def run_world(
-    context: SectorContext, world: SectorWorld, ring: ViewRing, records: RecordBuffer
-) -> None:
+def run_world(context: SectorContext, world: World, ring: ViewRing, records: RecordBuffer) -> None:
     """Write every frame of the run to ring, and record the ground truth."""
     for _ in range(context.start_ns, context.end_ns + FRAME_PERIOD_NS, FRAME_PERIOD_NS):
         ring.write_frame(advance_recorded_world(world, context, records))

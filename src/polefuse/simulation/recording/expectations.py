@@ -8,10 +8,12 @@ from numpy.typing import NDArray
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.event_targets import select_subscribers
+from polefuse.simulation.replay.files import load_recording
+from polefuse.simulation.replay.world import ReplayFrame, World
 from polefuse.simulation.scenario import BaseEvent, StallSubscribers
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.site_history import find_sector
-from polefuse.simulation.world.sector_world import SectorWorld, WorldFrame
+from polefuse.simulation.world.sector_world import WorldFrame
 
 _SUBSCRIBER_RECOVERY_NS = SECOND_NS
 # A node counts as faulty for this long after its fault ends, while it restarts and catches up.
@@ -21,8 +23,8 @@ _SITE_CHANGE_NS = 5 * SECOND_NS
 
 
 def advance_recorded_world(
-    world: SectorWorld, context: SectorContext, records: RecordBuffer
-) -> WorldFrame:
+    world: World, context: SectorContext, records: RecordBuffer
+) -> WorldFrame | ReplayFrame:
     """Return the next frame of world, and record its ground truth."""
     world_frame = world.advance_frame()
     frame = context.warm_up_frame + world_frame.step
@@ -35,13 +37,27 @@ def advance_recorded_world(
         ):
             if row_count := len(columns["intersection"]):
                 records.append_rows(name, {**columns, "frame": np.full(row_count, frame)})
+    if isinstance(world_frame, ReplayFrame):
+        return world_frame.shift_views(context.layout.get_capture_ns(context.warm_up_frame))
     return world_frame
+
+
+def _record_areas(records: RecordBuffer, context: SectorContext) -> None:
+    if (directory := context.scenario.sensors.recording) is None:
+        return
+    for intersection, polygon_m in load_recording(directory).areas.items():
+        if intersection in context.layout.intersection_ids:
+            vertices = {"x_m": polygon_m.real, "y_m": polygon_m.imag}
+            records.append_rows(
+                "areas", {"intersection": [intersection] * len(polygon_m), **vertices}
+            )
 
 
 def record_expectations(
     records: RecordBuffer, context: SectorContext, resolved_nodes: Mapping[int, int]
 ) -> None:
-    """Fill `frames`, `sector_frames` and `poles`. resolved_nodes maps event indices to nodes."""
+    """Fill `areas`, `frames`, `sector_frames` and `poles`. resolved_nodes is by event index."""
+    _record_areas(records, context)
     layout = context.layout
     frames = np.array(context.recorded_frames)
     capture_ns = frames * FRAME_PERIOD_NS + layout.phase_ns

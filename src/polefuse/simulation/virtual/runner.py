@@ -63,7 +63,7 @@ class VirtualRun:
                 if output_directory
                 else RecordBuffer()
             )
-            return SectorSimulation(context, create_world(scenario, sector), records)
+            return SectorSimulation(context, create_world(scenario, sector, bundle), records)
 
         contexts = build_virtual_contexts(scenario, bundle)
         self._start_ns, self._end_ns = contexts[0].start_ns, contexts[0].end_ns

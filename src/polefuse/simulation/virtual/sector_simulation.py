@@ -15,6 +15,7 @@ from polefuse.simulation.pole_fleet import PoleFleet
 from polefuse.simulation.radio.link import SectorRadio
 from polefuse.simulation.recording.datagrams import DatagramLog, DatagramRecorder
 from polefuse.simulation.recording.expectations import advance_recorded_world, record_expectations
+from polefuse.simulation.replay.world import World
 from polefuse.simulation.scenario import DiskState
 from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.sector_context import SectorContext
@@ -23,7 +24,6 @@ from polefuse.simulation.virtual.migration import SectorMigration
 from polefuse.simulation.virtual.peer_network import MAX_ONE_WAY_NS, PeerNetwork
 from polefuse.simulation.virtual.replica_process import Datagrams, ReplicaProcess
 from polefuse.simulation.virtual.subscribers import VirtualSubscribers
-from polefuse.simulation.world.sector_world import SectorWorld
 
 # The nodes start this long before the poles.
 _FOUNDING_NS = 2 * SECOND_NS
@@ -36,7 +36,7 @@ _HISTORY_ID = 1
 class SectorSimulation:
     """Implements FaultTarget for one sector. processes holds the running replicas by node ID."""
 
-    def __init__(self, context: SectorContext, world: SectorWorld, records: RecordBuffer) -> None:
+    def __init__(self, context: SectorContext, world: World, records: RecordBuffer) -> None:
         self.context = context
         self.records = records
         self.processes: dict[int, ReplicaProcess] = {}

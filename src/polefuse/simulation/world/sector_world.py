@@ -22,7 +22,7 @@ from polefuse.simulation.world.sensors.sector_sensors import (
 from polefuse.simulation.world.sensors.token_indices import NO_CANDIDATE
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
 from polefuse.simulation.world.traffic.model import TRAFFIC_BEHAVIOURS, TrafficModel
-from polefuse.simulation.world.trajectories import RecordedTraffic
+from polefuse.simulation.world.trajectories import RecordedTraffic, load_trajectories
 from polefuse.simulation.world.truth import Columns, build_truth
 
 # (standardized fields [candidate, field], each token's row in them or NO_CANDIDATE, a random key)
@@ -100,7 +100,8 @@ class SectorWorld:
                 scenario, self.layout, traffic_generator, traffic_model
             )
         else:
-            self._traffic = RecordedTraffic(scenario, self.layout)
+            samples, block_length_m = load_trajectories(scenario), scenario.site.block_length_m
+            self._traffic = RecordedTraffic(samples, self.layout, block_length_m, {})
         self._degradations = DegradationSchedule(scenario, self.layout)
         self._sensors = SectorSensors(
             self.layout,

@@ -1,7 +1,9 @@
 """Traffic replayed from a trajectory file."""
 
+import itertools
 import math
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,12 +13,14 @@ from polefuse.config.csv_table import CsvTable, read_csv_table
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import CLASS_NAMES, FRAMES_PER_SECOND
 from polefuse.errors import InputError
+from polefuse.evaluation.areas import Areas, mark_scored_rows
 from polefuse.simulation.scenario import WARM_UP_FRAMES, BusHerd, Scenario
 from polefuse.simulation.world.objects import (
     CLASS_HEIGHTS_M,
+    CLASS_LENGTHS_M,
+    CLASS_WIDTHS_M,
     OBJECT_DTYPE,
     RECORDED_RADIUS_M,
-    SCORED_RADIUS_M,
     RecordArray,
 )
 
@@ -50,6 +54,14 @@ _VELOCITY_HALF_WINDOW_S = 0.2
 _VELOCITY_INTERVAL_COUNT = 4
 _TIME_TOLERANCE_S = 1e-6
 _DUPLICATE_DISTANCE_M = 0.5
+_BORDER_MARGIN_M = 1.5
+_BOX_COLUMNS = ("heading_rad", "length_m", "width_m")
+
+
+class TrajectoryFile(NamedTuple):
+    samples: RecordArray  # sorted by intersection, id and time
+    # Those of _BOX_COLUMNS that the file lacks. They hold the direction of travel and class sizes.
+    assumed_columns: tuple[str, ...]
 
 
 def _mark_continuations(samples: RecordArray) -> NDArray[np.bool_]:
@@ -74,9 +86,9 @@ def _sort_samples(table: CsvTable, samples: RecordArray) -> RecordArray:
     return samples.compress(np.append(True, ~is_repeat))
 
 
-def _check_object_counts(path: Path, samples: RecordArray, intersections_per_sector: int) -> None:
+def check_object_counts(path: Path, samples: RecordArray, intersections_per_sector: int) -> None:
     """Raise InputError if an intersection or a sector has too many simultaneous objects."""
-    starts = _find_track_starts(samples)
+    starts = _find_track_starts(samples, {})
     ends = np.append(starts[1:], len(samples)) - 1
     # The sort is stable, so a track that starts at a time overlaps one that ends at it.
     endpoints, count_changes = samples[np.append(starts, ends)], np.repeat((1, -1), len(starts))
@@ -94,41 +106,79 @@ def _check_object_counts(path: Path, samples: RecordArray, intersections_per_sec
             )
 
 
+def _compute_travel_headings(samples: RecordArray) -> NDArray[np.float64]:
+    """Return each sample's direction of travel, which is interpolated while the object stands."""
+    headings_rad = []
+    for track in np.split(samples, np.flatnonzero(~_mark_continuations(samples)) + 1):
+        steps_m = np.diff(track["x_m"] + 1j * track["y_m"])
+        rows = np.flatnonzero(steps_m)
+        directions = np.interp(np.arange(len(track)), rows, steps_m[rows]) if len(rows) else 1
+        headings_rad.append(np.broadcast_to(np.angle(directions), len(track)))
+    return np.concatenate(headings_rad)
+
+
+def read_trajectory_file(
+    path: Path, intersection_count: int, is_box_required: bool = True
+) -> TrajectoryFile:
+    """Read and validate a trajectory file."""
+    required = [name for name in TRAJECTORY_COLUMNS if is_box_required or name not in _BOX_COLUMNS]
+    optional = [name for name in TRAJECTORY_COLUMNS if name not in required]
+    table = read_csv_table(path, required, optional)
+    assumed_columns = tuple(name for name in optional if not table.mark_filled_rows(name).any())
+    samples: RecordArray = np.zeros(table.row_count, _SAMPLE_DTYPE)
+    for name, limits in _COLUMN_LIMITS.items():
+        if name not in assumed_columns:
+            samples[name] = table.parse_floats(name, *limits)
+    samples["id"] = table.parse_identifiers("id")
+    samples["class"] = table.parse_choices("class", CLASS_NAMES)
+    samples["intersection"] = table.parse_integers("intersection")
+    problem = f"expected a number below site.intersections = {intersection_count}"
+    table.check_rows(samples["intersection"] < intersection_count, "intersection", problem)
+    samples = _sort_samples(table, samples)
+    if "heading_rad" in assumed_columns:
+        samples["heading_rad"] = _compute_travel_headings(samples)
+    for name, sizes_m in ("length_m", CLASS_LENGTHS_M), ("width_m", CLASS_WIDTHS_M):
+        if name in assumed_columns:
+            samples[name] = sizes_m[samples["class"]]
+    return TrajectoryFile(samples, assumed_columns)
+
+
 def load_trajectories(scenario: Scenario) -> RecordArray:
     """Return the validated rows of traffic.trajectories, sorted by intersection, id and time."""
     assert scenario.traffic.trajectories is not None
     if any(isinstance(event, BusHerd) for event in scenario.events):
         raise InputError("events: bus_herd needs generated traffic; remove traffic.trajectories")
-    table = read_csv_table(Path(scenario.traffic.trajectories), TRAJECTORY_COLUMNS)
-    samples: RecordArray = np.empty(table.row_count, _SAMPLE_DTYPE)
-    for name, limits in _COLUMN_LIMITS.items():
-        samples[name] = table.parse_floats(name, *limits)
-    samples["id"] = table.parse_identifiers("id")
-    samples["class"] = table.parse_choices("class", CLASS_NAMES)
-    samples["intersection"] = table.parse_integers("intersection")
-    count = scenario.site.intersections
-    problem = f"expected a number below site.intersections = {count}"
-    table.check_rows(samples["intersection"] < count, "intersection", problem)
+    path = Path(scenario.traffic.trajectories)
+    samples = read_trajectory_file(path, scenario.site.intersections).samples
     end_s = WARM_UP_FRAMES / FRAMES_PER_SECOND + scenario.duration_s
     first_s, last_s = samples["time_s"].min(), samples["time_s"].max()
     if first_s >= end_s or last_s < 0:
         raise InputError(
-            f"{table.path}: time_s runs from {first_s:g} to {last_s:g}, "
+            f"{path}: time_s runs from {first_s:g} to {last_s:g}, "
             f"but the scenario runs from 0 to {end_s:g}"
         )
-    samples = _sort_samples(table, samples)
-    _check_object_counts(table.path, samples, scenario.site.intersections_per_sector)
+    check_object_counts(path, samples, scenario.site.intersections_per_sector)
     return samples
 
 
-def _find_track_starts(samples: RecordArray) -> NDArray[np.int64]:
+def _mark_outer_samples(samples: RecordArray, areas: Areas) -> NDArray[np.bool_]:
+    """Return the samples outside the scored area, or so near a polygon's border as to leave it."""
+    margins_m = _BORDER_MARGIN_M * np.isin(samples["intersection"], list(areas))
+    is_outer = np.zeros(len(samples), np.bool_)
+    columns = {name: samples[name] for name in ("intersection", "class", "x_m", "y_m")}
+    for name, sign in itertools.product(("x_m", "y_m"), (-1, 1)):
+        is_outer |= ~mark_scored_rows(columns | {name: samples[name] + sign * margins_m}, areas)
+    return is_outer
+
+
+def _find_track_starts(samples: RecordArray, areas: Areas) -> NDArray[np.int64]:
     """Return the index of the first sample of each uninterrupted visit of an object."""
     is_continuation = _mark_continuations(samples)
     intervals_s = np.where(is_continuation, np.diff(samples["time_s"]), math.inf)
     padded_s = np.pad(intervals_s, 1, constant_values=math.inf)
     adjacent_s = np.minimum(padded_s[:-2], padded_s[2:])
     is_pause = intervals_s > np.maximum(_MIN_ABSENCE_S, _MIN_ABSENCE_INTERVALS * adjacent_s)
-    is_outside = np.hypot(samples["x_m"], samples["y_m"]) > SCORED_RADIUS_M
+    is_outside = _mark_outer_samples(samples, areas)
     is_absence = is_pause & is_outside[:-1] & is_outside[1:]
     return np.flatnonzero(np.append(len(samples) > 0, ~is_continuation | is_absence))
 
@@ -136,11 +186,12 @@ def _find_track_starts(samples: RecordArray) -> NDArray[np.int64]:
 class RecordedTraffic:
     """A TrafficSource that interpolates the samples of a trajectory file linearly."""
 
-    def __init__(self, scenario: Scenario, layout: SectorLayout) -> None:
-        samples = load_trajectories(scenario)
+    def __init__(
+        self, samples: RecordArray, layout: SectorLayout, block_length_m: float, areas: Areas
+    ) -> None:
         samples = samples.compress(np.isin(samples["intersection"], layout.intersection_ids))
         samples["heading_rad"] = np.unwrap(samples["heading_rad"])
-        starts = _find_track_starts(samples)
+        starts = _find_track_starts(samples, areas)
         sample_counts = np.diff(starts, append=len(samples))
         self._first_samples = samples.take(starts)
         self._start_s = samples["time_s"][starts]
@@ -152,13 +203,16 @@ class RecordedTraffic:
         rows = np.searchsorted(layout.intersection_ids, self._first_samples["intersection"])
         self._centres_m = layout.intersection_xy_m[rows]
         # Further out, an object would enter the truth of a neighbour on the simulated grid.
-        self._max_range_m = max(RECORDED_RADIUS_M, scenario.site.block_length_m - RECORDED_RADIUS_M)
+        self._max_range_m = max(RECORDED_RADIUS_M, block_length_m - RECORDED_RADIUS_M)
         self._step = 0
 
     def advance_step(self) -> RecordArray:
         """Return the next frame's OBJECT_DTYPE rows in sector coordinates, sorted by id."""
-        time_s = self._step / FRAMES_PER_SECOND
         self._step += 1
+        return self.interpolate_objects((self._step - 1) / FRAMES_PER_SECOND)
+
+    def interpolate_objects(self, time_s: float) -> RecordArray:
+        """Return the objects of advance_step for any time."""
         clipped_s = np.clip(time_s, self._start_s, self._end_s)
         tracks = np.flatnonzero(np.abs(clipped_s - time_s) < _TIME_TOLERANCE_S)
         objects: RecordArray = np.empty(len(tracks), OBJECT_DTYPE)

@@ -1,0 +1,173 @@
+"""An encoder for detectors that report lists of objects instead of feature tokens."""
+
+import logging
+import math
+import threading
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Annotated, Any, Final, NamedTuple
+
+import msgspec
+import numpy as np
+
+from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.detection_tokens import (
+    DETECTION_DTYPE,
+    DETECTION_TOKEN_WIDTH,
+    OPTIONAL_FIELD_LIMITS,
+    Detections,
+    build_detection_tokens,
+)
+from polefuse.codec.sensor_calibration import (
+    MAX_DETECTION_RANGE_M,
+    SensorSettings,
+    calibrate_detections,
+    read_sensor_settings,
+)
+from polefuse.constants import CLASS_NAMES, SECOND_NS, TOKENS_PER_POLE
+from polefuse.errors import InputError
+from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
+
+DEFAULT_SENSOR: Final = "camera"
+_LOG_INTERVAL_S: Final = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+class SensorImage(NamedTuple):
+    """What one sensor detected at one time."""
+
+    sensor: str
+    capture_ns: int
+    detections: Detections
+
+
+class _Detection(msgspec.Struct, forbid_unknown_fields=True):
+    x_m: float
+    y_m: float
+    score: Annotated[float, msgspec.Meta(ge=0, le=1)]
+    class_name: str = msgspec.field(name="class")
+    heading_rad: float | None = None
+    radial_speed_m_s: float | None = None
+    length_m: float | None = None
+    width_m: float | None = None
+
+
+class _Line(msgspec.Struct, forbid_unknown_fields=True):
+    detections: list[dict[str, Any]] | None  # None: the sensor cannot see
+    time_s: Annotated[float, msgspec.Meta(ge=0, le=1e10)] | None = None
+    sensor: str = DEFAULT_SENSOR
+
+
+def _convert_detections(items: Sequence[Mapping[str, Any]]) -> Detections:
+    try:
+        parsed = msgspec.convert(msgspec.to_builtins(items, enc_hook=float), list[_Detection])
+    except (msgspec.ValidationError, TypeError, ValueError) as error:
+        raise InputError(f"detections: {error}") from None
+    detections: Detections = np.zeros(len(parsed), DETECTION_DTYPE)
+    for detection, item in zip(detections, parsed, strict=True):
+        if (class_name := item.class_name.lower()) not in CLASS_NAMES:
+            raise InputError(f"class is {class_name!r:.60}, expected {', '.join(CLASS_NAMES)}")
+        if not math.isfinite(item.x_m + item.y_m):
+            raise InputError(f"x_m and y_m are {item.x_m} and {item.y_m}, expected finite numbers")
+        detection["position_m"], detection["score"] = complex(item.x_m, item.y_m), item.score
+        detection["class_index"] = CLASS_NAMES.index(class_name)
+        for name, (lower, upper) in OPTIONAL_FIELD_LIMITS.items():
+            value = getattr(item, name)
+            detection[name] = math.nan if value is None else value
+            if detection[name] < lower or detection[name] > upper:
+                raise InputError(f"{name} is {value:g}, expected {lower:.4g} to {upper:.4g}")
+    return detections
+
+
+def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> SensorImage:
+    """Return the calibrated detections of image that are within range, with their true time."""
+    calibration = settings.get_calibration(pole, image.sensor)
+    detections = image.detections[np.abs(image.detections["position_m"]) <= MAX_DETECTION_RANGE_M]
+    capture_ns = image.capture_ns - round(calibration.latency_s * SECOND_NS)
+    return SensorImage(image.sensor, capture_ns, calibrate_detections(calibration, detections))
+
+
+def encode_images(
+    settings: SensorSettings, object_log_odds: float, images: Sequence[SensorImage]
+) -> EncodedFrame:
+    """Return one view with the likeliest detections of the calibrated images of one pole."""
+    detections = np.concatenate([image.detections for image in images])
+    probabilities = 0.5 + 0.5 * np.tanh(detections["log_odds"] / 2)
+    rows = np.argsort(-probabilities, kind="stable")
+    is_truncated = bool((probabilities[rows[TOKENS_PER_POLE:]] >= 0.5).any())
+    rows = rows[probabilities[rows] >= settings.min_probability][:TOKENS_PER_POLE]
+    detections = detections[rows]
+    detections["log_odds"] *= settings.log_odds_scale
+    view = EncodedFrame(
+        np.zeros((TOKENS_PER_POLE, DETECTION_TOKEN_WIDTH), np.float16),
+        np.zeros(TOKENS_PER_POLE, np.float32),
+        np.zeros((TOKENS_PER_POLE, 2), np.float32),
+        sum(image.capture_ns for image in images) // len(images),
+        is_truncated,
+    )
+    positions_m = detections["position_m"]
+    view.tokens[: len(rows)] = build_detection_tokens(detections, object_log_odds)
+    view.salience[: len(rows)] = probabilities[rows]
+    view.location_xy_m[: len(rows)] = np.column_stack([positions_m.real, positions_m.imag])
+    return view
+
+
+class DetectionEncoder:
+    """An Encoder for the images that other threads submit. pole is the pole's ID in the site."""
+
+    def __init__(self, bundle: ModelBundle, pole: int) -> None:
+        self._pole, self._lock = pole, threading.Lock()
+        self._new_images: dict[str, SensorImage] = {}
+        self._seeing_sensors: set[str] = set()
+        self.set_bundle(bundle)
+
+    def set_bundle(self, bundle: ModelBundle) -> None:
+        """Use the calibration of bundle for the following frames."""
+        self._settings, self._object_log_odds = read_sensor_settings(bundle), bundle.object_log_odds
+
+    def submit_image(
+        self,
+        detections: Sequence[Mapping[str, Any]] | None,
+        capture_ns: int | None = None,
+        sensor: str = DEFAULT_SENSOR,
+    ) -> None:
+        """Replace the newest image of sensor. None, or an InputError, means that it cannot see.
+
+        A detection's keys are the columns of a recording. capture_ns defaults to time.time_ns().
+        """
+        sensor, image = sensor.strip().lower() or DEFAULT_SENSOR, None
+        try:
+            if detections is not None:
+                capture_ns = time.time_ns() if capture_ns is None else capture_ns
+                image = SensorImage(sensor, capture_ns, _convert_detections(detections))
+        finally:
+            with self._lock:
+                if image is None:
+                    self._seeing_sensors.discard(sensor)
+                else:
+                    self._seeing_sensors.add(sensor)
+                    self._new_images[sensor] = image
+
+    def read_lines(self, lines: Iterable[bytes]) -> None:
+        """Submit one image per line of JSON. An invalid line is logged and skipped."""
+        next_log_s = -math.inf
+        for number, text in enumerate(lines, start=1):
+            try:
+                if text.strip():
+                    line = msgspec.json.decode(text, type=_Line)
+                    capture_ns = None if line.time_s is None else round(line.time_s * SECOND_NS)
+                    self.submit_image(line.detections, capture_ns, line.sensor)
+            except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                if time.monotonic() >= next_log_s:
+                    next_log_s = time.monotonic() + _LOG_INTERVAL_S
+                    logger.warning("line %d of the detections is skipped: %s", number, error)
+
+    def encode_frame(self, frame: int) -> EncoderOutput:
+        """Return the images that were submitted since the previous call."""
+        with self._lock:
+            images, self._new_images = list(self._new_images.values()), {}
+            if not images:
+                return NoView.NO_NEW_IMAGE if self._seeing_sensors else NoView.BLIND
+        images = [calibrate_image(self._settings, self._pole, image) for image in images]
+        return encode_images(self._settings, self._object_log_odds, images)

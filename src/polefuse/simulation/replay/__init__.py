@@ -1,0 +1,1 @@
+"""Recordings of real detectors: reading, replaying, and fitting a bundle to them."""
