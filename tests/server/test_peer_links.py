@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from polefuse.config.site import Replica
 from polefuse.config.site_directory import write_site_directory
+from polefuse.server.environment import NodeEnvironment
 from polefuse.server.peer_links import PeerLinks
 from tests.config.sites import build_nodes, build_test_site
 from tests.server.cluster import load_tls_contexts
@@ -30,23 +31,44 @@ async def wait_until(is_satisfied):
 
 
 @contextlib.asynccontextmanager
-async def open_links(directory, client_tls=None):
+async def open_links(directory, client_tls=None, environment=None):
     """Yield node 0's links, node 1's links and the messages that either has received."""
     messages = []
 
-    def record_messages(node, worker, received):
-        messages.extend((node, worker, *message) for message in received)
-
     def create_links(local, tls=None):
         tls = tls or load_tls_contexts(directory, SITE.nodes[local.node])
-        return PeerLinks(local, tls, record_messages)
+
+        def record_messages(received):
+            messages.extend((*peer, *message) for peer, items in received for message in items)
+            links.flush_messages()
+
+        links = PeerLinks(local, tls, record_messages, environment or NodeEnvironment())
+        return links
 
     client, server = create_links(CLIENT, client_tls), create_links(SERVER)
     listener = socket.create_server(("127.0.0.1", 0))
-    client.set_peers({(replace(SITE.nodes[1], port=listener.getsockname()[1] - 1), 0)})
-    with contextlib.closing(await server.start_server(listener)):
+    with contextlib.ExitStack() as stack:
+        for links, item in ((client, socket.create_server(("127.0.0.1", 0))), (server, listener)):
+            stack.callback((await links.start_server(item)).close)
+            stack.callback(links.peer_socket.close)
+        client.set_peers({(replace(SITE.nodes[1], port=listener.getsockname()[1] - 1), 0)})
         yield client, server, messages
         client.set_peers(set())
+
+
+class FilteredNetwork(NodeEnvironment):
+    def __init__(self, blocks_datagrams=False):
+        self.blocks_datagrams, self.stream_byte_count = blocks_datagrams, 0
+
+    def wrap_datagrams(self, node, send):
+        return (lambda _: None) if self.blocks_datagrams else send
+
+    def wrap_stream(self, node, write):
+        def count_bytes(data):
+            self.stream_byte_count += len(data)
+            write(data)
+
+        return count_bytes
 
 
 def send_message(links, peer, payload, is_bulk=False):
@@ -54,12 +76,38 @@ def send_message(links, peer, payload, is_bulk=False):
     links.flush_messages()
 
 
-def test_messages_of_any_size_arrive_in_order_in_both_directions(directory):
+@pytest.mark.parametrize("has_offload", [True, False])
+def test_frame_traffic_moves_to_datagrams(directory, monkeypatch, has_offload):
+    if not has_offload:
+        monkeypatch.setattr("polefuse.server.peer_socket._UDP_SEGMENT", 999)
+    payloads = [bytes([size % 251]) * size for size in (1, 1200, 16_384, 50_001)]
+    network = FilteredNetwork()
+
+    async def exchange_messages():
+        async with open_links(directory, environment=network) as (client, _, messages):
+            await wait_until(lambda: client.is_connected(SERVER))
+
+            def avoids_stream():
+                network.stream_byte_count = 0
+                send_message(client, SERVER, b"probe")
+                return network.stream_byte_count == 0
+
+            await wait_until(avoids_stream)
+            for payload in payloads:
+                send_message(client, SERVER, payload)
+            await wait_until(lambda: [item[3] for item in messages[-len(payloads) :]] == payloads)
+            return network.stream_byte_count, client.list_stream_only_nodes()
+
+    assert uvloop.run(exchange_messages()) == (0, [])
+
+
+def test_messages_of_any_size_arrive_in_order_in_both_directions_without_udp(directory):
     payloads = [bytes([size % 251]) * size for size in (1, 16_384, 700_001, 2)]
 
     async def exchange_messages():
-        async with open_links(directory) as (client, server, messages):
-            await wait_until(lambda: server.is_connected(CLIENT))
+        network = FilteredNetwork(blocks_datagrams=True)
+        async with open_links(directory, environment=network) as (client, server, messages):
+            await wait_until(lambda: server.flush_messages() and server.list_stream_only_nodes())
             for payload in payloads:
                 send_message(client, SERVER, payload)
                 send_message(server, CLIENT, payload)

@@ -28,7 +28,9 @@ class RecordingWorker:
         self.events, self.check_count = [], 0
         self.owner = RecordingReplica(self, "owner", is_owner=True)
         self.standby = RecordingReplica(self, "standby", is_owner=False)
-        self.scheduler = Scheduler({0: self.owner, 1: self.standby}, lambda: None, self.count_check)
+        self.scheduler = Scheduler(
+            {0: self.owner, 1: self.standby}, lambda: NEVER_NS, self.count_check
+        )
 
     def count_check(self):
         self.check_count += 1

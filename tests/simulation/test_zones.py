@@ -40,3 +40,10 @@ def test_loss_of_a_zone_breaks_no_promise(zone):
         0,
         0,
     )
+
+
+@pytest.mark.parametrize("loss", [0.01, 0.05])
+def test_packet_loss_between_the_survivors_makes_nothing_late(loss):
+    events = [{"kind": "kill_node", "node": 2, "at_s": 0}, {"kind": "degrade_links", "loss": loss}]
+    report = compute_report(ONE_INTERSECTION | {"duration_s": 20, "events": events})
+    assert (report.violations, report.deadline_miss_count) == ([], 0)

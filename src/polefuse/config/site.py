@@ -92,6 +92,10 @@ class Node(Record, frozen=True):
         """Return the TCP port on which worker accepts other nodes."""
         return self.port + self.workers + worker
 
+    def get_peer_datagram_port(self, worker: int) -> int:
+        """Return the UDP port on which worker receives frame traffic; 0 if there is none."""
+        return max(self.port - 1 - worker, 0)
+
     def get_pole_port(self, sector: int) -> int:
         """Return the UDP port to which the poles of sector send."""
         return self.port + sector

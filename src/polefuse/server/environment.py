@@ -1,9 +1,11 @@
 """The boundary between a node and its machine."""
 
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from polefuse.replication.file_system import FileSystem, LocalFileSystem
+from polefuse.server.transport.channel import Burst
 
 
 class NodeEnvironment:
@@ -19,6 +21,14 @@ class NodeEnvironment:
     def open_file_system(self, directory: Path) -> FileSystem:
         """Return the files of one sector replica. Called from a disk thread."""
         return LocalFileSystem(directory)
+
+    def wrap_datagrams(self, node: int, send: Callable[[Burst], None]) -> Callable[[Burst], None]:
+        """Return the function through which packets go to node, given that of the socket."""
+        return send
+
+    def wrap_stream(self, node: int, write: Callable[[bytes], None]) -> Callable[[bytes], None]:
+        """Return the function that writes to a connection to node, given that of the socket."""
+        return write
 
     def can_send_to_peer(self, node: int) -> bool:
         """Return whether the network carries a message to node now."""

@@ -41,13 +41,13 @@ class Scheduler:
     """Runs the timers of replicas, and calls run_checks every CHECK_INTERVAL_NS.
 
     The messages that one group of inputs causes leave together, through flush_messages, before
-    any result is sent.
+    any result is sent. flush_messages returns the time at which it must be called again.
     """
 
     def __init__(
         self,
         replicas: Mapping[int, ScheduledReplica],
-        flush_messages: Callable[[], None],
+        flush_messages: Callable[[], int],
         run_checks: Callable[[], None],
     ) -> None:
         # Replicas add themselves after each input. The values are unused; a set has no order.
@@ -62,10 +62,9 @@ class Scheduler:
 
     def finish_inputs(self) -> None:
         """Carry out the effects of the inputs since the previous call, and set the timer."""
-        self._apply_effects()
+        deadline_ns = min(self._apply_effects(), self._check_ns + _CHECK_SLACK_NS)
         if self._is_run_queued:
             return
-        deadline_ns = self._check_ns + _CHECK_SLACK_NS
         for replica in self._replicas:
             if replica.deadline_ns < deadline_ns:
                 deadline_ns = replica.deadline_ns
@@ -81,14 +80,15 @@ class Scheduler:
             self._timer = self._loop.call_later(delay_ms / 1000, self._handle_timeout)
             self._timer_ns = deadline_ns
 
-    def _apply_effects(self) -> None:
+    def _apply_effects(self) -> int:
         try:
-            self._flush_messages()
+            flush_ns = self._flush_messages()
             for replica in self.unapplied:
                 replica.apply_effects()
         except Exception as error:
             abort_worker(error)
         self.unapplied.clear()
+        return flush_ns
 
     def _handle_timeout(self) -> None:
         self._timer_ns = 0

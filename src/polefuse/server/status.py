@@ -60,6 +60,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     cpu_share: float  # of one core in the last 10 s
     peer_sent_bytes: int
     peer_dropped_message_count: int
+    peer_loss_count: int = 0
+    stream_only_nodes: tuple[int, ...] = ()  # connected peers that answer no UDP datagram
 
 
 class DiskUsage(msgspec.Struct, frozen=True):

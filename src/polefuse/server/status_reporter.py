@@ -73,6 +73,8 @@ class StatusReporter:
             cpu_share=self._cpu_meter.measure_rate(time.monotonic(), usage.cpu_seconds),
             peer_sent_bytes=self._links.sent_bytes,
             peer_dropped_message_count=self._links.dropped_message_count,
+            peer_loss_count=self._links.loss_count,
+            stream_only_nodes=tuple(self._links.list_stream_only_nodes()),
         )
         self._exchange.publish_report(
             WorkerReport(site.revision, access.revision, checksum, credentials, worker, sectors)

@@ -40,6 +40,7 @@ from polefuse.server.sector_driver import SectorDriver
 from polefuse.server.sockets import WorkerListeners
 from polefuse.server.status_reporter import StatusReporter
 from polefuse.server.tls import TlsContexts
+from polefuse.server.transport.channel import SectorMessage
 from polefuse.server.worker_configuration import WorkerConfiguration
 
 # The longest time for which a disk thread waits for the GIL; the default is 5 ms.
@@ -61,7 +62,9 @@ class _Worker:
         self._drivers: dict[int, SectorDriver] = {}
         self._reconfigured = asyncio.Event()
         self._tls = TlsContexts(context.node, configuration.credentials)
-        self._links = PeerLinks(Replica(context.node.id, index), self._tls, self._handle_messages)
+        self._links = PeerLinks(
+            Replica(context.node.id, index), self._tls, self._handle_messages, context.environment
+        )
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = 0
         self._worker_load, self._cpu_meter = WorkerLoad(), CpuMeter()
@@ -77,7 +80,11 @@ class _Worker:
         self._apply_configuration(configuration)
 
     async def serve_forever(self, listeners: WorkerListeners) -> None:
-        await self._links.start_server(listeners.peers)
+        node, nodes = self._context.node, self._node.configuration.site.nodes
+        # Peers learn the port from the TLS link. A fixed one could belong to a node on this host.
+        is_host_shared = any(item.host == node.host and item.id != node.id for item in nodes)
+        port = 0 if is_host_shared else node.get_peer_datagram_port(self._links.local.worker)
+        await self._links.start_server(listeners.peers, port)
         # The configuration on disk may predate a revocation, so nothing is served before this.
         await self._synchronizer.poll_nodes()
         application = build_application(
@@ -112,12 +119,13 @@ class _Worker:
         self._links.set_peers({(site.get_node(peer.node), peer.worker) for peer in peers})
         self._reconfigured.set()
 
-    def _handle_messages(self, node: int, worker: int, messages: list[tuple[int, bytes]]) -> None:
-        if node in self._node_ids and self._context.environment.can_receive_from_peer(node):
-            for sector, payload in messages:
-                if sector in self._drivers:
-                    self._drivers[sector].receive_message(node, worker, payload)
-            self._scheduler.finish_inputs()
+    def _handle_messages(self, received: list[tuple[tuple[int, int], list[SectorMessage]]]) -> None:
+        for (node, worker), messages in received:
+            if node in self._node_ids and self._context.environment.can_receive_from_peer(node):
+                for sector, payload in messages:
+                    if sector in self._drivers:
+                        self._drivers[sector].receive_message(node, worker, payload)
+        self._scheduler.finish_inputs()
 
     async def _maintain_sectors(self) -> None:
         """Keep the running replicas equal to those that the configuration assigns."""

@@ -2,11 +2,17 @@
 
 import math
 from collections.abc import Mapping
-from typing import NamedTuple
+from random import Random
+from typing import Final, NamedTuple
 
 from polefuse.constants import MILLISECOND_NS
+from polefuse.server.transport.channel import Burst
 from polefuse.simulation.faults import PARTS_PER_MILLION, NodeFaults
 from polefuse.simulation.scenario import DegradeLinks, Scenario
+
+_TCP_SEGMENT_BYTES: Final = 1448
+_TCP_MIN_TIMEOUT_NS: Final = 200 * MILLISECOND_NS
+_TCP_MAX_TRANSMISSION_COUNT: Final = 5
 
 
 class LinkState(NamedTuple):
@@ -14,6 +20,33 @@ class LinkState(NamedTuple):
 
     delay_ns: int
     loss: float
+
+    def drop_packets(self, random: Random, burst: Burst) -> bytes:
+        """Return the packets of burst that are not lost."""
+        packets, size = burst
+        if not self.loss:
+            return bytes(packets)
+        starts = [at for at in range(0, len(packets), size) if random.random() >= self.loss]
+        return b"".join([packets[start : start + size] for start in starts])
+
+    def draw_recovery_ns(self, random: Random, byte_count: int, round_trip_ns: int) -> int | None:
+        """Return the time that TCP needs to repair a write, or None if the sender gives up."""
+        recovery_ns = 0
+        for start in range(0, byte_count if self.loss else 0, _TCP_SEGMENT_BYTES):
+            loss_count = 0
+            while random.random() < self.loss:
+                if (loss_count := loss_count + 1) == _TCP_MAX_TRANSMISSION_COUNT:
+                    return None
+            # A later segment reveals a loss within a round trip. Otherwise the timeout does.
+            timeout_count = max(loss_count - (start + _TCP_SEGMENT_BYTES < byte_count), 0)
+            timeouts_ns = (2**timeout_count - 1) * _TCP_MIN_TIMEOUT_NS
+            recovery_ns = max(recovery_ns, loss_count * round_trip_ns + timeouts_ns)
+        return recovery_ns
+
+
+def list_link_events(scenario: Scenario) -> list[DegradeLinks]:
+    """Return the events that change some link."""
+    return [event for event in scenario.events if isinstance(event, DegradeLinks)]
 
 
 def compute_link_state(

@@ -10,10 +10,10 @@ from polefuse.config.files import SECRET_MODE, replace_file
 from polefuse.config.site import Site
 from polefuse.config.site_directory import write_site_directory
 from polefuse.constants import FRAMES_PER_SECOND, SECOND_NS
-from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordWriter
 from polefuse.server.supervisor import raise_descriptor_limit
 from polefuse.simulation.faults import FaultSchedule
+from polefuse.simulation.links import list_link_events
 from polefuse.simulation.output_directory import CLUSTER_FILE_NAME
 from polefuse.simulation.preparation import create_world
 from polefuse.simulation.progress import ProgressDisplay
@@ -26,7 +26,7 @@ from polefuse.simulation.real.run_monitor import RunMonitor
 from polefuse.simulation.real.site_changes import apply_site_changes
 from polefuse.simulation.real.watchdog import Watchdog
 from polefuse.simulation.recording.expectations import record_expectations
-from polefuse.simulation.scenario import DegradeLinks, Scenario
+from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.sector_context import build_contexts
 from polefuse.simulation.simulated_site import build_simulated_site, count_node_ports
 from polefuse.simulation.site_history import SiteHistory
@@ -48,10 +48,6 @@ def run_real(
     With announce_site, nothing is recorded and the cluster runs until an exception. It is called
     with the site and the API token once results are served.
     """
-    if scenario.cluster.zone_round_trip_ms or any(
-        isinstance(event, DegradeLinks) for event in scenario.events
-    ):
-        raise InputError("cluster.zone_round_trip_ms and degrade_links require --clock virtual")
     raise_descriptor_limit()
     directory = ClusterDirectory(output_directory.absolute())
     with contextlib.ExitStack() as stack:
@@ -91,9 +87,10 @@ def run_real(
             if announce_site:
                 announce_site(site, token)
 
-        def apply_fault_step() -> None:
+        def apply_fault_step(offset_ns: int) -> None:
             previous_ids = dict(cluster.process_ids)
             schedule.apply_next_step()
+            cluster.update_links(offset_ns)
             is_published = (directory.path / CLUSTER_FILE_NAME).exists()
             if is_published and cluster.process_ids != previous_ids:
                 _write_cluster_file(directory.path, site, token, cluster.process_ids)
@@ -101,7 +98,12 @@ def run_real(
         monitor = RunMonitor(contexts[0], load, cluster.sample_usage, progress)
         monitor.loop.call_at(contexts[0].start_ns + _SERVING_OFFSET_NS, publish_cluster)
         for offset_ns in schedule.list_offsets_ns():
-            monitor.loop.call_at(contexts[0].start_ns + offset_ns, apply_fault_step)
+            monitor.loop.call_at(contexts[0].start_ns + offset_ns, apply_fault_step, offset_ns)
+        for event in list_link_events(scenario):
+            for offset_ns in {event.start_offset_ns, event.end_offset_ns or event.start_offset_ns}:
+                monitor.loop.call_at(
+                    contexts[0].start_ns + offset_ns, cluster.update_links, offset_ns
+                )
         while monitor.advance_run():
             for description in cluster.collect_exited_nodes():
                 progress.print_message(description)

@@ -1,6 +1,7 @@
 """The node processes of a run on one machine."""
 
 import contextlib
+import itertools
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,7 @@ from polefuse.server.admin.histories import bootstrap_site
 from polefuse.server.status import NodeStatus
 from polefuse.simulation.errors import InvalidRunError
 from polefuse.simulation.faults import NodeFaults, list_node_faults
+from polefuse.simulation.links import compute_link_state, list_link_events
 from polefuse.simulation.real.cluster_directory import ClusterDirectory
 from polefuse.simulation.real.fault_board import FaultBoard
 from polefuse.simulation.real.faulty_disk import (
@@ -41,7 +43,7 @@ _Process = subprocess.Popen[bytes]
 class LocalCluster:
     """Starts each node as the leader of a process group, and implements FaultTarget.
 
-    A node is `polefuse serve`, or faulty_node if the scenario has node faults.
+    A node is `polefuse serve`, or faulty_node if the scenario has node or link faults.
     """
 
     def __init__(
@@ -60,7 +62,11 @@ class LocalCluster:
         self._api = api
         self._watchdog = watchdog
         self._random = Random(scenario.seed)
-        self._has_node_faults = bool(list_node_faults(scenario))
+        self._scenario = scenario
+        self._has_link_faults = bool(
+            list_link_events(scenario) or scenario.cluster.zone_round_trip_ms
+        )
+        self._has_node_faults = bool(list_node_faults(scenario)) or self._has_link_faults
         self._is_changing = any(isinstance(event, SiteEvent) for event in scenario.events)
         self._pending_restart_count = sum(
             isinstance(event, KillNode) and event.duration_s is not None
@@ -70,7 +76,17 @@ class LocalCluster:
         self._spare_processes: list[_Process] = []
         self._snapshots: dict[tuple[int, int], DirectorySnapshot] = {}
 
+    def update_links(self, offset_ns: int) -> None:
+        """Publish the state of every link offset_ns after the start of warm-up."""
+        faults = {node.id: self.fault_board.get_faults(node.id) for node in self._site.nodes}
+        for source, destination in (
+            itertools.permutations(faults, 2) if self._has_link_faults else ()
+        ):
+            link = compute_link_state(self._scenario, source, destination, offset_ns, faults)
+            self.fault_board.set_link(source, destination, link)
+
     def start_nodes(self) -> None:
+        self.update_links(-1)
         for node in self._site.nodes:
             self._start_node(node.id)
         self._start_spare_processes()

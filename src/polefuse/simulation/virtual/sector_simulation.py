@@ -3,13 +3,12 @@
 from collections import defaultdict
 from random import Random
 
-from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.constants import SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.pole.encoder import EncoderOutput
-from polefuse.replication.interface import Effects, PeerMessage, Permit
+from polefuse.replication.interface import Effects, Permit
 from polefuse.server.sector.settings import SectorSettings, build_sector_settings
 from polefuse.simulation.faults import NodeFaults
-from polefuse.simulation.links import compute_link_state
 from polefuse.simulation.memory_disk import DiskSnapshot
 from polefuse.simulation.pole_fleet import PoleFleet
 from polefuse.simulation.radio.link import SectorRadio
@@ -27,8 +26,6 @@ from polefuse.simulation.virtual.subscribers import VirtualSubscribers
 
 # The nodes start this long before the poles.
 _FOUNDING_NS = 2 * SECOND_NS
-# A started process has no peer connections for this long.
-_CONNECT_NS = 100 * MILLISECOND_NS
 _RECORD_INTERVAL_NS = SECOND_NS
 _HISTORY_ID = 1
 
@@ -46,7 +43,7 @@ class SectorSimulation:
         self._faults: dict[int, NodeFaults] = defaultdict(NodeFaults)
         self._disks: dict[int, InterruptibleDisk] = defaultdict(InterruptibleDisk)
         self._snapshots: dict[tuple[int, int], DiskSnapshot] = {}
-        self._network = PeerNetwork(self._random)
+        self._network = PeerNetwork(context, scheduler, self._random, self.processes, self._faults)
         self._radio = SectorRadio(context.scenario, context.layout, context.start_ns)
         self._datagram_log = DatagramLog([], [])
         self._datagram_recorder = DatagramRecorder(context, records)
@@ -147,8 +144,7 @@ class SectorSimulation:
     def _send_output(self, source: ReplicaProcess, effects: Effects, datagrams: Datagrams) -> None:
         now_ns, call_at = self.scheduler.now_ns, self.scheduler.call_at
         self._has_decision |= bool(effects.decisions)
-        for message in effects.messages:
-            self._send_message(source, message)
+        self._network.send_messages(source, effects.messages)
         for payload, row in datagrams:
             delivered_ns = self._radio.send_downlink(now_ns, row, source.node)
             if source.faults.drops_to_poles:
@@ -161,15 +157,3 @@ class SectorSimulation:
                 call_at(now_ns + MAX_ONE_WAY_NS, self._subscribers.receive_decision, decision)
             for answer in effects.read_answers:
                 call_at(now_ns + MAX_ONE_WAY_NS, self._subscribers.receive_answer, answer)
-
-    def _send_message(self, source: ReplicaProcess, message: PeerMessage) -> None:
-        now_ns, destination = self.scheduler.now_ns, self.processes.get(message.node)
-        if destination is None or source.faults.drops_to_peers:
-            return
-        if now_ns < max(source.start_ns, destination.start_ns) + _CONNECT_NS:
-            return
-        nodes, offset_ns = (source.node, message.node), now_ns - self.context.start_ns
-        link = compute_link_state(self.context.scenario, *nodes, offset_ns, self._faults)
-        connection, payload = (*nodes, message.is_bulk), message.payload
-        if arrival_ns := self._network.compute_arrival_ns(now_ns, connection, len(payload), link):
-            self.scheduler.call_at(arrival_ns, destination.receive_message, source.node, payload)

@@ -1,0 +1,1 @@
+"""The datagram transport between workers, as state machines without I/O."""

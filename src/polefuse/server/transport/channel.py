@@ -1,0 +1,214 @@
+"""Encryption, replay protection and retransmission between two workers.
+
+The messages of one flush form a block, which is delivered as soon as it is complete, whatever is
+missing before it. Every block also reports which of the peer's blocks are missing. A block is sent
+again once the peer has received a later one, so recovery needs no estimate of the round trip.
+"""
+
+from typing import Final, NamedTuple
+
+import msgspec
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.replication.limits import NEVER_NS
+from polefuse.server.transport.blocks import MAX_BLOCK_BYTES, BlockAssembler, split_block
+from polefuse.wire.crypto import NONCE_BYTES, decrypt_full_tag
+
+# An empty block follows the last unacknowledged one, so that the peer notices its complete loss.
+# The delay starts at the minimum while the transport is protected, and doubles with each probe.
+_MIN_PROBE_DELAY_NS: Final = 4 * MILLISECOND_NS
+_MAX_PROBE_DELAY_NS: Final = 128 * MILLISECOND_NS
+# Without an acknowledgement for this long, the channel refuses messages until a probe is answered.
+_ACKNOWLEDGEMENT_TIMEOUT_NS: Final = SECOND_NS
+_BLOCKED_PROBE_COUNT: Final = 12
+_MAX_UNACKNOWLEDGED_BYTES: Final = 2 << 20
+# These bound a report, and the space that a block must leave for it.
+_MAX_SEQUENCE_SPAN: Final = 512
+_MAX_REPORT_BYTES: Final = 24 << 10
+_MESSAGE_OVERHEAD_BYTES: Final = 16
+
+# A sector ID and a payload.
+SectorMessage = tuple[int, bytes]
+# Concatenated packets, and the size of each.
+Burst = tuple[bytes | bytearray, int]
+
+
+class ChannelOffer(NamedTuple):
+    """One end's parameters, which it sends over TLS. They must be random, and used only once."""
+
+    channel_id: int  # 64 bits, in the packets that this end receives
+    key: bytes  # with which this end encrypts
+    max_block_bytes: int  # that its socket can buffer
+
+
+class _Block(msgspec.Struct, array_like=True, gc=False):
+    messages: list[SectorMessage]
+    oldest_sequence: int  # the sender repeats no earlier block
+    received_sequence: int  # the highest that the sender has received
+    missing: dict[int, bytes]  # by earlier sequence number, the indices of the shards it has
+    needs_reply: bool
+    has_recent_loss: bool
+
+
+class _SentBlock(msgspec.Struct, gc=False):
+    sent_ns: int
+    burst: Burst
+    last_sequence: int  # the highest in use when this block was last sent
+
+
+_encode_block: Final = msgspec.msgpack.Encoder().encode
+_decode_block: Final = msgspec.msgpack.Decoder(_Block).decode
+
+
+class Channel:
+    """One end of a channel. Times are monotonic.
+
+    Attributes:
+        is_confirmed: The peer has recently acknowledged a block, so the path carries datagrams.
+        deadline_ns: When take_bursts is due; 0 while there is something to send.
+        loss_count: Blocks that arrived only through parity, or not before a later one.
+        peer_has_loss: Whether the peer has recently seen a loss on any of its channels.
+    """
+
+    def __init__(self, local: ChannelOffer, remote: ChannelOffer) -> None:
+        self.is_confirmed = self.peer_has_loss = False
+        self.deadline_ns = self.loss_count = 0
+        self.sent_sequence = self.received_sequence = 0
+        self.local_id, self._remote_id = local.channel_id, remote.channel_id
+        self._encrypt, self._remote_cipher = AESGCM(local.key).encrypt, AESGCM(remote.key)
+        self._max_block_bytes = min(remote.max_block_bytes, MAX_BLOCK_BYTES - _MAX_REPORT_BYTES)
+        self._queued_blocks: list[list[SectorMessage]] = []
+        self._free_bytes = 0  # in the last of them
+        self._repeated_bursts: list[Burst] = []
+        self._unacknowledged: dict[int, _SentBlock] = {}  # by sequence number, oldest first
+        self._unacknowledged_bytes = self._queued_bytes = 0
+        self._failed_sequence = 0  # the highest in use when the channel last timed out
+        self._probe_ns, self._probe_delay_ns = 0, _MIN_PROBE_DELAY_NS
+        self._owes_reply = False
+        self._assembler = BlockAssembler()
+        self._missing_sequences: set[int] = set()
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether about a second of probes has had no answer."""
+        return not self.is_confirmed and self.sent_sequence > _BLOCKED_PROBE_COUNT
+
+    def queue_message(self, sector: int, payload: bytes) -> bool:
+        """Add a message to the next take_bursts, or return False if it needs another path."""
+        byte_count = len(payload) + _MESSAGE_OVERHEAD_BYTES
+        if (
+            not self.is_confirmed
+            or byte_count > self._max_block_bytes
+            or self._unacknowledged_bytes + self._queued_bytes > _MAX_UNACKNOWLEDGED_BYTES
+        ):
+            return False
+        if byte_count > self._free_bytes:
+            self._queued_blocks.append([])
+            self._free_bytes = self._max_block_bytes
+        self._queued_blocks[-1].append((sector, payload))
+        self._free_bytes -= byte_count
+        self._queued_bytes += byte_count
+        self.deadline_ns = 0
+        return True
+
+    def take_bursts(self, now_ns: int, has_loss: bool, is_protected: bool) -> list[Burst]:
+        """Return the retransmissions, the queued messages, and a reply or a probe that is due."""
+        bursts, self._repeated_bursts = self._repeated_bursts, []
+        is_overdue = self._expire_blocks(now_ns)
+        if bursts or self._queued_blocks:
+            self._probe_delay_ns = _MIN_PROBE_DELAY_NS if is_protected else _MAX_PROBE_DELAY_NS
+            self._probe_ns = now_ns + self._probe_delay_ns
+        for messages in self._queued_blocks:
+            burst = self._seal_block(messages, is_overdue, has_loss, is_protected)
+            self._unacknowledged[self.sent_sequence] = _SentBlock(now_ns, burst, self.sent_sequence)
+            self._unacknowledged_bytes += len(burst[0])
+            bursts.append(burst)
+        self._queued_blocks.clear()
+        self._free_bytes = self._queued_bytes = 0
+        if is_probe_due := now_ns >= self._probe_ns:
+            self._probe_delay_ns = min(2 * self._probe_delay_ns, _MAX_PROBE_DELAY_NS)
+            self._probe_ns = now_ns + self._probe_delay_ns
+        if is_probe_due or self._owes_reply:
+            bursts.append(self._seal_block([], is_probe_due, has_loss, is_protected=False))
+        self.deadline_ns = self._probe_ns
+        return bursts
+
+    def receive_shards(
+        self, sequence: int, block_bytes: int, shards: dict[int, bytes]
+    ) -> list[SectorMessage]:
+        """Return the messages of the block if the untrusted shards complete it, exactly once."""
+        if sequence <= self.received_sequence and sequence not in self._missing_sequences:
+            return []
+        if (assembled := self._assembler.add_shards(sequence, block_bytes, shards)) is None:
+            return []
+        sealed, is_repaired = assembled
+        content = decrypt_full_tag(self._remote_cipher, sequence.to_bytes(NONCE_BYTES), sealed, b"")
+        if content is None:
+            return []
+        block = _decode_block(content)
+        self.loss_count += is_repaired
+        if sequence > self.received_sequence:
+            self._advance_sequence(sequence, block)
+            self._apply_report(block)
+        else:
+            self._missing_sequences.remove(sequence)
+        has_output = self._owes_reply or self._repeated_bursts or self._queued_blocks
+        self.deadline_ns = 0 if has_output else self._probe_ns
+        return block.messages
+
+    def _seal_block(
+        self, messages: list[SectorMessage], needs_reply: bool, has_loss: bool, is_protected: bool
+    ) -> Burst:
+        self.sent_sequence = sequence = self.sent_sequence + 1
+        self._owes_reply, missing = False, {}
+        for number in self._missing_sequences:
+            missing[number] = self._assembler.list_shard_indices(number)
+        oldest = next(iter(self._unacknowledged), sequence)
+        block = _Block(messages, oldest, self.received_sequence, missing, needs_reply, has_loss)
+        sealed = self._encrypt(sequence.to_bytes(NONCE_BYTES), _encode_block(block), b"")
+        return split_block(self._remote_id, sequence, sealed, is_protected)
+
+    def _expire_blocks(self, now_ns: int) -> bool:
+        """Give up on a silent peer. Return whether an acknowledgement should be requested."""
+        for sequence, sent in self._unacknowledged.items():
+            age_ns, span = now_ns - sent.sent_ns, self.sent_sequence - sequence
+            if age_ns < _ACKNOWLEDGEMENT_TIMEOUT_NS and span < _MAX_SEQUENCE_SPAN:
+                return (
+                    2 * age_ns > _ACKNOWLEDGEMENT_TIMEOUT_NS
+                    or 2 * span > _MAX_SEQUENCE_SPAN
+                    or 2 * self._unacknowledged_bytes > _MAX_UNACKNOWLEDGED_BYTES
+                )
+            self.is_confirmed, self._failed_sequence = False, self.sent_sequence
+            self._unacknowledged, self._unacknowledged_bytes = {}, 0
+            return True
+        return False
+
+    def _advance_sequence(self, sequence: int, block: _Block) -> None:
+        """Record the blocks that sequence has overtaken, which need a report at once."""
+        skipped = range(max(self.received_sequence + 1, block.oldest_sequence), sequence)
+        if skipped or self._missing_sequences:
+            numbers = (*self._missing_sequences, *skipped)
+            self._missing_sequences = {item for item in numbers if item >= block.oldest_sequence}
+            self.loss_count += len(skipped)
+        if skipped or block.needs_reply:
+            self._owes_reply = True
+        self.received_sequence, self.peer_has_loss = sequence, block.has_recent_loss
+
+    def _apply_report(self, report: _Block) -> None:
+        for sequence, sent in list(self._unacknowledged.items()):
+            if sequence > report.received_sequence:
+                break
+            packets, size = sent.burst
+            if sequence not in report.missing:
+                del self._unacknowledged[sequence]
+                self._unacknowledged_bytes -= len(packets)
+            elif report.received_sequence > sent.last_sequence:
+                sent.last_sequence, known = self.sent_sequence, report.missing[sequence]
+                starts = [at for at in range(0, len(packets), size) if at // size not in known]
+                repeated = b"".join([packets[start : start + size] for start in starts])
+                self._repeated_bursts.append((repeated or packets, size))
+        if report.received_sequence > self._failed_sequence:
+            self.is_confirmed = True
+            if not self._unacknowledged:
+                self._probe_ns = NEVER_NS

@@ -1,0 +1,86 @@
+"""All datagram channels of one worker."""
+
+from collections.abc import Hashable
+from typing import Final, Generic, TypeVar
+
+from polefuse.constants import SECOND_NS
+from polefuse.replication.limits import NEVER_NS
+from polefuse.server.transport.blocks import MAX_BLOCK_BYTES, PACKET_HEADER, compute_shard_layout
+from polefuse.server.transport.channel import Burst, Channel, ChannelOffer, SectorMessage
+
+_LOSS_MEMORY_NS: Final = 60 * SECOND_NS
+_HEADER_BYTES: Final = PACKET_HEADER.size
+
+Peer = TypeVar("Peer", bound=Hashable)
+
+
+class Endpoint(Generic[Peer]):
+    """The caller sends take_bursts after each input, and when its clock reaches deadline_ns.
+
+    More parity and early probes cost wake-ups. A channel is thus protected only after a recent
+    loss at either end, or while is_peer_missing, when every quorum needs the remaining links.
+    """
+
+    def __init__(self) -> None:
+        self.channels: dict[Peer, Channel] = {}
+        self.is_peer_missing = False
+        self.deadline_ns = NEVER_NS
+        self.loss_count = 0
+        self._peers: dict[int, Peer] = {}  # by local channel ID
+        self._loss_expiry_ns = 0
+
+    def open_channel(self, peer: Peer, local: ChannelOffer, remote: ChannelOffer) -> None:
+        """Replace the channel to peer. It accepts messages once a probe has been answered."""
+        self.close_channel(peer)
+        self.channels[peer], self._peers[local.channel_id] = Channel(local, remote), peer
+
+    def close_channel(self, peer: Peer) -> None:
+        """Forget the channel to peer, if there is one."""
+        if channel := self.channels.pop(peer, None):
+            del self._peers[channel.local_id]
+
+    def queue_message(self, peer: Peer, sector: int, payload: bytes) -> bool:
+        """Add a message to the next take_bursts, or return False if it needs another path."""
+        channel = self.channels.get(peer)
+        return channel is not None and channel.queue_message(sector, payload)
+
+    def take_bursts(self, now_ns: int) -> list[tuple[Peer, Burst]]:
+        """Return the packets that are due, and set deadline_ns."""
+        bursts, deadline_ns = [], NEVER_NS
+        for peer, channel in self.channels.items():
+            if channel.deadline_ns <= now_ns:
+                has_loss = now_ns < self._loss_expiry_ns
+                is_protected = has_loss or channel.peer_has_loss or self.is_peer_missing
+                for burst in channel.take_bursts(now_ns, has_loss, is_protected):
+                    bursts.append((peer, burst))
+            if channel.deadline_ns < deadline_ns:
+                deadline_ns = channel.deadline_ns
+        self.deadline_ns = deadline_ns
+        return bursts
+
+    def receive_packets(
+        self, now_ns: int, packets: bytes
+    ) -> list[tuple[Peer, list[SectorMessage]]]:
+        """Return the messages that the untrusted, concatenated packets complete."""
+        received, start = [], 0
+        while start + _HEADER_BYTES < len(packets):
+            channel_id, sequence, block_bytes, _ = PACKET_HEADER.unpack_from(packets, start)
+            if channel_id not in self._peers or not 0 < block_bytes <= MAX_BLOCK_BYTES:
+                break
+            packet_bytes = _HEADER_BYTES + compute_shard_layout(block_bytes)[1]
+            prefix, shards = packets[start : start + _HEADER_BYTES - 1], {}
+            while (end := start + packet_bytes) <= len(packets) and packets.startswith(
+                prefix, start
+            ):
+                shards[packets[start + _HEADER_BYTES - 1]] = packets[start + _HEADER_BYTES : end]
+                start = end
+            if not shards:
+                break
+            channel = self.channels[peer := self._peers[channel_id]]
+            previous_count = channel.loss_count
+            if messages := channel.receive_shards(sequence, block_bytes, shards):
+                received.append((peer, messages))
+            if channel.loss_count != previous_count:
+                self.loss_count += channel.loss_count - previous_count
+                self._loss_expiry_ns = now_ns + _LOSS_MEMORY_NS
+        return received

@@ -1,0 +1,198 @@
+import heapq
+import itertools
+from random import Random
+
+import pytest
+
+from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES, MILLISECOND_NS
+from polefuse.server.transport.blocks import (
+    MAX_BLOCK_BYTES,
+    PACKET_HEADER,
+    BlockAssembler,
+    compute_shard_layout,
+    split_block,
+)
+from polefuse.server.transport.channel import ChannelOffer
+from polefuse.server.transport.endpoint import Endpoint
+
+
+def split_burst(burst):
+    packets, size = burst
+    return [bytes(packets[start : start + size]) for start in range(0, len(packets), size)]
+
+
+class Link:
+    """Endpoints 0 and 1. alter_packet returns the packets that arrive instead of one."""
+
+    def __init__(self, one_way_ms=30, jitter_ms=0, seed=0):
+        self.random = Random(seed)
+        self.now_ns = 0
+        self.alter_packet = lambda packet: [packet]
+        self.sent_packets, self.deliveries = [], []
+        self.endpoints = Endpoint(), Endpoint()
+        self._delays_ms = one_way_ms, one_way_ms + jitter_ms
+        self._in_flight, self._order = [], itertools.count()
+        offers = [ChannelOffer(7 + end, self.random.randbytes(16), 1 << 20) for end in (0, 1)]
+        for end, endpoint in enumerate(self.endpoints):
+            endpoint.open_channel("peer", offers[end], offers[1 - end])
+        self.advance_time(500)
+
+    def send_message(self, payload, end=0):
+        return self.endpoints[end].queue_message("peer", 3, payload)
+
+    def drop_next_packets(self, indices):
+        counter = itertools.count()
+        self.alter_packet = lambda packet: [] if next(counter) in indices else [packet]
+
+    def advance_time(self, duration_ms):
+        end_ns = self.now_ns + duration_ms * MILLISECOND_NS
+        while self.now_ns < end_ns:
+            for end, endpoint in enumerate(self.endpoints):
+                for _, burst in endpoint.take_bursts(self.now_ns):
+                    self._send_packets(1 - end, split_burst(burst))
+            times_ns = [item.deadline_ns for item in self.endpoints]
+            self.now_ns = min(end_ns, *times_ns, *(item[0] for item in self._in_flight[:1]))
+            while self._in_flight and self._in_flight[0][0] <= self.now_ns:
+                self.deliver_packet(*heapq.heappop(self._in_flight)[2:])
+
+    def deliver_packet(self, end, packet):
+        for _, messages in self.endpoints[end].receive_packets(self.now_ns, packet):
+            self.deliveries += [(self.now_ns / MILLISECOND_NS, item) for _, item in messages]
+
+    def _send_packets(self, end, packets):
+        self.sent_packets += packets
+        for packet in itertools.chain.from_iterable(map(self.alter_packet, packets)):
+            arrival_ns = self.now_ns + round(self.random.uniform(*self._delays_ms) * MILLISECOND_NS)
+            heapq.heappush(self._in_flight, (arrival_ns, next(self._order), end, packet))
+
+
+@pytest.mark.parametrize("size", [1, 1151, 1152, 16_000, 120_000, MAX_BLOCK_BYTES])
+def test_any_data_count_of_the_shards_restore_a_block(size):
+    random = Random(size)
+    block, data_count = random.randbytes(size), compute_shard_layout(size)[0]
+    packets = split_burst(split_block(1, 1, block, is_protected=True))
+    assert len(packets[0]) + IP_UDP_HEADER_BYTES <= MAX_DATAGRAM_WIRE_BYTES
+    for _ in range(20):
+        assembler = BlockAssembler()
+        results = [
+            assembler.add_shards(1, size, {index: packets[index][PACKET_HEADER.size :]})
+            for index in random.sample(range(len(packets)), data_count)
+        ]
+        assert results[:-1] == [None] * (data_count - 1)
+        assert results[-1][0] == block
+
+
+@pytest.mark.parametrize(("size", "index"), [(50, 0), (16_000, 0), (16_000, 7), (16_000, 13)])
+def test_first_lost_packet_of_a_link_costs_no_time(size, index):
+    link = Link()
+    link.drop_next_packets({index})
+    link.send_message(payload := link.random.randbytes(size))
+    link.advance_time(1000)
+    assert link.deliveries == [(530, payload)]
+
+
+@pytest.mark.parametrize("lost_indices", [range(16), range(3, 9)])
+@pytest.mark.parametrize(("is_peer_missing", "probe_delay_ms"), [(True, 4), (False, 128)])
+def test_burst_loss_costs_a_probe_and_a_round_trip(lost_indices, is_peer_missing, probe_delay_ms):
+    link = Link()
+    link.endpoints[0].is_peer_missing = is_peer_missing
+    link.drop_next_packets(lost_indices[: 15 + is_peer_missing])
+    link.send_message(payload := link.random.randbytes(16_000))
+    link.advance_time(1000)
+    assert link.deliveries == [(530 + probe_delay_ms + 60, payload)]
+
+
+def test_loss_at_the_receiver_shortens_the_probe_delay_of_the_sender():
+    link = Link()
+    link.drop_next_packets({0})
+    link.send_message(b"first")
+    link.advance_time(1000)
+    link.drop_next_packets({0, 1, 2})
+    link.send_message(b"second")
+    link.advance_time(1000)
+    assert link.deliveries == [(530, b"first"), (1594, b"second")]
+
+
+def test_lost_message_does_not_delay_the_next():
+    link = Link()
+    link.drop_next_packets({0, 1})
+    for payload in (b"lost", b"next"):
+        link.send_message(payload)
+        link.advance_time(1)
+    link.advance_time(1000)
+    assert link.deliveries == [(531, b"next"), (591, b"lost")]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_each_message_arrives_once_despite_loss_duplicates_reordering_and_corruption(seed):
+    link, expected = Link(one_way_ms=1, jitter_ms=5, seed=seed), []
+    random = link.random
+
+    def alter_packet(packet):
+        if random.random() < 0.003:
+            position = random.randrange(len(packet))
+            return [packet[:position] + random.randbytes(1) + packet[position + 1 :]]
+        return [packet] * random.choices((0, 1, 2), (15, 80, 5))[0]
+
+    link.alter_packet = alter_packet
+    for _ in range(150):
+        expected.append(random.randbytes(random.choice((20, 1100, 16_000, 60_000))))
+        assert link.send_message(expected[-1], random.randrange(2))
+        link.advance_time(random.choice((0, 1, 20, 100)))
+    link.advance_time(1000)
+    assert sorted(payload for _, payload in link.deliveries) == sorted(expected)
+
+
+def test_packets_hide_their_content_and_cannot_be_replayed_reflected_or_renumbered():
+    link = Link()
+    link.send_message(b"secret vote")
+    link.advance_time(1000)
+    assert not any(b"secret" in packet for packet in link.sent_packets)
+    for packet, end, step in itertools.product(link.sent_packets, (0, 1), (0, 1, 1 << 60)):
+        _, sequence, *rest = PACKET_HEADER.unpack_from(packet)
+        header = PACKET_HEADER.pack(7 + end, sequence + step, *rest)
+        link.deliver_packet(end, header + packet[PACKET_HEADER.size :])
+    link.send_message(b"next")
+    link.advance_time(100)
+    assert [payload for _, payload in link.deliveries] == [b"secret vote", b"next"]
+
+
+def test_malformed_packets_deliver_nothing_and_leave_the_channel_working():
+    link = Link()
+    random = link.random
+    for _ in range(3000):
+        size = random.choice((0, 1, 16, 17, 1151, 2000, MAX_BLOCK_BYTES, 2**32 - 1))
+        header = PACKET_HEADER.pack(8, random.randrange(200), size, random.randrange(256))
+        packet = header + random.randbytes(random.choice((0, 1, 16, 17, 1000, 1151)))
+        link.deliver_packet(1, packet[: random.choice((5, 21, 2000, 2000))])
+    link.send_message(payload := random.randbytes(5000))
+    link.advance_time(1000)
+    assert [item for _, item in link.deliveries] == [payload]
+
+
+def test_silent_channel_refuses_messages_until_a_probe_is_answered():
+    link = Link()
+    link.alter_packet = lambda _: []
+    assert link.send_message(b"lost")
+    link.advance_time(1200)
+    assert not link.send_message(b"refused")
+    link.alter_packet = lambda packet: [packet]
+    link.advance_time(200)
+    assert link.send_message(b"delivered")
+    link.advance_time(100)
+    assert [payload for _, payload in link.deliveries] == [b"delivered"]
+
+
+def test_unacknowledged_bytes_and_message_size_are_bounded():
+    link = Link()
+    assert not link.send_message(bytes(MAX_BLOCK_BYTES))
+    assert sum(link.send_message(bytes(100_000)) for _ in range(100)) == 21
+
+
+def test_steady_exchange_needs_no_packets_besides_its_blocks():
+    link = Link(one_way_ms=1)
+    link.sent_packets.clear()
+    for end in (0, 1) * 20:
+        link.send_message(b"vote", end)
+        link.advance_time(97 if end else 3)
+    assert len(link.sent_packets) == 2 * len(link.deliveries) == 80
