@@ -181,3 +181,20 @@ def test_views_that_are_too_old_are_no_evidence():
     replace_first_views(cluster, lambda view: view._replace(capture_ns=cluster.now_ns - SECOND_NS))
     assert cluster.run_frames(5)[-1].abstain_reasons[0]
     assert "too old" in cluster.get_status().blindness_causes[0]
+
+
+def fill_with_nearby_tokens(view):
+    is_near = (view.salience > 0) & (np.hypot(*view.location_xy_m.T) < 40)
+    rows = np.resize(np.flatnonzero(is_near)[view.salience[is_near].argsort()[-4:]], 64)
+    return EncodedFrame(view.tokens[rows], view.salience[rows], view.location_xy_m[rows])
+
+
+@pytest.mark.parametrize(
+    "replace_view", [lambda view: view._replace(is_truncated=True), fill_with_nearby_tokens]
+)
+def test_result_is_incomplete_while_a_pole_has_more_objects_than_tokens(replace_view):
+    cluster = start_cluster()
+    replace_first_views(cluster, replace_view)
+    assert {tuple(item.is_incomplete) for item in cluster.run_frames(10)[2:]} == {(True, False)}
+    replace_first_views(cluster, lambda view: view)
+    assert not cluster.run_frames(3)[-1].is_incomplete.any()

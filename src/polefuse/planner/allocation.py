@@ -57,6 +57,7 @@ class Prices(NamedTuple):
     min_gain_per_byte: float
     previous_gain_per_byte: float  # at which the previous frame's budget ran out
     identity_fraction: float
+    upload_cost_factor: float
 
 
 @internal_kernel
@@ -231,7 +232,7 @@ def allocate_bytes(
             if not sender["is_open"]:
                 if sender["arrival_probability"] == 0 or opening_bytes > remaining_bytes:
                     continue
-                cost = threshold * prices.header_bytes
+                cost = threshold * prices.header_bytes * prices.upload_cost_factor
                 cost -= demand["presence_value"] * _get_evidence_probability(sender)
                 inputs = sender, targets, candidates, rates[0], threshold, prices.identity_fraction
                 if (

@@ -191,6 +191,7 @@ class MarginalPolicy(Policy):
             rules.min_gain_per_byte,
             self._gain_per_byte,
             rules.identity_fraction,
+            rules.upload_cost_factor,
         )
         initial_targets = targets.view(np.uint8).copy().view(targets.dtype)
         self._gain_per_byte = allocate_bytes(*allocation, terms.rate_table, prices)

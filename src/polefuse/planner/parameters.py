@@ -26,9 +26,9 @@ class LossWeights(NamedTuple):
     variance_exponent: NonNegative = 0.21  # errors far below the matching distance cost little
     hazard_weight: NonNegative = 8.7
     # A slot's conflict is the sum of these two powers of its hazard forecast and proximity.
-    forecast_weight: NonNegative = 12.0
+    forecast_weight: NonNegative = 6.0
     forecast_exponent: Positive = 0.95
-    proximity_weight: NonNegative = 0.15
+    proximity_weight: NonNegative = 0.07
     proximity_exponent: Positive = 2.8
     hazard_token_value: NonNegative = 0.28  # of its heading and speed, for a slot in a conflict
     velocity_weight: NonNegative = 0.095  # the hazard term of a slot that is near no conflict
@@ -38,7 +38,7 @@ class LossWeights(NamedTuple):
     existence_exponent: NonNegative = 0.78  # every loss of a slot is scaled by this power of it
     existence_weight: NonNegative = 2.2
     class_weight: NonNegative = 0.85
-    staleness_weight: NonNegative = 0.0052  # per frame since the slot's newest token
+    staleness_weight: NonNegative = 0.02  # per frame since the slot's newest token
     hazard_identity_weight: NonNegative = 2.8  # of a slot in a conflict, added to its class weight
     pending_discount: Fraction = 0.74  # per frame, for tokens granted in the frames before
     relevant_radius_m: NonNegative = 45.0  # from the intersection's centre
@@ -66,7 +66,9 @@ class GrantRules(NamedTuple):
 
     min_gain_per_byte: Positive = 2e-4  # budget is left unspent below it
     identity_fraction: Fraction = 0.72  # of a slot's identity_loss that one token removes
-    quantization_weight: NonNegative = 0.62  # on the position variance that a rate adds
+    # On a datagram's header, because poles that are already open could send many of its objects.
+    upload_cost_factor: Positive = 1.6
+    quantization_weight: NonNegative = 0.3  # on the position variance that a rate adds
     min_retained_information: Fraction = 0.7  # of the lowest rate that is granted
     negligible_variance_m2: NonNegative = 0.004  # a rate that adds less is not upgraded
     novelty_value: NonNegative = 0.87  # of the first token of a real object that has no slot
@@ -77,7 +79,7 @@ class GrantRules(NamedTuple):
     scarce_retained_information: Fraction = 0.5
     # Most objects then get one token, and one without a camera view loses this much of its value.
     scarce_radar_penalty: Fraction = 0.8
-    novelty_rate: NonNegative = 0.011  # such tokens per pole, frame and object of its intersection
+    novelty_rate: NonNegative = 0.025  # such tokens per pole, frame and object of its intersection
     discovery_value: NonNegative = (
         0.0015  # of an upload, per object and squared frame since the last
     )
@@ -124,7 +126,7 @@ class RankingWeights(NamedTuple):
     staleness_camera_only_weight: NonNegative = 0.55
     tentative_view_count: NonNegative = 0.5  # of a track whose value is halved
     range_exponent: NonNegative = 4.0
-    staleness_confidence_exponent: NonNegative = 1.8
+    staleness_confidence_exponent: NonNegative = 1.2
 
 
 PARAMETER_TYPES: Final = (LossWeights, SensorPrior, GrantRules, StandingRules, RankingWeights)

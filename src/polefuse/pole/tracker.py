@@ -34,6 +34,8 @@ _MISS_COST: Final = 4.0  # of a track that the previous view lacked, since misse
 _CLASS_CONFUSION: Final = 0.02
 _CLASS_SMOOTHING: Final = 0.4
 _OBJECTNESS_SMOOTHING: Final = 0.1
+_SATURATION_RANGE_M: Final = 50.0
+_SATURATION_CONFIDENCE: Final = 0.6
 _TOLERATED_UNREADABLE_SALIENCE: Final = 1.0
 
 # The covariance of position and speed along one axis.
@@ -305,6 +307,17 @@ def _is_readable(
     return margin >= 0
 
 
+@internal_kernel
+def _is_saturated(tokens: Records) -> bool:
+    """Return whether likely objects nearby fill every token, so that others were left out."""
+    object_count = 0.0
+    for token in tokens:
+        if token.source_row == NO_ROW or token.range_m > _SATURATION_RANGE_M:
+            return False
+        object_count += token.confidence
+    return object_count > _SATURATION_CONFIDENCE * len(tokens)
+
+
 @kernel
 def _update_tracks(
     tracks: Records, detections: Records, rows: NDArray[np.int64], tokens: Records
@@ -331,8 +344,8 @@ def _track_tokens(
     rows: NDArray[np.int64],
     elapsed_s: float,
     object_log_odds: float,
-) -> tuple[NDArray[np.uint16], Records, bool]:
-    """Update tracks with rows of a view, and return the first fields of its TrackedView."""
+) -> tuple[NDArray[np.uint16], Records, bool, bool]:
+    """Update tracks with rows of a view, and return the fields of its TrackedView."""
     token_bits, salience, location_xy_m = encoded
     measurements = measure_tokens(tables, token_bits, rows)
     detections, tokens = np.empty(len(rows), _DETECTION), np.zeros(len(tracks), TOKEN)
@@ -352,7 +365,7 @@ def _track_tokens(
         token.salience, token.range_m = salience[row], detections[position].range_m
         for column in range(token_bits.shape[1]):
             ordered_bits[index, column] = token_bits[row, column]
-    return ordered_bits, tokens, _is_readable(measurements, salience, rows)
+    return ordered_bits, tokens, _is_readable(measurements, salience, rows), _is_saturated(tokens)
 
 
 class TokenTracker:
@@ -371,7 +384,7 @@ class TokenTracker:
         elapsed_s = min(abs(capture_ns - self._capture_ns) / SECOND_NS, 2 * _TRACK_TIMEOUT_S)
         self._capture_ns, bundle = capture_ns, self.bundle
         arrays = bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m
-        fields = _track_tokens(
+        token_bits, tokens, is_readable, is_saturated = _track_tokens(
             self._tracks, bundle.reference, arrays, rows, elapsed_s, bundle.object_log_odds
         )
-        return TrackedView(*fields, encoded.is_truncated)
+        return TrackedView(token_bits, tokens, is_readable, is_saturated or encoded.is_truncated)
