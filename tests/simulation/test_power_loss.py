@@ -36,7 +36,7 @@ def test_real_run_survives_a_power_loss(tmp_path):
 
 @pytest.mark.processes
 @pytest.mark.parametrize("has_o_dsync", [True, False])
-def test_power_loss_of_all_nodes_changes_results_only_without_o_dsync(
+def test_power_loss_of_all_nodes_loses_results_only_without_o_dsync(
     tmp_path, monkeypatch, has_o_dsync
 ):
     if not has_o_dsync:
@@ -44,11 +44,13 @@ def test_power_loss_of_all_nodes_changes_results_only_without_o_dsync(
         monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     fault = 'kind="kill_node", at_s=1.05, duration_s=0.1, disk="power_loss"'
     events = ",".join(f"{{{fault}, node={node}}}" for node in range(3))
-    arguments = [*SMALL_SITE, "--set=duration_s=4", f"--set=events=[{events}]"]
+    # Nodes that notice their lost writes stop. That breaks P3 once they should have recovered.
+    duration_s = 4 if has_o_dsync else 6
+    arguments = [*SMALL_SITE, f"--set=duration_s={duration_s}", f"--set=events=[{events}]"]
     run_command("run", *arguments, "--output", tmp_path / "run")
     report = json.loads((tmp_path / "run" / "report.json").read_text())
-    assert report["reread_count"] > 80
     if has_o_dsync:
+        assert report["reread_count"] > 80
         assert_safety_promises(tmp_path / "run", expected_count=80)
     else:
         assert {violation["promise"] for violation in report["violations"]} & {"P2", "P3"}

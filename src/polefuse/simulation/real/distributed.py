@@ -59,7 +59,7 @@ def run_load(
     progress.show_stage("Waiting for the nodes")
     _bootstrap_new_sectors(site_directory, site, sectors)
     for sector in sectors:
-        _wait_for_replica(api, site.get_replica_urls(site.sectors[sector]))
+        _wait_for_replica(api, sector, site.get_replica_urls(site.sectors[sector]))
     clock_offsets_ns = _measure_group_clocks(api, site, sectors)
     largest_ms = max(clock_offsets_ns.values(), key=abs) / MILLISECOND_NS
     progress.print_message(f"Following the nodes' clocks, up to {largest_ms:+.0f} ms from this one")
@@ -118,9 +118,13 @@ def _bootstrap_new_sectors(directory: SiteDirectory, site: Site, sectors: range)
             raise InvalidRunError(str(error)) from None
 
 
-def _wait_for_replica(api: NodeApi, urls: list[str]) -> None:
+def _wait_for_replica(api: NodeApi, sector: int, urls: list[str]) -> None:
+    def is_ready(url: str) -> bool:
+        hosted = status.sectors if (status := api.fetch_status(url)) else []
+        return any(item.id == sector and item.replication.is_ready for item in hosted)
+
     deadline_s = time.monotonic() + _READY_TIMEOUT_S
-    while not any(status and status.is_ready for status in map(api.fetch_status, urls)):
+    while not any(map(is_ready, urls)):
         if time.monotonic() > deadline_s:
             raise InvalidRunError(f"none of {', '.join(urls)} is ready after {_READY_TIMEOUT_S} s")
         time.sleep(_READY_POLL_INTERVAL_S)

@@ -106,8 +106,9 @@ def drop_unsynced_bytes(data_directory: Path, random: Random) -> None:
         marker.unlink()
     for durable_path in sorted(data_directory.glob(f"*/{_DURABLE_DIRECTORY_NAME}/*")):
         path = durable_path.parent.parent / durable_path.name
-        if path.exists():
-            _revert_overwrites(path, durable_path.read_bytes(), random)
+        # Rewriting an unaffected file would change its times, which a power loss does not.
+        if path.exists() and path.read_bytes() != (durable_content := durable_path.read_bytes()):
+            _revert_overwrites(path, durable_content, random)
         durable_path.unlink()
 
 
