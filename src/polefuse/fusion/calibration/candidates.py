@@ -3,27 +3,23 @@
 A search always finds a few coincidences, so only objects that have moved add further evidence.
 """
 
-import cmath
 from typing import Final
 
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
-    get_origin,
     match_sightings,
     measure_novelty,
     measure_speed,
     project_sightings,
 )
-from polefuse.fusion.calibration.priors import Errors, compute_prior_cost
-from polefuse.fusion.calibration.search import copy_errors, measure_row_gain, move_pole
-from polefuse.fusion.calibration.state import COMMON, HEADING, LATENCY
-from polefuse.fusion.geometry import wrap_angle
+from polefuse.fusion.calibration.search import copy_errors, measure_row_gain
+from polefuse.fusion.calibration.state import COMMON
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
 # Log-odds against the current errors.
-ADOPTION_LEAD: Final = 14.0
-_MIN_GAIN: Final = 5.0
+ADOPTION_LEAD: Final = 10.0
+_MIN_GAIN: Final = 3.5
 _REJECTION_LEAD: Final = -12.0
 _COST_WEIGHT: Final = 0.5
 _MAX_AGE_FRAMES: Final = 150
@@ -31,9 +27,6 @@ _MAX_AGE_FRAMES: Final = 150
 _SEARCH_WEIGHT: Final = 0.3
 _INITIAL_WEIGHT: Final = 0.35
 _INITIAL_DECAY: Final = 0.6
-# A motion of the whole group is adopted if it raises the log-prior by this much.
-_ANCHOR_GAIN: Final = 3.0
-_MIN_LATENCY_DEVIATION_S: Final = -0.08
 
 
 @internal_kernel
@@ -83,59 +76,9 @@ def evaluate_candidate(
 
 
 @internal_kernel
-def _fit_group_to_anchor(group: Record, errors: Errors, anchor: int) -> None:
-    """Move all members rigidly until anchor is at its prior pose.
-
-    An anchor of member_count instead fits all positions, and leaves a common heading error.
-    """
-    count = group.member_count
-    source_m = target_m = moment = heading_sum = 0j
-    for member in range(count):
-        weight = 1 / count if anchor == count else 1.0 * (member == anchor)
-        source_m += weight * get_origin(group, errors, member)
-        target_m += weight * get_origin(group, group.priors, member)
-        heading_sum += cmath.rect(weight, errors[member, HEADING] - group.priors[member, HEADING])
-    for member in range(count):
-        lever_m = get_origin(group, errors, member) - source_m
-        moment += (get_origin(group, group.priors, member) - target_m) * lever_m.conjugate()
-    turn = cmath.phase(moment) if anchor == count else -cmath.phase(heading_sum)
-    errors[COMMON, HEADING] = wrap_angle(cmath.phase(heading_sum) + turn)
-    for member in range(count):
-        lever_m = get_origin(group, errors, member) - source_m
-        move_pole(group, errors, member, target_m + lever_m * cmath.rect(1.0, turn), turn)
-
-
-@kernel
-def anchor_group(search: Record, group: Record) -> bool:
-    """Move all members together if that makes their errors more probable. Return whether it does.
-
-    Such a motion changes no pair. It matters when a pole was moved to agree with faulty ones.
-    """
-    errors, all_mask = group.current.errors, (1 << group.member_count) - 1
-    least_s = 0.0
-    for member in range(group.member_count):
-        least_s = min(least_s, errors[member, LATENCY] - group.priors[member, LATENCY])
-    # No pole sees the future, so it is the other poles that lag.
-    for member in range(group.member_count * (least_s < _MIN_LATENCY_DEVIATION_S)):
-        errors[member, LATENCY] -= least_s
-    best_cost, is_moved = compute_prior_cost(group, errors, all_mask) - _ANCHOR_GAIN, False
-    for anchor in range(group.member_count + 1 if best_cost > _ANCHOR_GAIN else 0):
-        copy_errors(search.errors, errors, -1)
-        _fit_group_to_anchor(group, search.errors, anchor)
-        cost = compute_prior_cost(group, search.errors, all_mask)
-        if cost < best_cost:
-            best_cost, is_moved = cost, True
-            copy_errors(search.best_errors, search.errors, -1)
-    if is_moved:
-        copy_errors(errors, search.best_errors, -1)
-        reset_estimate(group.current, group)
-    return is_moved
-
-
-@internal_kernel
-def adopt_candidate(search: Record, group: Record) -> None:
+def adopt_candidate(group: Record) -> None:
     """Replace the current errors by the candidate's."""
     copy_errors(group.current.errors, group.candidate.errors, group.candidate_mask | 1 << COMMON)
     reset_estimate(group.current, group)
     group.candidate_mask = 0
-    anchor_group(search, group)
+    group.anchor_evidence[:] = 0.0

@@ -9,19 +9,20 @@ import math
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel
 
-_PRIOR_COUNT: Final = 1.0
+_PRIOR_COUNT: Final = 0.5
 # Inside its field a camera misses about half of the objects, and outside it detects none.
-_MISS_WEIGHT: Final = 0.1
+_MISS_WEIGHT: Final = 0.05
 # Each count decays by this fraction per observation in its bin, so an empty road changes nothing.
 _DECAY: Final = 0.002
 
 
-def _list_bin_directions() -> np.typing.NDArray[np.complex128]:
+def _list_bin_directions() -> NDArray[np.complex128]:
     """Return the middle of each bin of find_bearing_bin, which divides a diamond evenly."""
     turns = (np.arange(BEARING_BIN_COUNT) + 0.5) / BEARING_BIN_COUNT
     corners = [cmath.rect(1, index * math.pi / 2) for index in range(5)]
@@ -36,7 +37,7 @@ def add_detection(monitor: Record, direction: complex) -> None:
     """Count a camera token. direction is in the axes that the survey implies."""
     index = find_bearing_bin(direction.real, direction.imag)
     monitor.seen_counts[index] += 1 - _DECAY * monitor.seen_counts[index]
-    monitor.missed_counts[index] *= 1 - 10 * _DECAY
+    monitor.missed_counts[index] *= 1 - 10 * _DECAY * (monitor.missed_counts[index] > 1e-3)
 
 
 @internal_kernel

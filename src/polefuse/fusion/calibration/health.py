@@ -12,7 +12,6 @@ from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibili
 from polefuse.fusion.calibration.matching import (
     get_origin,
     get_position,
-    get_sighting,
     measure_speed,
 )
 from polefuse.fusion.calibration.state import HEADING
@@ -31,28 +30,22 @@ _INCONSISTENT_EVIDENCE: Final = 7.0
 _RECOVERED_EVIDENCE: Final = 1.0
 # A pole without any camera token is expected to see at least this far around the centre.
 _CENTRE_RADIUS_M: Final = 13.0
+# A pole becomes suspect below this share of the sector's rates, which start at MIN_RATE.
+_TOLERATED_SHARE: Final = 0.6
+MIN_RATE: Final = 0.4
+_RATE_GAIN: Final = 0.0005
 _MAX_EXCESS: Final = 50.0
 _SEARCH_BACKOFF: Final = 1.4
 
 
 @internal_kernel
-def _sum_ratios(scene: Record, group: Record, row: int, member_mask: int) -> float:
-    total = 0.0
-    for member in range(group.member_count):
-        total += scene.ratio_sums[row, member] * (member_mask >> member & 1)
-    return total
-
-
-@internal_kernel
-def _count_unmatched_rows(
-    scene: Record, group: Record, sightings: RecordArray, member: int
-) -> float:
-    """Return the excess of member's probable sightings without a match over those with one."""
+def _count_unmatched_rows(scene: Record, sector: Record, member: int) -> float:
+    """Return how many fewer of member's sightings have a match than is tolerated."""
     excess = 0.0
     for row in range(scene.starts[member], scene.starts[member + 1]):
-        ratio = _sum_ratios(scene, group, row, -1)
-        match = ratio / (ratio + _EVEN_RATIO)
-        excess += (1 - match) * get_sighting(scene, group, sightings, row).is_probable - match
+        is_matched = scene.witness_masks[row] != 0
+        excess += _TOLERATED_SHARE * max(sector.match_rate, MIN_RATE) - is_matched
+        sector.match_rate += _RATE_GAIN * (is_matched - sector.match_rate)
     return excess
 
 
@@ -60,6 +53,7 @@ def _count_unmatched_rows(
 def _count_misses(
     scene: Record,
     group: Record,
+    sector: Record,
     monitor: Record,
     member: int,
     trusted_mask: int,
@@ -92,8 +86,12 @@ def _count_misses(
         )
         if is_expected:
             # A latency displaces only the fast objects.
-            excess += (1 - 1.6 * match) * min(measure_speed(scene, row) / _FAST_SPEED_M_S, 2.0) ** 2
-            evidence = monitor.miss_evidence[index] + _MISS_RATE * exposure_s * (1 - match)
+            speed_weight = min(measure_speed(scene, row) / _FAST_SPEED_M_S, 2.0) ** 2
+            excess += (_TOLERATED_SHARE * sector.detection_rate - match) * speed_weight
+            sector.detection_rate += _RATE_GAIN * (match - sector.detection_rate)
+            # A miss means little where all poles miss much, as at night or at a small budget.
+            surprise = min(1.0, max(0.0, sector.detection_rate / MIN_RATE - 0.5)) * (1 - match)
+            evidence = monitor.miss_evidence[index] + _MISS_RATE * exposure_s * surprise
             monitor.miss_evidence[index] = min(evidence, 1.0)
         add_miss(monitor, index, 10 * exposure_s * (1 - match) * (trusted_mask >> member & 1))
     return match_count, excess
@@ -117,7 +115,7 @@ def _update_consistency(monitor: Record, matched_s: float) -> None:
 def check_members(
     scene: Record,
     group: Record,
-    sightings: RecordArray,
+    sector: Record,
     monitors: RecordArray,
     trusted_mask: int,
     elapsed_s: float,
@@ -132,11 +130,13 @@ def check_members(
         if monitor.upload_frame <= group.compared_frame or monitor.is_frozen:
             continue
         exposure_s = elapsed_s * (monitor.complete_frame == monitor.upload_frame)
-        match_count, excess = _count_misses(scene, group, monitor, member, trusted_mask, exposure_s)
+        match_count, excess = _count_misses(
+            scene, group, sector, monitor, member, trusted_mask, exposure_s
+        )
         _update_consistency(monitor, match_count * elapsed_s)
         excess = monitor.missed_excess + elapsed_s * excess
         monitor.missed_excess = min(max(0.0, excess), _MAX_EXCESS)
-        excess = elapsed_s * _count_unmatched_rows(scene, group, sightings, member)
+        excess = elapsed_s * _count_unmatched_rows(scene, sector, member)
         monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
         if monitor.missed_excess + monitor.unmatched_excess == 0:
             monitor.search_count = max(0.0, monitor.search_count - elapsed_s)

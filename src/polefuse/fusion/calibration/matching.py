@@ -18,6 +18,7 @@ from polefuse.fusion.calibration.state import (
     LATENCY,
     MAX_MEMBERS,
     MAX_PAIRS,
+    MAX_SIGHTING_AGE_FRAMES,
     RANGE_OFFSET,
     RANGE_SCALE,
     SURFACE_SHARE,
@@ -71,6 +72,17 @@ def measure_speed(scene: Record, row: int) -> float:
 def measure_novelty(speed_m_s: float, elapsed_s: float) -> float:
     """Return the number of independent measurements that an object's travel yields."""
     return min(1.0, speed_m_s * elapsed_s / _INDEPENDENT_TRAVEL_M)
+
+
+@internal_kernel
+def list_rows(scene: Record, group: Record, monitors: RecordArray, frame: int) -> None:
+    """Give a row to each sighting of the members that are neither frozen nor silent."""
+    scene.frame = frame
+    for member in range(group.member_count):
+        monitor = monitors[group.pole_rows[member]]
+        is_recent = frame - monitor.upload_frame <= MAX_SIGHTING_AGE_FRAMES
+        count = monitor.sighting_count if is_recent and not monitor.is_frozen else 0
+        scene.starts[member + 1] = scene.starts[member] + count
 
 
 @kernel

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.errors import InputError
-from polefuse.fusion.calibration.state import COMMON, ERROR_COUNT, HEADING
+from polefuse.fusion.calibration.state import COMMON, ERROR_COUNT, HEADING, X, Y
 from polefuse.fusion.geometry import wrap_angle
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
@@ -91,5 +91,9 @@ def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float
         if member == COMMON or member_mask >> member & 1:
             for column in range(ERROR_COUNT):
                 deviation = measure_deviation(group, errors, member, column)
-                cost -= math.log(evaluate_prior(deviation, member, column)[0])
+                # A displacement is one fault, whatever its direction.
+                if column == X:
+                    deviation = math.hypot(deviation, measure_deviation(group, errors, member, Y))
+                if column != Y:
+                    cost -= math.log(evaluate_prior(deviation, member, column)[0])
     return cost

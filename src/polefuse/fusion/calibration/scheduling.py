@@ -1,16 +1,16 @@
 """One frame of calibration: which groups are compared, refined and searched, and the result."""
 
 import math
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import FRAME_PERIOD_S
+from polefuse.fusion.calibration.anchoring import anchor_group
 from polefuse.fusion.calibration.candidates import (
     ADOPTION_LEAD,
     adopt_candidate,
-    anchor_group,
     evaluate_candidate,
     propose_candidate,
 )
@@ -24,6 +24,7 @@ from polefuse.fusion.calibration.health import (
 from polefuse.fusion.calibration.least_squares import refine_estimate
 from polefuse.fusion.calibration.matching import (
     get_origin,
+    list_rows,
     match_sightings,
     project_sightings,
     score_row,
@@ -31,7 +32,6 @@ from polefuse.fusion.calibration.matching import (
 from polefuse.fusion.calibration.noise import update_noise
 from polefuse.fusion.calibration.search import search_errors
 from polefuse.fusion.calibration.sightings import (
-    MAX_SIGHTING_AGE_FRAMES,
     add_sightings,
     get_survey_rotation,
     remove_sightings,
@@ -41,9 +41,11 @@ from polefuse.fusion.calibration.state import (
     COMMON,
     HEADING,
     LATENCY,
+    MAX_SIGHTING_AGE_FRAMES,
     RANGE_OFFSET,
     RANGE_SCALE,
     SURFACE_SHARE,
+    CalibrationState,
 )
 from polefuse.fusion.geometry import clip_magnitude, wrap_angle
 from polefuse.fusion.slots import Record, RecordArray
@@ -54,9 +56,10 @@ MAX_LATENCY_S: Final = 0.5
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
 _MIN_COMPLETE_COVERAGE: Final = 0.9
+_LARGE_UPLOAD_TOKENS: Final = 16
 _COMPARISON_PERIOD_FRAMES: Final = 3
-_REFINEMENT_PERIOD_FRAMES: Final = 9
-_INITIAL_UPDATE_COUNT: Final = 10  # these are made at every comparison
+_REFINEMENT_PERIOD_FRAMES: Final = 12
+_INITIAL_UPDATE_COUNT: Final = 8  # these are made at every comparison
 _MAX_ELAPSED_S: Final = 1.0
 # Searches are paid from a credit, which bounds their mean CPU time but allows a burst.
 _SEARCH_CREDIT_PER_POLE_FRAME: Final = 0.002
@@ -69,19 +72,6 @@ _ROUTINE_SEARCH_FRAMES: Final = 1200
 _TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
 _JUMP_S: Final = 0.15
-
-
-class CalibrationState(NamedTuple):
-    """The arrays of one sector. The dtypes are in state.py."""
-
-    sector: RecordArray  # [1]
-    groups: RecordArray  # [intersection]
-    monitors: RecordArray  # [pole]
-    sightings: RecordArray  # [pole, TOKENS_PER_POLE]
-    variance_priors: NDArray[np.float64]  # [pole]
-    has_jumped: NDArray[np.bool_]  # [pole], set when it is excluded or its errors change abruptly
-    scene: RecordArray  # [1], scratch space
-    search: RecordArray  # [1], scratch space
 
 
 @kernel
@@ -107,20 +97,17 @@ def publish_group(state: CalibrationState, group: Record, poles: RecordArray) ->
         pole.range_offset_m = errors[member, RANGE_OFFSET]
         log_variance = state.sector[0].log_variance + monitor.log_variance
         pole.variance_scale = state.variance_priors[row] * math.exp(log_variance)
-        publish_visibilities(monitor, pole, get_survey_rotation(pole))
+        if group.updated_frame == group.compared_frame:
+            publish_visibilities(monitor, pole, get_survey_rotation(pole))
 
 
 @kernel
 def _load_scene(state: CalibrationState, group: Record, frame: int, is_scored: bool) -> int:
     """Match the group's sightings under its current errors. Return the mask of trusted members."""
     scene, trusted_mask = state.scene[0], 0
-    scene.frame = frame
+    list_rows(scene, group, state.monitors, frame)
     for member in range(group.member_count):
-        monitor = state.monitors[group.pole_rows[member]]
-        is_usable = not monitor.is_frozen
-        is_usable &= frame - monitor.upload_frame <= MAX_SIGHTING_AGE_FRAMES
-        scene.starts[member + 1] = scene.starts[member] + monitor.sighting_count * is_usable
-        trusted_mask |= (not monitor.is_excluded) << member
+        trusted_mask |= (not state.monitors[group.pole_rows[member]].is_excluded) << member
     all_mask = (1 << group.member_count) - 1
     project_sightings(scene, group, state.sightings, group.current.errors, all_mask)
     match_sightings(scene, group, all_mask)
@@ -134,14 +121,13 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
     trusted_mask = _load_scene(state, group, frame, group.candidate_mask != 0)
     elapsed_s = min(frame - group.compared_frame, _COMPARISON_PERIOD_FRAMES) * FRAME_PERIOD_S
-    check_members(scene, group, sightings, monitors, trusted_mask, elapsed_s)
+    check_members(scene, group, state.sector[0], monitors, trusted_mask, elapsed_s)
     group.compared_frame, interval = frame, frame - group.updated_frame
     current = group.current
+    interval_s = min(interval * FRAME_PERIOD_S, _MAX_ELAPSED_S)
     if interval >= _REFINEMENT_PERIOD_FRAMES or current.update_count < _INITIAL_UPDATE_COUNT:
-        interval_s = min(interval * FRAME_PERIOD_S, _MAX_ELAPSED_S)
         update_noise(scene, group, sightings, monitors, state.sector[0], trusted_mask)
         refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
-        anchor_group(state.search[0], group)
         group.updated_frame = frame
     if group.candidate_mask:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
@@ -149,7 +135,10 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         for member in range(group.member_count):
             if group.candidate_mask >> member & 1:
                 clear_evidence(monitors[group.pole_rows[member]])
-        adopt_candidate(state.search[0], group)
+        adopt_candidate(group)
+        group.updated_frame = frame
+    if group.updated_frame == frame:
+        anchor_group(state, group, frame, interval_s)
 
 
 @internal_kernel
@@ -157,7 +146,9 @@ def _select_suspect(state: CalibrationState, frame: int) -> tuple[int, int]:
     """Return the group row and the member with the most suspicion, or -1 and -1."""
     best_row, best_member, best_suspicion = -1, -1, _MIN_SUSPICION
     for group_row, group in enumerate(state.groups):
-        is_testing = group.candidate_mask and frame - group.candidate_frame <= 3
+        is_testing = (
+            group.candidate_mask and frame - group.candidate_frame <= _COMPARISON_PERIOD_FRAMES
+        )
         for member in range(group.member_count * (group.member_count > 1 and not is_testing)):
             monitor = state.monitors[group.pole_rows[member]]
             if frame - monitor.upload_frame >= _COMPARISON_PERIOD_FRAMES or monitor.is_frozen:
@@ -210,12 +201,16 @@ def calibrate_frame(
     """Learn from the tokens of frame, after fusion, and update poles for the next frame."""
     for group_row, group in enumerate(state.groups):
         is_due = (state.sector[0].frame_count + group_row) % _COMPARISON_PERIOD_FRAMES == 0
-        is_due |= group.candidate_mask != 0 and frame - group.candidate_frame <= 3
+        is_promising = group.candidate_mask != 0 and group.candidate_lead > 0
+        is_due |= is_promising and frame - group.candidate_frame <= _COMPARISON_PERIOD_FRAMES
         for row in group.pole_rows[: group.member_count]:
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
             is_complete = new_candidates[row] >= _MIN_COMPLETE_COVERAGE
-            if not (len(own_tokens) or is_complete):
+            # A large upload replaces most sightings, so only those that get compared are needed.
+            is_needed = is_due or frame - monitor.upload_frame > _COMPARISON_PERIOD_FRAMES
+            is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and new_candidates[row] < 1
+            if not (is_needed and (len(own_tokens) or is_complete)):
                 continue
             if not monitor.upload_frame:
                 monitor.search_frame = frame - row * _ROUTINE_SEARCH_FRAMES // len(poles) // 2

@@ -10,10 +10,10 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.calibration.health import MIN_RATE
 from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.calibration.scheduling import (
     SEARCH_CREDIT_PER_POLE,
-    CalibrationState,
     calibrate_frame,
     publish_group,
 )
@@ -23,10 +23,12 @@ from polefuse.fusion.calibration.state import (
     GROUP_DTYPE,
     HEADING,
     LATENCY,
+    MAX_MEMBERS,
     MONITOR_DTYPE,
     SCENE_DTYPE,
     SECTOR_DTYPE,
     SIGHTING_DTYPE,
+    CalibrationState,
     X,
     Y,
 )
@@ -37,6 +39,21 @@ from polefuse.fusion.slots import RecordArray
 MISALIGNED_RAD: Final = math.radians(2.5)
 MISALIGNED_M: Final = 1.5
 STALE_S: Final = 0.12
+_MAX_GUEST_DISTANCE_M: Final = 115.0
+
+
+def _list_guests(groups: RecordArray, layout: SectorLayout, members: NDArray[np.int64]) -> None:
+    """Give each group the nearest pole of each nearby intersection, as far as it has room."""
+    group_rows = layout.pole_intersection_rows
+    for row, group in enumerate(groups):
+        distances_m = np.hypot(*(layout.pole_xy_m - layout.intersection_xy_m[row]).T)
+        order = distances_m.argsort(kind="stable")
+        order = order[(distances_m[order] < _MAX_GUEST_DISTANCE_M) & (group_rows[order] != row)]
+        guests = order[np.sort(np.unique(group_rows[order], return_index=True)[1])]
+        pole_rows = np.append(np.flatnonzero(group_rows == row), guests)[:MAX_MEMBERS]
+        group["guest_count"] = len(pole_rows) - group["member_count"]
+        group["bridge_groups"][: len(pole_rows)] = group_rows[pole_rows]
+        group["bridge_members"][: len(pole_rows)] = members[pole_rows]
 
 
 class SectorCalibration:
@@ -64,6 +81,7 @@ class SectorCalibration:
         groups["centre_m"] = (layout.intersection_xy_m - origin_xy_m) @ [1, 1j]
         groups["priors"][self._pole_index] = prior_values[:, :ERROR_COUNT]
         groups["current"]["errors"] = groups["priors"]
+        _list_guests(groups, layout, members)
         self._state = CalibrationState(
             sector=np.zeros(1, SECTOR_DTYPE),
             groups=groups,
@@ -72,9 +90,11 @@ class SectorCalibration:
             variance_priors=prior_values[:, ERROR_COUNT].copy(),
             has_jumped=np.zeros(layout.pole_count, np.bool_),
             scene=np.zeros(1, SCENE_DTYPE),
+            bridge=np.zeros(1, GROUP_DTYPE),
             search=np.zeros(1, SEARCH_DTYPE),
         )
         self._state.sector["search_credit"] = SEARCH_CREDIT_PER_POLE * layout.pole_count
+        self._state.sector["match_rate"] = self._state.sector["detection_rate"] = MIN_RATE
         self._publish_groups()
 
     def observe_frame(

@@ -15,7 +15,8 @@ from polefuse.fusion.slots import CLASS_PRIOR, Record, RecordArray
 from polefuse.fusion.tokens import CAMERA_MASK
 from polefuse.jit import internal_kernel
 
-MAX_SIGHTING_AGE_FRAMES: Final = 8
+# A token is skipped if its slot is this improbable and its own objectness is below average.
+_CLUTTER_EXISTENCE: Final = 0.05
 _UNKNOWN_VEHICLE_M2_S2: Final = 30.0
 _UNKNOWN_PEDESTRIAN_M2_S2: Final = 2.0
 _MIN_VELOCITY_M2_S2: Final = 0.1
@@ -38,7 +39,6 @@ def _describe_token(sighting: Record, token: Record, pole: Record, rotation: com
     sighting.tangential_m2 = token.xx_m2 + token.yy_m2 - sighting.radial_m2
     sighting.sensor_share, sighting.slot_index = token.position_share, token.slot_index
     sighting.reported_age_s = pole.view_age_s - pole.latency_s
-    sighting.is_probable = token.objectness > 0
     share = 0.0
     for index in range(BUS + 1):
         share += CLASS_PRIOR[index] * token.class_ratios[index]
@@ -89,14 +89,17 @@ def add_sightings(
     count = min(monitor.sighting_count, len(sightings) - len(tokens))
     rotation = get_survey_rotation(pole)
     for token in tokens:
-        if token.is_repeat or not token.range_m < max_range_m:
+        if token.modality_mask & CAMERA_MASK:
+            add_detection(monitor, complex(token.unit_x, token.unit_y) * rotation)
+        slot = slots[max(token.slot_index, 0)]
+        has_slot = token.slot_index != NO_SLOT and slot.is_active
+        is_clutter = has_slot and slot.estimate.existence < _CLUTTER_EXISTENCE
+        if token.is_repeat or token.range_m > max_range_m or (is_clutter and token.objectness < 0):
             continue
         sighting = sightings[count]
         sighting.frame = frame
         _describe_token(sighting, token, pole, rotation)
-        if token.slot_index != NO_SLOT and slots[token.slot_index].is_active:
-            _describe_slot(sighting, token, slots[token.slot_index].estimate, rotation)
-        if token.modality_mask & CAMERA_MASK:
-            add_detection(monitor, sighting.direction)
+        if has_slot:
+            _describe_slot(sighting, token, slot.estimate, rotation)
         count += 1
     monitor.sighting_count, monitor.upload_frame = count, frame

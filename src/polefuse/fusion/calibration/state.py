@@ -1,11 +1,13 @@
 """The record layouts of calibration. A point or a vector in the plane is a complex number."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.constants import MAX_POLES_PER_INTERSECTION, TOKENS_PER_POLE
 from polefuse.fusion.poles import BEARING_BIN_COUNT
+from polefuse.fusion.slots import RecordArray
 from polefuse.simd.vectors import LANE_COUNT
 
 # The columns of an error vector, named in priors.PolePrior. Each is true minus assumed.
@@ -20,6 +22,7 @@ ERRORS_SHAPE: Final = (MAX_MEMBERS + 1, ERROR_COUNT)
 MAX_UNKNOWNS: Final = MAX_MEMBERS * ERROR_COUNT
 MAX_SCENE_ROWS: Final = MAX_MEMBERS * TOKENS_PER_POLE
 MAX_PAIRS: Final = 8192
+MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
 
 # One token without the estimated errors of its pole, in the axes that the survey implies.
@@ -35,7 +38,6 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("reported_age_s", np.float32),
         ("surface_m", np.float32),  # from the object's centre to its edge, towards the pole
         ("vehicle_probability", np.float32),
-        ("is_probable", np.bool_),  # more likely to be real than an average candidate
     ],
     align=True,
 )
@@ -84,6 +86,10 @@ GROUP_DTYPE: Final = np.dtype(
         # The members whose errors the candidate changes, or 0 if there is no candidate.
         *((name, np.int64) for name in ("candidate_mask", "candidate_frame")),
         ("candidate_lead", np.float64),  # its log-odds against current
+        # The members, followed by guest_count nearby poles of other groups. See anchoring.py.
+        *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
+        ("guest_count", np.int64),
+        ("anchor_evidence", np.float64, MAX_MEMBERS + 1),
         ("current", ESTIMATE_DTYPE),
         ("candidate", ESTIMATE_DTYPE),
     ]
@@ -92,6 +98,8 @@ GROUP_DTYPE: Final = np.dtype(
 SECTOR_DTYPE: Final = np.dtype(
     [
         *((name, np.float64) for name in ("log_variance", "variance_information")),
+        # Over all poles: the share of sightings with a match, and of objects that a pole has.
+        *((name, np.float64) for name in ("match_rate", "detection_rate")),
         ("search_credit", np.float64),  # the number of searches that may start
         *((name, np.int64) for name in ("frame_count", "search_count")),
     ]
@@ -123,3 +131,17 @@ SCENE_DTYPE: Final = np.dtype(
         ("system", np.float64, (MAX_UNKNOWNS + 1, MAX_UNKNOWNS + 1)),
     ]
 )
+
+
+class CalibrationState(NamedTuple):
+    """The arrays of one sector. The dtypes are in state.py."""
+
+    sector: RecordArray  # [1]
+    groups: RecordArray  # [intersection]
+    monitors: RecordArray  # [pole]
+    sightings: RecordArray  # [pole, TOKENS_PER_POLE]
+    variance_priors: NDArray[np.float64]  # [pole]
+    has_jumped: NDArray[np.bool_]  # [pole], set when it is excluded or its errors change abruptly
+    scene: RecordArray  # [1], scratch space
+    search: RecordArray  # [1], scratch space
+    bridge: RecordArray  # [1], scratch space of GROUP_DTYPE

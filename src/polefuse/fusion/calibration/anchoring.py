@@ -1,0 +1,133 @@
+"""Decides the motion that all poles of a group share, which their own pairs cannot show.
+
+When several poles are displaced, the search may move the healthy ones to agree with a faulty one.
+Each member is therefore tried as the anchor that was surveyed correctly. The choice rests on the
+prior, and on the objects that poles of neighbouring intersections see too.
+"""
+
+import cmath
+from typing import Final
+
+from polefuse.fusion.calibration.least_squares import reset_estimate
+from polefuse.fusion.calibration.matching import (
+    get_origin,
+    list_rows,
+    match_sightings,
+    measure_novelty,
+    measure_speed,
+    project_sightings,
+    score_row,
+)
+from polefuse.fusion.calibration.priors import Errors, compute_prior_cost
+from polefuse.fusion.calibration.search import copy_errors, move_pole
+from polefuse.fusion.calibration.state import (
+    COMMON,
+    ERROR_COUNT,
+    HEADING,
+    LATENCY,
+    CalibrationState,
+)
+from polefuse.fusion.geometry import wrap_angle
+from polefuse.fusion.slots import Record
+from polefuse.jit import internal_kernel, kernel
+
+# Anchors are tried only if a pole is displaced by this much.
+_MIN_OFFSET_M: Final = 1.0
+# An anchor is adopted if it raises the log-probability by this much.
+_MIN_GAIN: Final = 4.0
+# A standing object adds evidence as if it had this speed.
+_REST_SPEED_M_S: Final = 1.0
+_EVIDENCE_RETENTION: Final = 0.98
+_MIN_LATENCY_DEVIATION_S: Final = -0.08
+
+
+@internal_kernel
+def _fit_group_to_anchor(group: Record, errors: Errors, anchor: int) -> None:
+    """Move all members rigidly until anchor is at its prior pose.
+
+    An anchor of member_count instead fits all positions, and leaves a common heading error.
+    """
+    count = group.member_count
+    source_m = target_m = moment = heading_sum = 0j
+    for member in range(count):
+        weight = 1 / count if anchor == count else 1.0 * (member == anchor)
+        source_m += weight * get_origin(group, errors, member)
+        target_m += weight * get_origin(group, group.priors, member)
+        heading_sum += cmath.rect(weight, errors[member, HEADING] - group.priors[member, HEADING])
+    for member in range(count):
+        lever_m = get_origin(group, errors, member) - source_m
+        moment += (get_origin(group, group.priors, member) - target_m) * lever_m.conjugate()
+    turn = cmath.phase(moment) if anchor == count else -cmath.phase(heading_sum)
+    errors[COMMON, HEADING] = wrap_angle(cmath.phase(heading_sum) + turn)
+    for member in range(count):
+        lever_m = get_origin(group, errors, member) - source_m
+        move_pole(group, errors, member, target_m + lever_m * cmath.rect(1.0, turn), turn)
+
+
+@internal_kernel
+def _add_guests(bridge: Record, state: CalibrationState, group: Record) -> None:
+    """Make bridge a group of the members of group, followed by its trusted guests."""
+    count = 0
+    for index in range(group.member_count + group.guest_count):
+        source, member = state.groups[group.bridge_groups[index]], group.bridge_members[index]
+        bridge.pole_rows[count] = source.pole_rows[member]
+        bridge.origins_m[count] = source.origins_m[member]
+        for column in range(ERROR_COUNT):
+            bridge.current.errors[count, column] = source.current.errors[member, column]
+        is_trusted = not state.monitors[source.pole_rows[member]].is_excluded
+        count += index < group.member_count or is_trusted
+    bridge.member_count = count
+
+
+@internal_kernel
+def _score_guests(state: CalibrationState, own_count: int, elapsed_s: float) -> float:
+    """Return the log-likelihood ratio of the guests' moving objects under the bridge's errors."""
+    scene, bridge, score = state.scene[0], state.bridge[0], 0.0
+    all_mask = (1 << bridge.member_count) - 1
+    project_sightings(scene, bridge, state.sightings, bridge.current.errors, all_mask)
+    match_sightings(scene, bridge, (1 << own_count) - 1)
+    for row in range(scene.starts[own_count], scene.starts[bridge.member_count]):
+        novelty = measure_novelty(measure_speed(scene, row) + _REST_SPEED_M_S, elapsed_s)
+        score += novelty * score_row(scene, bridge, row)
+    return score
+
+
+@kernel
+def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: float) -> None:
+    """Move all members together if that makes their errors more probable. Overwrites the scene."""
+    errors, count, bridge = group.current.errors, group.member_count, state.bridge[0]
+    least_s = largest_m = 0.0
+    for member in range(count):
+        least_s = min(least_s, errors[member, LATENCY] - group.priors[member, LATENCY])
+        offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
+        largest_m = max(largest_m, abs(offset_m))
+    # No pole sees the future, so it is the other poles that lag.
+    for member in range(count * (least_s < _MIN_LATENCY_DEVIATION_S)):
+        errors[member, LATENCY] -= least_s
+    if largest_m < _MIN_OFFSET_M:
+        return
+    _add_guests(bridge, state, group)
+    list_rows(state.scene[0], bridge, state.monitors, frame)
+    all_mask, moved = (1 << count) - 1, bridge.current.errors
+    score, cost = (
+        _score_guests(state, count, elapsed_s),
+        compute_prior_cost(group, errors, all_mask),
+    )
+    best_anchor, best_gain = -1, _MIN_GAIN
+    for anchor in range(count + 1):
+        copy_errors(moved, errors, all_mask | 1 << COMMON)
+        _fit_group_to_anchor(group, moved, anchor)
+        group.anchor_evidence[anchor] *= _EVIDENCE_RETENTION
+        group.anchor_evidence[anchor] += _score_guests(state, count, elapsed_s) - score
+        gain = group.anchor_evidence[anchor] + cost - compute_prior_cost(group, moved, all_mask)
+        shift_m = 0.0
+        for member in range(count):
+            shift_m += abs(get_origin(group, moved, member) - get_origin(group, errors, member))
+        if gain > best_gain and shift_m > count * _MIN_OFFSET_M / 2:
+            best_anchor, best_gain = anchor, gain
+    if best_anchor >= 0:
+        _fit_group_to_anchor(group, errors, best_anchor)
+        reset_estimate(group.current, group)
+        evidence = group.anchor_evidence[best_anchor]
+        for anchor in range(count + 1):
+            group.anchor_evidence[anchor] -= evidence
