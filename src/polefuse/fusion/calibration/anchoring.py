@@ -8,6 +8,7 @@ prior, and on the objects that poles of neighbouring intersections see too.
 import cmath
 from typing import Final
 
+from polefuse.fusion.calibration.latency import MIN_LATENCY_DEVIATION_S
 from polefuse.fusion.calibration.least_squares import reset_estimate
 from polefuse.fusion.calibration.matching import (
     get_origin,
@@ -38,7 +39,6 @@ _MIN_GAIN: Final = 4.0
 # A standing object adds evidence as if it had this speed.
 _REST_SPEED_M_S: Final = 1.0
 _EVIDENCE_RETENTION: Final = 0.98
-_MIN_LATENCY_DEVIATION_S: Final = -0.08
 
 
 @internal_kernel
@@ -102,7 +102,7 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
         largest_m = max(largest_m, abs(offset_m))
     # No pole sees the future, so it is the other poles that lag.
-    for member in range(count * (least_s < _MIN_LATENCY_DEVIATION_S)):
+    for member in range(count * (least_s < MIN_LATENCY_DEVIATION_S)):
         errors[member, LATENCY] -= least_s
     if largest_m < _MIN_OFFSET_M:
         return

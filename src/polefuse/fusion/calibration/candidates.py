@@ -22,6 +22,7 @@ ADOPTION_LEAD: Final = 10.0
 _MIN_GAIN: Final = 3.5
 _REJECTION_LEAD: Final = -12.0
 _COST_WEIGHT: Final = 0.5
+_LATENCY_COST: Final = 3.0
 _MAX_AGE_FRAMES: Final = 150
 # The objects in view count once in total: partly in the search, and the rest in the next updates.
 _SEARCH_WEIGHT: Final = 0.3
@@ -30,14 +31,31 @@ _INITIAL_DECAY: Final = 0.6
 
 
 @internal_kernel
+def _replace_candidate(group: Record, errors: Errors, mask: int, lead: float, frame: int) -> bool:
+    if group.candidate_mask and lead <= group.candidate_lead:
+        return False
+    group.candidate_mask, group.candidate_frame, group.candidate_lead = mask, frame, lead
+    copy_errors(group.candidate.errors, errors, -1)
+    reset_estimate(group.candidate, group)
+    return True
+
+
+@internal_kernel
 def propose_candidate(search: Record, group: Record, frame: int) -> None:
     """Make the best hypothesis of search the group's candidate, unless that has a larger lead."""
     lead = _SEARCH_WEIGHT * search.best_gain - _COST_WEIGHT * search.best_cost
-    if search.best_gain > _MIN_GAIN and (not group.candidate_mask or lead > group.candidate_lead):
-        group.candidate_mask, group.candidate_frame = search.best_mask, frame
-        group.candidate_lead = lead
-        copy_errors(group.candidate.errors, search.best_errors, -1)
-        reset_estimate(group.candidate, group)
+    if search.best_gain > _MIN_GAIN:
+        _replace_candidate(group, search.best_errors, search.best_mask, lead, frame)
+
+
+@internal_kernel
+def propose_latency(
+    group: Record, member: int, change_s: float, log_odds: float, frame: int
+) -> None:
+    """Make a change of member's latency the group's candidate, unless that has a larger lead."""
+    lead = log_odds - _LATENCY_COST
+    if lead > 0 and _replace_candidate(group, group.current.errors, 1 << member, lead, frame):
+        group.candidate.errors[member, LATENCY] += change_s
 
 
 @kernel

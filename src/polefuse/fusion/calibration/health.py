@@ -1,7 +1,7 @@
 """Decides which poles to search for large errors, and which cannot be reconciled at all.
 
 The absence of agreement proves nothing, since the road may be empty or the budget small. A pole is
-inconsistent only if its complete uploads keep lacking objects that two other poles agree on,
+inconsistent only if its uploads keep lacking objects that two other poles agree on,
 in many directions in which it should see them.
 """
 
@@ -25,7 +25,7 @@ _FAST_SPEED_M_S: Final = 4.0
 # Evidence of inconsistency per second and missed object. A bin holds at most 1, so that one
 # obstruction cannot exclude a pole.
 _MISS_RATE: Final = 1.5
-_MATCH_RATE: Final = 4.0
+_MATCH_RATE: Final = 3.0
 _INCONSISTENT_EVIDENCE: Final = 7.0
 _RECOVERED_EVIDENCE: Final = 1.0
 # A pole without any camera token is expected to see at least this far around the centre.
@@ -57,9 +57,9 @@ def _count_misses(
     monitor: Record,
     member: int,
     trusted_mask: int,
-    exposure_s: float,
+    elapsed_s: float,
 ) -> tuple[float, float]:
-    """Count the objects of two other poles that member lacks, for exposure_s of complete uploads.
+    """Count the objects of two other poles that member lacks, for a time of elapsed_s.
 
     Return the number that it has, and the excess of fast ones that it lacks over those it has.
     """
@@ -91,9 +91,9 @@ def _count_misses(
             sector.detection_rate += _RATE_GAIN * (match - sector.detection_rate)
             # A miss means little where all poles miss much, as at night or at a small budget.
             surprise = min(1.0, max(0.0, sector.detection_rate / MIN_RATE - 0.5)) * (1 - match)
-            evidence = monitor.miss_evidence[index] + _MISS_RATE * exposure_s * surprise
+            evidence = monitor.miss_evidence[index] + _MISS_RATE * elapsed_s * surprise
             monitor.miss_evidence[index] = min(evidence, 1.0)
-        add_miss(monitor, index, 10 * exposure_s * (1 - match) * (trusted_mask >> member & 1))
+        add_miss(monitor, index, 10 * elapsed_s * (1 - match) * (trusted_mask >> member & 1))
     return match_count, excess
 
 
@@ -129,9 +129,8 @@ def check_members(
         monitor = monitors[group.pole_rows[member]]
         if monitor.upload_frame <= group.compared_frame or monitor.is_frozen:
             continue
-        exposure_s = elapsed_s * (monitor.complete_frame == monitor.upload_frame)
         match_count, excess = _count_misses(
-            scene, group, sector, monitor, member, trusted_mask, exposure_s
+            scene, group, sector, monitor, member, trusted_mask, elapsed_s
         )
         _update_consistency(monitor, match_count * elapsed_s)
         excess = monitor.missed_excess + elapsed_s * excess

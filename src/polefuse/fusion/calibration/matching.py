@@ -29,7 +29,7 @@ from polefuse.fusion.geometry import project_covariance, rotate_covariance
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import load_vector, store_vector
-from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, get_lane_indices, pack_mask
+from polefuse.simd.vectors import LANE_COUNT, Value, find_lowest_bit, get_lane_indices, pack_mask
 
 _OBJECT_DENSITY_PER_M2: Final = 0.005
 # Per sighting and axis: the error of its pole's estimate.
@@ -38,7 +38,7 @@ _MIN_RATIO: Final = 0.1
 # The density of r is Student's t with 14 degrees of freedom, whose exponent is -8.
 _DEGREES_OF_FREEDOM: Final = 14.0
 # A pole's error for one object is independent again after this travel, or this time at rest.
-_INDEPENDENT_TRAVEL_M: Final = 12.0
+_INDEPENDENT_TRAVEL_M: Final = 8.0
 INDEPENDENT_REST_S: Final = 30.0
 
 
@@ -153,16 +153,22 @@ _compute_block_residuals: Final = _define_residual(load_vector)
 
 
 @internal_kernel
-def _find_block_pairs(scene: Record, row: int, start: int, row_count: int) -> int:
-    """Write the ratios of row and the block at start to block_ratios. Return one bit per pair."""
-    x_m, y_m, xx, xy, yy, _, _ = _compute_block_residuals(scene, row, start)
+def compute_ratio(x_m: Value, y_m: Value, xx: Value, xy: Value, yy: Value) -> Value:
+    """Return the likelihood ratio of one object against two, from r and S."""
     determinant = xx * yy - xy * xy
     squared_distance = project_covariance(yy, -xy, xx, x_m, y_m) / determinant
     base = min(1 + squared_distance / _DEGREES_OF_FREEDOM, 100.0)
+    area_m2 = 2 * math.pi * math.sqrt(determinant) * ((base**2) ** 2) ** 2
+    return 1 / (_OBJECT_DENSITY_PER_M2 * area_m2)
+
+
+@internal_kernel
+def _find_block_pairs(scene: Record, row: int, start: int, row_count: int) -> int:
+    """Write the ratios of row and the block at start to block_ratios. Return one bit per pair."""
+    x_m, y_m, xx, xy, yy, _, _ = _compute_block_residuals(scene, row, start)
     own, other = scene.vehicle_probability[row], load_vector(scene.vehicle_probability, start)
     class_ratio = 0.1 + 1.5 * (own * other + (1 - own) * (1 - other))
-    area_m2 = 2 * math.pi * math.sqrt(determinant) * ((base**2) ** 2) ** 2
-    ratios = class_ratio / (_OBJECT_DENSITY_PER_M2 * area_m2)
+    ratios = class_ratio * compute_ratio(x_m, y_m, xx, xy, yy)
     store_vector(scene.block_ratios, 0, ratios)
     is_other = load_vector(scene.members, start) != scene.members[row]
     is_other &= start + get_lane_indices() < row_count

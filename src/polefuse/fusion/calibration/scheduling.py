@@ -13,6 +13,7 @@ from polefuse.fusion.calibration.candidates import (
     adopt_candidate,
     evaluate_candidate,
     propose_candidate,
+    propose_latency,
 )
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
 from polefuse.fusion.calibration.health import (
@@ -21,7 +22,8 @@ from polefuse.fusion.calibration.health import (
     compute_suspicion,
     record_search,
 )
-from polefuse.fusion.calibration.least_squares import refine_estimate
+from polefuse.fusion.calibration.latency import update_latency_evidence
+from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
     get_origin,
     list_rows,
@@ -55,7 +57,8 @@ from polefuse.jit import internal_kernel, kernel
 MAX_LATENCY_S: Final = 0.5
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
-_MIN_COMPLETE_COVERAGE: Final = 0.9
+# An upload without tokens is an empty view if it would have held a new candidate.
+_MIN_EMPTY_COVERAGE: Final = 0.9
 _LARGE_UPLOAD_TOKENS: Final = 16
 _COMPARISON_PERIOD_FRAMES: Final = 3
 _REFINEMENT_PERIOD_FRAMES: Final = 12
@@ -75,7 +78,7 @@ _JUMP_S: Final = 0.15
 
 
 @kernel
-def publish_group(state: CalibrationState, group: Record, poles: RecordArray) -> None:
+def _publish_group(state: CalibrationState, group: Record, poles: RecordArray) -> None:
     """Write the group's estimates to the records that the filter reads."""
     errors = group.current.errors
     for member in range(group.member_count):
@@ -102,7 +105,19 @@ def publish_group(state: CalibrationState, group: Record, poles: RecordArray) ->
 
 
 @kernel
-def _load_scene(state: CalibrationState, group: Record, frame: int, is_scored: bool) -> int:
+def publish_groups(state: CalibrationState, poles: RecordArray) -> None:
+    """Write every group's estimates to poles, after their initialization or restoration."""
+    for group in state.groups:
+        if group.is_restored:
+            reset_estimate(group.current, group)
+            group.is_restored = group.candidate_mask = 0
+        group.updated_frame = group.compared_frame
+        _publish_group(state, group, poles)
+    state.has_jumped[:] = False
+
+
+@kernel
+def _load_scene(state: CalibrationState, group: Record, frame: int) -> int:
     """Match the group's sightings under its current errors. Return the mask of trusted members."""
     scene, trusted_mask = state.scene[0], 0
     list_rows(scene, group, state.monitors, frame)
@@ -111,17 +126,28 @@ def _load_scene(state: CalibrationState, group: Record, frame: int, is_scored: b
     all_mask = (1 << group.member_count) - 1
     project_sightings(scene, group, state.sightings, group.current.errors, all_mask)
     match_sightings(scene, group, all_mask)
-    for row in range(scene.starts[group.member_count] * is_scored):
-        scene.current_scores[row] = score_row(scene, group, row)
     return trusted_mask
+
+
+@internal_kernel
+def _score_scene(scene: Record, group: Record) -> None:
+    for row in range(scene.starts[group.member_count]):
+        scene.current_scores[row] = score_row(scene, group, row)
 
 
 @kernel
 def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
-    trusted_mask = _load_scene(state, group, frame, group.candidate_mask != 0)
+    trusted_mask = _load_scene(state, group, frame)
     elapsed_s = min(frame - group.compared_frame, _COMPARISON_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, state.sector[0], monitors, trusted_mask, elapsed_s)
+    for member in range(group.member_count):
+        monitor = monitors[group.pole_rows[member]]
+        if monitor.upload_frame > group.compared_frame:
+            change_s, log_odds = update_latency_evidence(scene, group, monitor, member, elapsed_s)
+            propose_latency(group, member, change_s, log_odds, frame)
+    if group.candidate_mask:
+        _score_scene(scene, group)
     group.compared_frame, interval = frame, frame - group.updated_frame
     current = group.current
     interval_s = min(interval * FRAME_PERIOD_S, _MAX_ELAPSED_S)
@@ -133,6 +159,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
     if group.candidate_mask and group.candidate_lead > ADOPTION_LEAD:
         for member in range(group.member_count):
+            monitors[group.pole_rows[member]].latency_evidence[:] = 0.0
             if group.candidate_mask >> member & 1:
                 clear_evidence(monitors[group.pole_rows[member]])
         adopt_candidate(group)
@@ -170,7 +197,8 @@ def _search_suspects(state: CalibrationState, frame: int) -> None:
         if group_row < 0:
             return
         group = state.groups[group_row]
-        _load_scene(state, group, frame, member >= 0)
+        _load_scene(state, group, frame)
+        _score_scene(state.scene[0], group)
         search_errors(search, state.scene[0], group, state.sightings, member)
         propose_candidate(search, group, frame)
         record_search(state.monitors[group.pole_rows[member]], frame)
@@ -206,11 +234,10 @@ def calibrate_frame(
         for row in group.pole_rows[: group.member_count]:
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
-            is_complete = new_candidates[row] >= _MIN_COMPLETE_COVERAGE
             # A large upload replaces most sightings, so only those that get compared are needed.
             is_needed = is_due or frame - monitor.upload_frame > _COMPARISON_PERIOD_FRAMES
             is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and new_candidates[row] < 1
-            if not (is_needed and (len(own_tokens) or is_complete)):
+            if not (is_needed and (len(own_tokens) or new_candidates[row] > _MIN_EMPTY_COVERAGE)):
                 continue
             if not monitor.upload_frame:
                 monitor.search_frame = frame - row * _ROUTINE_SEARCH_FRAMES // len(poles) // 2
@@ -219,10 +246,9 @@ def calibrate_frame(
             remove_sightings(monitor, sightings, own_tokens, first_frame)
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
-            monitor.complete_frame = frame if is_complete else monitor.complete_frame
         if is_due:
             _compare_group(state, group, frame)
-            publish_group(state, group, poles)
+            _publish_group(state, group, poles)
     _search_suspects(state, frame)
     _pool_surface_shares(state.groups)
     state.sector[0].frame_count += 1

@@ -15,9 +15,10 @@ from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.calibration.scheduling import (
     SEARCH_CREDIT_PER_POLE,
     calibrate_frame,
-    publish_group,
+    publish_groups,
 )
 from polefuse.fusion.calibration.search import SEARCH_DTYPE
+from polefuse.fusion.calibration.snapshot import SnapshotCodec
 from polefuse.fusion.calibration.state import (
     ERROR_COUNT,
     GROUP_DTYPE,
@@ -95,7 +96,8 @@ class SectorCalibration:
         )
         self._state.sector["search_credit"] = SEARCH_CREDIT_PER_POLE * layout.pole_count
         self._state.sector["match_rate"] = self._state.sector["detection_rate"] = MIN_RATE
-        self._publish_groups()
+        self._codec = SnapshotCodec(self._state, layout, members, prior_values)
+        publish_groups(self._state, poles)
 
     def observe_frame(
         self, frame: int, slots: RecordArray, tokens: RecordArray, coverage: Coverage
@@ -135,7 +137,11 @@ class SectorCalibration:
         priors = (msgspec.structs.asdict(PolePrior(*row)) for row in values)
         return {"poles": dict(zip(map(str, self._pole_ids), priors, strict=True))}
 
-    def _publish_groups(self) -> None:
-        for group in self._state.groups:
-            publish_group(self._state, group, self._poles)
-        self._state.has_jumped[:] = False
+    def pack_snapshot(self) -> bytes:
+        """Return what a standby, or the fusion of a changed layout, needs to continue."""
+        return self._codec.pack_state()
+
+    def restore_snapshot(self, snapshot: bytes) -> None:
+        """Continue from a snapshot, for each pole whose survey and prior are unchanged."""
+        self._codec.restore_state(snapshot)
+        publish_groups(self._state, self._poles)

@@ -45,7 +45,6 @@ SIGHTING_DTYPE: Final = np.dtype(
 MONITOR_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("sighting_count", "upload_frame")),
-        ("complete_frame", np.int64),  # the newest whose upload held all of the pole's candidates
         # The logarithm of the pole's variance scale, minus that of the sector.
         *((name, np.float32) for name in ("log_variance", "variance_information")),
         # By bearing, in the axes that the survey implies. See field_of_view.py.
@@ -55,6 +54,7 @@ MONITOR_DTYPE: Final = np.dtype(
         *((name, np.float32) for name in ("unmatched_excess", "missed_excess", "search_count")),
         ("search_frame", np.int64),
         *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
+        ("latency_evidence", np.float32, LANE_COUNT),  # see latency.py
         # See standstill.py.
         *((name, np.int64) for name in ("fast_frame", "fast_count")),
         ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
@@ -90,6 +90,7 @@ GROUP_DTYPE: Final = np.dtype(
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
         ("guest_count", np.int64),
         ("anchor_evidence", np.float64, MAX_MEMBERS + 1),
+        ("is_restored", np.int64),  # a snapshot has replaced current.errors
         ("current", ESTIMATE_DTYPE),
         ("candidate", ESTIMATE_DTYPE),
     ]

@@ -1,0 +1,76 @@
+"""Accumulates the evidence that a pole's latency has changed by a few frames.
+
+Such a change displaces only the fast objects, of which one search sees too few. Each vector lane
+holds the cumulative log-likelihood ratio of one change against none.
+"""
+
+from typing import Final
+
+from polefuse.fusion.calibration.matching import (
+    compute_ratio,
+    compute_residual,
+    measure_novelty,
+    measure_speed,
+)
+from polefuse.fusion.calibration.state import LATENCY
+from polefuse.fusion.slots import Record
+from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.arrays import load_vector, store_vector
+from polefuse.simd.functions import compute_log
+from polefuse.simd.vectors import LANE_COUNT, Vector, get_lane_indices, sum_lanes
+
+_STEP_S: Final = 0.075
+_ZERO_LANE: Final = 7
+_MIN_LANE_DISTANCE: Final = 2  # least squares follows a smaller change
+_MIN_SPEED_M_S: Final = 1.5
+_MARGIN_M: Final = 3.0
+# The poles that see one object are all compared with the same token.
+_POLE_WEIGHT: Final = 0.6
+# A latency below the prior means that all other poles lag, which takes more evidence.
+MIN_LATENCY_DEVIATION_S: Final = -0.08
+_NEGATIVE_LATENCY_COST: Final = 10.0
+
+
+@internal_kernel
+def _score_changes(scene: Record, group: Record, row: int, speed_m_s: float) -> Vector:
+    """Return the log-likelihood ratio that other poles see the object of row, for each change."""
+    changes_s = _STEP_S * (get_lane_indices() - _ZERO_LANE)
+    reach_m = _MARGIN_M + speed_m_s * _STEP_S * LANE_COUNT
+    product = 1 + 0 * changes_s
+    for member in range(group.member_count):
+        total = 1 + 0 * changes_s
+        for other in range(scene.starts[member], scene.starts[member + 1]):
+            offset_x, offset_y = (
+                scene.x_m[other] - scene.x_m[row],
+                scene.y_m[other] - scene.y_m[row],
+            )
+            if offset_x**2 + offset_y**2 < reach_m**2 and member != scene.members[row]:
+                x_m, y_m, xx, xy, yy, vx_m_s, vy_m_s = compute_residual(scene, row, other)
+                moved_x, moved_y = x_m + vx_m_s * changes_s, y_m + vy_m_s * changes_s
+                total += compute_ratio(moved_x, moved_y, xx, xy, yy)
+        product *= total
+    return compute_log(product)
+
+
+@kernel
+def update_latency_evidence(
+    scene: Record, group: Record, monitor: Record, member: int, elapsed_s: float
+) -> tuple[float, float]:
+    """Add the scene to monitor.latency_evidence. Return the best change and its log-odds."""
+    evidence = load_vector(monitor.latency_evidence, 0)
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        speed_m_s = measure_speed(scene, row)
+        if speed_m_s > _MIN_SPEED_M_S:
+            scores = _score_changes(scene, group, row, speed_m_s)
+            gains = scores - sum_lanes(scores * (get_lane_indices() == _ZERO_LANE))
+            evidence += _POLE_WEIGHT * measure_novelty(speed_m_s, elapsed_s) * gains
+    store_vector(monitor.latency_evidence, 0, max(evidence, 0.0))
+    deviation_s = group.current.errors[member, LATENCY] - group.priors[member, LATENCY]
+    best_change_s = best_log_odds = 0.0
+    for lane in range(LANE_COUNT):
+        change_s = _STEP_S * (lane - _ZERO_LANE)
+        is_negative = deviation_s + change_s < MIN_LATENCY_DEVIATION_S
+        log_odds = monitor.latency_evidence[lane] - _NEGATIVE_LATENCY_COST * is_negative
+        if log_odds > best_log_odds and abs(lane - _ZERO_LANE) >= _MIN_LANE_DISTANCE:
+            best_change_s, best_log_odds = change_s, log_odds
+    return best_change_s, best_log_odds
