@@ -12,8 +12,9 @@ from polefuse.fusion.calibration.matching import (
     measure_speed,
     project_sightings,
 )
+from polefuse.fusion.calibration.priors import Errors
 from polefuse.fusion.calibration.search import copy_errors, measure_row_gain
-from polefuse.fusion.calibration.state import COMMON
+from polefuse.fusion.calibration.state import COMMON, LATENCY
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 

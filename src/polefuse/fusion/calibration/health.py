@@ -34,19 +34,20 @@ _CENTRE_RADIUS_M: Final = 13.0
 _TOLERATED_SHARE: Final = 0.6
 MIN_RATE: Final = 0.4
 _RATE_GAIN: Final = 0.0005
+_FULL_EXPOSURE_ROWS: Final = 16
 _MAX_EXCESS: Final = 50.0
 _SEARCH_BACKOFF: Final = 1.4
 
 
 @internal_kernel
-def _count_unmatched_rows(scene: Record, sector: Record, member: int) -> float:
-    """Return how many fewer of member's sightings have a match than is tolerated."""
-    excess = 0.0
+def _count_matched_rows(scene: Record, sector: Record, member: int) -> int:
+    """Return how many of member's sightings another pole has too."""
+    count = 0
     for row in range(scene.starts[member], scene.starts[member + 1]):
         is_matched = scene.witness_masks[row] != 0
-        excess += _TOLERATED_SHARE * max(sector.match_rate, MIN_RATE) - is_matched
+        count += is_matched
         sector.match_rate += _RATE_GAIN * (is_matched - sector.match_rate)
-    return excess
+    return count
 
 
 @internal_kernel
@@ -129,13 +130,19 @@ def check_members(
         monitor = monitors[group.pole_rows[member]]
         if monitor.upload_frame <= group.compared_frame or monitor.is_frozen:
             continue
+        row_count = scene.starts[member + 1] - scene.starts[member]
+        matched_row_count = _count_matched_rows(scene, sector, member)
+        # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
+        exposure = 1.0 if monitor.is_complete else min(1.0, row_count / _FULL_EXPOSURE_ROWS)
         match_count, excess = _count_misses(
-            scene, group, sector, monitor, member, trusted_mask, elapsed_s
+            scene, group, sector, monitor, member, trusted_mask, exposure * elapsed_s
         )
+        match_count = match_count if monitor.is_complete else matched_row_count
         _update_consistency(monitor, match_count * elapsed_s)
         excess = monitor.missed_excess + elapsed_s * excess
         monitor.missed_excess = min(max(0.0, excess), _MAX_EXCESS)
-        excess = elapsed_s * _count_unmatched_rows(scene, sector, member)
+        tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, MIN_RATE) * row_count
+        excess = elapsed_s * (tolerated_count - matched_row_count)
         monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
         if monitor.missed_excess + monitor.unmatched_excess == 0:
             monitor.search_count = max(0.0, monitor.search_count - elapsed_s)

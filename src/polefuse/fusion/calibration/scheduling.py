@@ -57,8 +57,6 @@ from polefuse.jit import internal_kernel, kernel
 MAX_LATENCY_S: Final = 0.5
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
-# An upload without tokens is an empty view if it would have held a new candidate.
-_MIN_EMPTY_COVERAGE: Final = 0.9
 _LARGE_UPLOAD_TOKENS: Final = 16
 _COMPARISON_PERIOD_FRAMES: Final = 3
 _REFINEMENT_PERIOD_FRAMES: Final = 12
@@ -234,15 +232,17 @@ def calibrate_frame(
         for row in group.pole_rows[: group.member_count]:
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
+            is_complete = new_candidates[row] == 1
             # A large upload replaces most sightings, so only those that get compared are needed.
             is_needed = is_due or frame - monitor.upload_frame > _COMPARISON_PERIOD_FRAMES
-            is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and new_candidates[row] < 1
-            if not (is_needed and (len(own_tokens) or new_candidates[row] > _MIN_EMPTY_COVERAGE)):
+            is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and not is_complete
+            if not (is_needed and (len(own_tokens) or is_complete)):
                 continue
             if not monitor.upload_frame:
                 monitor.search_frame = frame - row * _ROUTINE_SEARCH_FRAMES // len(poles) // 2
+            monitor.is_complete = is_complete
             detect_standstill(monitor, pole, own_tokens, frame)
-            first_frame = frame if new_candidates[row] == 1 else frame - MAX_SIGHTING_AGE_FRAMES
+            first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
             remove_sightings(monitor, sightings, own_tokens, first_frame)
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)

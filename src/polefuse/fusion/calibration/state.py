@@ -45,6 +45,7 @@ SIGHTING_DTYPE: Final = np.dtype(
 MONITOR_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("sighting_count", "upload_frame")),
+        ("is_complete", np.bool_),  # its newest upload held all of its candidates
         # The logarithm of the pole's variance scale, minus that of the sector.
         *((name, np.float32) for name in ("log_variance", "variance_information")),
         # By bearing, in the axes that the survey implies. See field_of_view.py.

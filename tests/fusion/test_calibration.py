@@ -1,0 +1,314 @@
+"""Online calibration: wrong poses and latencies, biases, fields of view, and excluded poles."""
+
+import dataclasses
+import functools
+
+import numpy as np
+import pytest
+
+from benchmarks.accuracy.recordings import record_sector
+from benchmarks.accuracy.replay import Replay
+from polefuse.errors import InputError
+from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
+from polefuse.fusion.interface import Coverage
+from polefuse.fusion.poles import BEARING_BIN_COUNT
+from polefuse.fusion.sector_fusion import SectorFusion
+from polefuse.simulation.event_targets import select_poles
+from polefuse.simulation.scenario_file import parse_scenario
+from tests.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
+
+SETTINGS = {"seed": 21, "site": {"intersections": 4}}
+FRAME_COUNT = 200
+FAULTY_ROWS = [0, 5, 10, 15]  # one pole of each intersection
+IS_FAULTY = np.isin(np.arange(16), FAULTY_ROWS)
+
+
+def simulate_world(frame_count=FRAME_COUNT, **settings):
+    return simulate_sector(parse_scenario(SETTINGS | settings), frame_count)
+
+
+def fuse_batches(layout, batches, bundle=BUNDLE):
+    """Return the fusion, its results, and [frame, pole] whether the pole was excluded."""
+    fusion, results, exclusions = SectorFusion(layout, bundle), [], []
+    for batch in batches:
+        results.append(fusion.fuse_frame(*batch))
+        exclusions.append(fusion.pole_weights == 0)
+    return fusion, results, np.array(exclusions)
+
+
+@functools.cache
+def fuse_healthy_world():
+    return fuse_batches(*simulate_world()[:2])[1]
+
+
+def count_objects(results):
+    return sum((result.objects.scores > 0.5).sum() for result in results)
+
+
+def count_alarms(results):
+    return sum(result.hazards.is_alarm.sum() for result in results)
+
+
+def assert_matches_healthy_results(results, first_frame):
+    frames = simulate_world()[2][first_frame:]
+    actual, expected = results[first_frame:], fuse_healthy_world()[first_frame:]
+    assert score_frames(actual, frames).mean_ap > score_frames(expected, frames).mean_ap - 1
+    assert count_objects(actual) < 1.02 * count_objects(expected)
+    assert count_alarms(actual) <= 1.2 * count_alarms(expected) + 3
+
+
+def survey_wrongly(layout, is_faulty, angle_deg=0.0, offset_xy_m=(0.0, 0.0)):
+    return dataclasses.replace(
+        layout,
+        pole_heading_rad=layout.pole_heading_rad - np.radians(angle_deg) * is_faulty,
+        pole_xy_m=layout.pole_xy_m - np.outer(is_faulty, offset_xy_m),
+    )
+
+
+def replace_fields(batch, **fields):
+    arrays = {name: np.asarray(value, np.float32) for name, value in fields.items()}
+    return *batch[:3], batch[3]._replace(**arrays)
+
+
+def move_faulty_tokens(batch, move_positions):
+    positions = batch[3].position_xy_m
+    moved = np.where(IS_FAULTY[batch[1], None], move_positions(positions), positions)
+    return replace_fields(batch, position_xy_m=moved)
+
+
+def delay_faulty_poles(batches, frame_count):
+    delayed = []
+    for step, batch in enumerate(batches):
+        older = batches[max(step - frame_count, 0)]
+        parts = select_rows(batch, ~IS_FAULTY[batch[1]]), select_rows(older, IS_FAULTY[older[1]])
+        _, pole_rows, indices, measurements = zip(*parts, strict=True)
+        joined = batch[3]._make(map(np.concatenate, zip(*measurements, strict=True)))
+        delayed.append((batch[0], np.concatenate(pole_rows), np.concatenate(indices), joined))
+    return delayed
+
+
+@pytest.mark.parametrize(
+    ("angle_deg", "offset_xy_m"),
+    [(8, (0, 0)), (-15, (0, 0)), (90, (0, 0)), (175, (0, 0)), (0, (3, 0)), (-40, (-4, 4))],
+)
+def test_wrong_survey_of_one_pole_in_four_is_corrected_and_reported(angle_deg, offset_xy_m):
+    layout, batches, _ = simulate_world()
+    layout = survey_wrongly(layout, IS_FAULTY, angle_deg, offset_xy_m)
+    fusion, results, exclusions = fuse_batches(layout, batches)
+    health = fusion.pole_health
+    np.testing.assert_equal(health.is_misaligned, IS_FAULTY)
+    errors_deg = np.degrees(health.heading_error_rad)
+    np.testing.assert_allclose(errors_deg, angle_deg * IS_FAULTY, atol=1)
+    np.testing.assert_allclose(health.offset_xy_m, np.outer(IS_FAULTY, offset_xy_m), atol=0.5)
+    assert not exclusions[:, ~IS_FAULTY].any()
+    assert not exclusions[30:].any()
+    assert_matches_healthy_results(results, 30)
+
+
+def test_wrong_survey_is_corrected_without_heading_or_speed_measurements():
+    layout, batches, _ = simulate_world()
+    unmeasured = [
+        replace_fields(
+            batch,
+            heading_variance_rad2=np.full(len(batch[1]), np.inf),
+            radial_speed_variance_m2_s2=np.full(len(batch[1]), np.inf),
+        )
+        for batch in batches[:50]
+    ]
+    health = fuse_batches(survey_wrongly(layout, IS_FAULTY, 15), unmeasured)[0].pole_health
+    np.testing.assert_allclose(np.degrees(health.heading_error_rad), 15 * IS_FAULTY, atol=1)
+
+
+@pytest.mark.parametrize("angle_deg", [5, -14])
+def test_headings_from_magnetic_north_are_corrected_and_reported(angle_deg):
+    layout, batches, _ = simulate_world()
+    fusion, results, _ = fuse_batches(survey_wrongly(layout, np.ones(16), angle_deg), batches)
+    assert fusion.pole_health.is_misaligned.all()
+    np.testing.assert_allclose(np.degrees(fusion.pole_health.heading_error_rad), angle_deg, atol=1)
+    assert_matches_healthy_results(results, 30)
+
+
+def test_neighbours_show_which_of_four_disagreeing_poles_is_right():
+    layout, batches, _ = simulate_world()
+    offsets_m = np.zeros((16, 2))
+    offsets_m[[0, 1, 3]] = (3, 0), (0, -3), (-2.5, 2)
+    layout = dataclasses.replace(layout, pole_xy_m=layout.pole_xy_m - offsets_m)
+    health = fuse_batches(layout, batches)[0].pole_health
+    np.testing.assert_allclose(health.offset_xy_m, offsets_m, atol=0.6)
+
+
+def test_views_that_are_300_ms_old_are_corrected_and_reported():
+    layout, batches, _ = simulate_world()
+    fusion, results, exclusions = fuse_batches(layout, delay_faulty_poles(batches, 3))
+    np.testing.assert_equal(fusion.pole_health.is_stale, IS_FAULTY)
+    np.testing.assert_allclose(fusion.pole_health.latency_s, 0.3 * IS_FAULTY, atol=0.06)
+    assert not exclusions.any()
+    assert_matches_healthy_results(results, 100)
+
+
+def test_views_that_are_a_second_old_are_excluded_and_reported():
+    layout, batches, _ = simulate_world()
+    fusion, results, exclusions = fuse_batches(layout, delay_faulty_poles(batches, 10))
+    np.testing.assert_equal(fusion.pole_health.is_stale, IS_FAULTY)
+    np.testing.assert_equal(exclusions.any(axis=0), IS_FAULTY)
+    assert_matches_healthy_results(results, 100)
+
+
+@pytest.mark.parametrize("fault", ["random", "halved", "empty"])
+def test_irreconcilable_poles_are_excluded_and_come_back(fault):
+    layout, batches, _ = simulate_world()
+    generator = np.random.default_rng(0)
+    degrade_batch = {
+        "random": lambda batch: move_faulty_tokens(
+            batch, lambda positions: generator.normal(0, 25, positions.shape)
+        ),
+        "halved": lambda batch: move_faulty_tokens(batch, lambda positions: positions / 2),
+        "empty": lambda batch: select_rows(batch, ~IS_FAULTY[batch[1]]),
+    }[fault]
+    shape = 16, 64
+    coverage = Coverage(np.ones(16, "f"), np.ones(shape, "f"), np.zeros(shape, bool))
+    degraded = [(*degrade_batch(batch), coverage) for batch in batches[30:120]]
+    fusion, _, exclusions = fuse_batches(layout, batches[:30] + degraded)
+    np.testing.assert_equal(fusion.pole_health.is_inconsistent, IS_FAULTY)
+    np.testing.assert_equal(exclusions.any(axis=0), IS_FAULTY)
+    assert np.median(exclusions[30:, IS_FAULTY].argmax(axis=0)) <= 15
+    for batch in batches[120:]:
+        fusion.fuse_frame(*batch)
+    assert fusion.pole_weights.all()
+    assert not (fusion.pole_health.is_misaligned | fusion.pole_health.is_stale).any()
+
+
+def replay_scenario(**settings):
+    """Return the scenario, the final health, and the poles that were ever excluded or reported."""
+    scenario = parse_scenario(SETTINGS | {"duration_s": 20} | settings)
+    replay = Replay(scenario, record_sector(scenario, 0), BUNDLE)
+    was_faulty, fuse_frame = np.zeros(16, bool), replay.fusion.fuse_frame
+
+    def fuse_and_check(*arguments, **keywords):
+        health = replay.fusion.pole_health
+        was_faulty[:] |= (health.weights == 0) | health.is_misaligned | health.is_stale
+        return fuse_frame(*arguments, **keywords)
+
+    replay.fusion.fuse_frame = fuse_and_check
+    replay.run_frames()
+    return scenario, replay.fusion.pole_health, was_faulty
+
+
+@pytest.mark.parametrize(
+    ("budget_mbit_s", "sensors", "traffic"),
+    [
+        (0.04, {}, {}),
+        (0.04, {"profile": "field"}, {"behaviour": "rough", "condition": "night"}),
+        (3.2, {"profile": "field"}, {"behaviour": "rough", "mean_objects": 50}),
+        (3.2, {"profile": "field"}, {"mean_objects": 1}),
+        (3.2, {"frame_rate_hz": 4, "camera_field_deg": 90}, {}),
+    ],
+)
+def test_healthy_poles_are_never_excluded_or_reported(budget_mbit_s, sensors, traffic):
+    site = SETTINGS["site"] | {"budget_mbit_s": budget_mbit_s}
+    assert not replay_scenario(site=site, sensors=sensors, traffic=traffic)[2].any()
+
+
+@pytest.mark.parametrize(("budget_mbit_s", "profile"), [(0.04, "standard"), (0.16, "field")])
+def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
+    scenario, health, _ = replay_scenario(
+        site=SETTINGS["site"] | {"budget_mbit_s": budget_mbit_s},
+        sensors={"profile": profile},
+        events=[{"kind": "degrade_poles", "mode": "misaligned", "angle_deg": 8, "at_s": 2}],
+    )
+    is_turned = select_poles(scenario, scenario.events[0])
+    np.testing.assert_allclose(np.degrees(health.heading_error_rad), 8 * is_turned, atol=2)
+
+
+@pytest.mark.parametrize("rate_hz", [4, 7])
+def test_repeated_views_of_a_slow_camera_are_not_frozen(rate_hz):
+    layout, batches, _ = simulate_world(100, sensors={"frame_rate_hz": rate_hz})
+    assert not fuse_batches(layout, batches)[2].any()
+
+
+def list_estimates(fusion, name):
+    return np.array([prior[name] for prior in fusion.calibration.export_priors()["poles"].values()])
+
+
+def test_range_scale_of_a_pole_is_estimated():
+    layout, batches, _ = simulate_world()
+    scaled = [move_faulty_tokens(batch, lambda positions: positions / 1.04) for batch in batches]
+    errors = list_estimates(fuse_batches(layout, scaled)[0], "range_scale_error")
+    np.testing.assert_allclose(errors, 0.04 * IS_FAULTY, atol=0.015)
+
+
+def test_noisy_pole_gets_a_larger_variance():
+    layout, batches, _ = simulate_world()
+    generator = np.random.default_rng(0)
+    noisy = [move_faulty_tokens(batch, lambda xy: generator.normal(xy, 0.8)) for batch in batches]
+    fusion, _, exclusions = fuse_batches(layout, noisy)
+    scales = list_estimates(fusion, "variance_scale")
+    assert scales[IS_FAULTY].min() > 1.5 * np.median(scales)
+    assert not exclusions.any()
+
+
+def test_surface_bias_is_estimated_where_it_exists():
+    for profile, expected in (("standard", 0.0), ("field", 0.25)):
+        fusion = fuse_batches(*simulate_world(sensors={"profile": profile})[:2])[0]
+        assert list_estimates(fusion, "surface_share").mean() == pytest.approx(expected, abs=0.1)
+
+
+def test_field_of_view_is_estimated():
+    layout, batches, _ = simulate_world(sensors={"camera_field_deg": 100})
+    visibilities = fuse_batches(layout, batches)[0].pole_health.visibilities
+    bearings = (np.arange(BEARING_BIN_COUNT) + 0.5) * 2 * np.pi / BEARING_BIN_COUNT
+    angles_deg = np.degrees(np.arccos(np.cos(bearings - layout.pole_heading_rad[:, None])))
+    assert visibilities[angles_deg < 40].min() > 0.7
+    assert visibilities[angles_deg > 70].max() < 0.2
+
+
+def test_declared_priors_apply_from_the_first_frame_and_are_not_reported():
+    layout, batches, _ = simulate_world()
+    layout = survey_wrongly(layout, IS_FAULTY, 90, (2, 2))
+    section = fuse_batches(layout, batches)[0].calibration.export_priors()
+    parameters = {**BUNDLE.fusion_parameters, "calibration": section}
+    bundle = dataclasses.replace(BUNDLE, fusion_parameters=parameters)
+    fusion, results, _ = fuse_batches(layout, batches, bundle)
+    assert not fusion.pole_health.is_misaligned.any()
+    assert count_objects(results[:4]) < 1.05 * count_objects(fuse_healthy_world()[:4])
+
+
+def test_prior_of_a_pole_overrides_the_default():
+    section = {"default": {"latency_s": 0.04, "x_m": 1}, "poles": {"7": {"x_m": 2}}}
+    expected = [PolePrior(x_m=1, latency_s=0.04), PolePrior(x_m=2, latency_s=0.04)]
+    assert read_pole_priors(section, [3, 7]) == expected
+
+
+@pytest.mark.parametrize(
+    "section",
+    [
+        {"default": {"latency_ms": 40}},
+        {"default": {"variance_scale": 0}},
+        {"poles": {"north": {}}},
+        {"poles": {"1": {"x_m": float("nan")}}},
+    ],
+)
+def test_invalid_priors_are_refused(section):
+    with pytest.raises(InputError, match="'calibration' is invalid"):
+        read_pole_priors(section, [0])
+
+
+def test_snapshot_skips_a_pole_that_was_surveyed_again():
+    layout, batches, _ = simulate_world()
+    fusion = fuse_batches(survey_wrongly(layout, IS_FAULTY, 90), batches[:40])[0]
+    is_still_faulty = IS_FAULTY & (np.arange(16) > 0)
+    successor = SectorFusion(survey_wrongly(layout, is_still_faulty, 90), BUNDLE)
+    successor.calibration.restore_snapshot(fusion.calibration.pack_snapshot())
+    errors_deg = np.degrees(successor.pole_health.heading_error_rad)
+    np.testing.assert_allclose(errors_deg, 90 * is_still_faulty, atol=1)
+
+
+def test_malformed_snapshots_change_nothing():
+    calibration = SectorFusion(simulate_world()[0], BUNDLE).calibration
+    expected, generator = calibration.pack_snapshot(), np.random.default_rng(0)
+    record_size = len(expected) // 16
+    not_a_number = expected[:8] + b"\xff" * (record_size - 8)
+    sizes = [0, record_size, len(expected), *generator.integers(len(expected), size=20)]
+    for snapshot in (not_a_number, *map(generator.bytes, sizes)):
+        calibration.restore_snapshot(snapshot)
+        assert calibration.pack_snapshot() == expected
