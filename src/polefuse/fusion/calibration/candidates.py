@@ -5,8 +5,10 @@ A search always finds a few coincidences, so only objects that have moved add fu
 
 from typing import Final
 
+from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
+    get_sighting,
     match_sightings,
     measure_novelty,
     measure_speed,
@@ -85,7 +87,10 @@ def evaluate_candidate(
         if mask >> scene.members[row] & 1:
             gain = measure_row_gain(scene, group, row, mask)
             novelty = measure_novelty(scene.speeds_m_s[row], elapsed_s)
-            group.candidate_lead += gain * (novelty + initial_weight)
+            age_s = (
+                scene.frame - get_sighting(scene, group, sightings, row).frame
+            ) * FRAME_PERIOD_S
+            group.candidate_lead += gain * (novelty + initial_weight) * (age_s < elapsed_s)
             total_gain += gain
     refine_estimate(scene, group, sightings, candidate, trusted_mask | mask, mask, elapsed_s)
     is_expired = scene.frame - group.candidate_frame > _MAX_AGE_FRAMES

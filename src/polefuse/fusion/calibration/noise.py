@@ -40,6 +40,9 @@ def update_noise(
     for pair in range(scene.pair_count):
         row, other = scene.pair_rows[pair, 0], scene.pair_rows[pair, 1]
         probability = compute_pair_probability(scene, pair)
+        # Coincidences of clutter would widen the variance, which would admit more of them.
+        for own_row in (row, other):
+            probability *= get_sighting(scene, group, sightings, own_row).existence
         is_used = used_mask >> scene.members[row] & used_mask >> scene.members[other] & 1
         if not is_used or probability < 0.2:
             continue

@@ -59,16 +59,17 @@ MAX_LATENCY_S: Final = 0.5
 _RANGE_MARGIN_M: Final = 35.0
 _LARGE_UPLOAD_TOKENS: Final = 16
 _COMPARISON_PERIOD_FRAMES: Final = 3
+_SETTLED_PERIOD_FRAMES: Final = 6
 _REFINEMENT_PERIOD_FRAMES: Final = 12
 _INITIAL_UPDATE_COUNT: Final = 8  # these are made at every comparison
-_MAX_ELAPSED_S: Final = 1.0
+_MAX_ELAPSED_S: Final = _REFINEMENT_PERIOD_FRAMES * FRAME_PERIOD_S
 # Searches are paid from a credit, which bounds their mean CPU time but allows a burst.
-_SEARCH_CREDIT_PER_POLE_FRAME: Final = 0.002
-SEARCH_CREDIT_PER_POLE: Final = 4.0
+_SEARCH_CREDIT_PER_FRAME: Final = 0.05
+MAX_SEARCH_CREDIT: Final = 300.0
 _MAX_SEARCHES_PER_FRAME: Final = 4
 _MIN_SUSPICION: Final = 0.4
 # A pole without any suspicion is searched once in this many frames.
-_ROUTINE_SEARCH_FRAMES: Final = 1200
+_ROUTINE_SEARCH_FRAMES: Final = 6000
 # A pole whose tokens at _TYPICAL_RANGE_M move by more than _JUMP_M loses the slots it alone saw.
 _TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
@@ -137,7 +138,7 @@ def _score_scene(scene: Record, group: Record) -> None:
 def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
     trusted_mask = _load_scene(state, group, frame)
-    elapsed_s = min(frame - group.compared_frame, _COMPARISON_PERIOD_FRAMES) * FRAME_PERIOD_S
+    elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, state.sector[0], monitors, trusted_mask, elapsed_s)
     for member in range(group.member_count):
         monitor = monitors[group.pole_rows[member]]
@@ -169,17 +170,21 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
 @internal_kernel
 def _select_suspect(state: CalibrationState, frame: int) -> tuple[int, int]:
     """Return the group row and the member with the most suspicion, or -1 and -1."""
-    best_row, best_member, best_suspicion = -1, -1, _MIN_SUSPICION
+    # Weak suspicions, which are frequent at a small budget, leave credit for a real fault.
+    best_suspicion = _MIN_SUSPICION * (MAX_SEARCH_CREDIT / state.sector[0].search_credit) ** 2
+    best_row = best_member = -1
     for group_row, group in enumerate(state.groups):
         is_testing = (
             group.candidate_mask and frame - group.candidate_frame <= _COMPARISON_PERIOD_FRAMES
         )
-        for member in range(group.member_count * (group.member_count > 1 and not is_testing)):
+        if is_testing or group.member_count < 2 or frame - group.compared_frame > 2:
+            continue
+        for member in range(group.member_count):
             monitor = state.monitors[group.pole_rows[member]]
             if frame - monitor.upload_frame >= _COMPARISON_PERIOD_FRAMES or monitor.is_frozen:
                 continue
             routine = _MIN_SUSPICION * (frame - monitor.search_frame) / _ROUTINE_SEARCH_FRAMES
-            suspicion = compute_suspicion(monitor) + min(routine, 1.01 * _MIN_SUSPICION)
+            suspicion = compute_suspicion(monitor) + min(routine, 1.1 * _MIN_SUSPICION)
             if suspicion > best_suspicion and monitor.sighting_count:
                 best_row, best_member, best_suspicion = group_row, member, suspicion
     return best_row, best_member
@@ -187,9 +192,8 @@ def _select_suspect(state: CalibrationState, frame: int) -> tuple[int, int]:
 
 @kernel
 def _search_suspects(state: CalibrationState, frame: int) -> None:
-    sector, search, pole_count = state.sector[0], state.search[0], len(state.monitors)
-    credit = sector.search_credit + _SEARCH_CREDIT_PER_POLE_FRAME * pole_count
-    sector.search_credit = min(credit, SEARCH_CREDIT_PER_POLE * pole_count)
+    sector, search = state.sector[0], state.search[0]
+    sector.search_credit = min(sector.search_credit + _SEARCH_CREDIT_PER_FRAME, MAX_SEARCH_CREDIT)
     for _ in range(min(_MAX_SEARCHES_PER_FRAME, int(sector.search_credit))):
         group_row, member = _select_suspect(state, frame)
         if group_row < 0:
@@ -215,6 +219,18 @@ def _pool_surface_shares(groups: RecordArray) -> None:
         group.priors[COMMON, SURFACE_SHARE] = total / (count + 0.2)
 
 
+@internal_kernel
+def _choose_period(group: Record, monitors: RecordArray, frame: int) -> int:
+    """Return the number of frames between the group's comparisons."""
+    if group.candidate_mask and group.candidate_lead > 0:
+        is_new = frame - group.candidate_frame <= _COMPARISON_PERIOD_FRAMES
+        return 1 if is_new else _COMPARISON_PERIOD_FRAMES
+    is_unsettled = group.current.update_count < _INITIAL_UPDATE_COUNT
+    for row in group.pole_rows[: group.member_count]:
+        is_unsettled |= monitors[row].unmatched_excess > _MIN_SUSPICION / 2
+    return _COMPARISON_PERIOD_FRAMES if is_unsettled else _SETTLED_PERIOD_FRAMES
+
+
 @kernel
 def calibrate_frame(
     state: CalibrationState,
@@ -226,20 +242,19 @@ def calibrate_frame(
 ) -> None:
     """Learn from the tokens of frame, after fusion, and update poles for the next frame."""
     for group_row, group in enumerate(state.groups):
-        is_due = (state.sector[0].frame_count + group_row) % _COMPARISON_PERIOD_FRAMES == 0
-        is_promising = group.candidate_mask != 0 and group.candidate_lead > 0
-        is_due |= is_promising and frame - group.candidate_frame <= _COMPARISON_PERIOD_FRAMES
+        period = _choose_period(group, state.monitors, frame)
+        is_due = (state.sector[0].frame_count + group_row) % period == 0
         for row in group.pole_rows[: group.member_count]:
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
             is_complete = new_candidates[row] == 1
             # A large upload replaces most sightings, so only those that get compared are needed.
-            is_needed = is_due or frame - monitor.upload_frame > _COMPARISON_PERIOD_FRAMES
+            is_needed = is_due or frame - monitor.upload_frame > period
             is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and not is_complete
             if not (is_needed and (len(own_tokens) or is_complete)):
                 continue
             if not monitor.upload_frame:
-                monitor.search_frame = frame - row * _ROUTINE_SEARCH_FRAMES // len(poles) // 2
+                monitor.search_frame = frame - row * _ROUTINE_SEARCH_FRAMES // len(poles)
             monitor.is_complete = is_complete
             detect_standstill(monitor, pole, own_tokens, frame)
             first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES

@@ -13,7 +13,7 @@ from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.health import MIN_RATE
 from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.calibration.scheduling import (
-    SEARCH_CREDIT_PER_POLE,
+    MAX_SEARCH_CREDIT,
     calibrate_frame,
     publish_groups,
 )
@@ -94,7 +94,7 @@ class SectorCalibration:
             bridge=np.zeros(1, GROUP_DTYPE),
             search=np.zeros(1, SEARCH_DTYPE),
         )
-        self._state.sector["search_credit"] = SEARCH_CREDIT_PER_POLE * layout.pole_count
+        self._state.sector["search_credit"] = MAX_SEARCH_CREDIT
         self._state.sector["match_rate"] = self._state.sector["detection_rate"] = MIN_RATE
         self._codec = SnapshotCodec(self._state, layout, members, prior_values)
         publish_groups(self._state, poles)
@@ -128,6 +128,7 @@ class SectorCalibration:
             offset_xy_m=errors[:, [X, Y]],
             heading_error_rad=heading_rad,
             latency_s=errors[:, LATENCY],
+            visibilities=self._poles["visibilities"].copy(),
         )
 
     def export_priors(self) -> dict[str, Any]:

@@ -99,6 +99,7 @@ def add_sightings(
         sighting = sightings[count]
         sighting.frame = frame
         _describe_token(sighting, token, pole, rotation)
+        sighting.existence = slot.estimate.existence if has_slot else 0.0
         if has_slot:
             _describe_slot(sighting, token, slot.estimate, rotation)
         count += 1

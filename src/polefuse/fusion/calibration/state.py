@@ -38,6 +38,7 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("reported_age_s", np.float32),
         ("surface_m", np.float32),  # from the object's centre to its edge, towards the pole
         ("vehicle_probability", np.float32),
+        ("existence", np.float32),  # of its slot, or 0
     ],
     align=True,
 )
