@@ -247,10 +247,23 @@ def test_noisy_pole_gets_a_larger_variance():
     assert not exclusions.any()
 
 
-def test_surface_bias_is_estimated_where_it_exists():
-    for profile, expected in (("standard", 0.0), ("field", 0.25)):
-        fusion = fuse_batches(*simulate_world(sensors={"profile": profile})[:2])[0]
-        assert list_estimates(fusion, "surface_share").mean() == pytest.approx(expected, abs=0.1)
+def test_surface_bias_is_estimated():
+    layout, batches, frames = simulate_world()
+    shifted = []
+    for batch, frame in zip(batches, frames, strict=True):
+        candidates = frame.sensors.candidates[frame.sensors.candidate_indices[batch[1:3]]]
+        sources = frame.sensors.sources[candidates["source_index"]]
+        positions = batch[3].position_xy_m
+        angles = np.arctan2(*positions.T[::-1]) - sources["heading_rad"]
+        surface_m = 0.5 * np.minimum(
+            sources["length_m"] / (abs(np.cos(angles)) + 1e-6),
+            sources["width_m"] / (abs(np.sin(angles)) + 1e-6),
+        )
+        scales = 1 - 0.4 * surface_m / (np.hypot(*positions.T) + 1e-3)
+        shifted.append(replace_fields(batch, position_xy_m=positions * scales[:, None]))
+    for tokens, expected in ((batches, 0.0), (shifted, 0.4)):
+        shares = list_estimates(fuse_batches(layout, tokens)[0], "surface_share")
+        np.testing.assert_allclose(shares, expected, atol=0.1)
 
 
 def test_field_of_view_is_estimated():
@@ -259,7 +272,9 @@ def test_field_of_view_is_estimated():
     bearings = (np.arange(BEARING_BIN_COUNT) + 0.5) * 2 * np.pi / BEARING_BIN_COUNT
     angles_deg = np.degrees(np.arccos(np.cos(bearings - layout.pole_heading_rad[:, None])))
     assert visibilities[angles_deg < 40].min() > 0.7
-    assert visibilities[angles_deg > 70].max() < 0.2
+    # A bearing in which no object has appeared stays unknown.
+    assert visibilities[angles_deg > 70].max() <= 0.5
+    assert np.mean(visibilities[angles_deg > 70] < 0.3) > 0.3
 
 
 def test_declared_priors_apply_from_the_first_frame_and_are_not_reported():

@@ -32,8 +32,9 @@ from polefuse.fusion.geometry import wrap_angle
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
 
-# Anchors are tried only if a pole is displaced by this much.
-_MIN_OFFSET_M: Final = 1.0
+# Anchors are tried only if a pole is displaced by this much, and the errors are this improbable.
+_MIN_OFFSET_M: Final = 0.45
+_MIN_COST: Final = 9.0
 # An anchor is adopted if it raises the log-probability by this much.
 _MIN_GAIN: Final = 4.0
 # A standing object adds evidence as if it had this speed.
@@ -104,15 +105,13 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     # No pole sees the future, so it is the other poles that lag.
     for member in range(count * (least_s < MIN_LATENCY_DEVIATION_S)):
         errors[member, LATENCY] -= least_s
-    if largest_m < _MIN_OFFSET_M:
+    all_mask, moved = (1 << count) - 1, bridge.current.errors
+    cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
+    if cost < _MIN_COST:
         return
     _add_guests(bridge, state, group)
     list_rows(state.scene[0], bridge, state.monitors, frame)
-    all_mask, moved = (1 << count) - 1, bridge.current.errors
-    score, cost = (
-        _score_guests(state, count, elapsed_s),
-        compute_prior_cost(group, errors, all_mask),
-    )
+    score = _score_guests(state, count, elapsed_s)
     best_anchor, best_gain = -1, _MIN_GAIN
     for anchor in range(count + 1):
         copy_errors(moved, errors, all_mask | 1 << COMMON)

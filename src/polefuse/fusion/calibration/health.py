@@ -26,14 +26,17 @@ _FAST_SPEED_M_S: Final = 4.0
 # obstruction cannot exclude a pole.
 _MISS_RATE: Final = 1.5
 _MATCH_RATE: Final = 3.0
+_RECOVERY_RATE: Final = 2.0
 _INCONSISTENT_EVIDENCE: Final = 7.0
 _RECOVERED_EVIDENCE: Final = 1.0
 # A pole without any camera token is expected to see at least this far around the centre.
 _CENTRE_RADIUS_M: Final = 13.0
-# A pole becomes suspect below this share of the sector's rates, which start at MIN_RATE.
-_TOLERATED_SHARE: Final = 0.6
-MIN_RATE: Final = 0.4
-_RATE_GAIN: Final = 0.0005
+# A pole becomes suspect below this share of the sector's rates.
+_TOLERATED_SHARE: Final = 0.75
+INITIAL_MATCH_RATE: Final = 0.85
+INITIAL_DETECTION_RATE: Final = 0.6
+_MIN_MATCH_RATE: Final = 0.6
+_RATE_GAIN: Final = 0.0002
 _FULL_EXPOSURE_ROWS: Final = 16
 _MAX_EXCESS: Final = 50.0
 _SEARCH_BACKOFF: Final = 1.4
@@ -91,7 +94,7 @@ def _count_misses(
             excess += (_TOLERATED_SHARE * sector.detection_rate - match) * speed_weight
             sector.detection_rate += _RATE_GAIN * (match - sector.detection_rate)
             # A miss means little where all poles miss much, as at night or at a small budget.
-            surprise = min(1.0, max(0.0, sector.detection_rate / MIN_RATE - 0.5)) * (1 - match)
+            surprise = max(0.0, 2.5 * sector.detection_rate - 0.5) * (1 - match)
             evidence = monitor.miss_evidence[index] + _MISS_RATE * elapsed_s * surprise
             monitor.miss_evidence[index] = min(evidence, 1.0)
         add_miss(monitor, index, 10 * elapsed_s * (1 - match) * (trusted_mask >> member & 1))
@@ -104,7 +107,8 @@ def _update_consistency(monitor: Record, matched_s: float) -> None:
     total = 0.0
     for index in range(BEARING_BIN_COUNT):
         total += monitor.miss_evidence[index]
-    remaining = min(max(0.0, total - _MATCH_RATE * matched_s), 2 * _INCONSISTENT_EVIDENCE)
+    rate = _RECOVERY_RATE if monitor.is_inconsistent else _MATCH_RATE
+    remaining = min(max(0.0, total - rate * matched_s), 1.5 * _INCONSISTENT_EVIDENCE)
     for index in range(BEARING_BIN_COUNT):
         evidence = monitor.miss_evidence[index] * remaining / (total + 1e-6)
         monitor.miss_evidence[index] = evidence * (evidence > 1e-4)
@@ -141,7 +145,7 @@ def check_members(
         _update_consistency(monitor, match_count * elapsed_s)
         excess = monitor.missed_excess + elapsed_s * excess
         monitor.missed_excess = min(max(0.0, excess), _MAX_EXCESS)
-        tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, MIN_RATE) * row_count
+        tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, _MIN_MATCH_RATE) * row_count
         excess = elapsed_s * (tolerated_count - matched_row_count)
         monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
         if monitor.missed_excess + monitor.unmatched_excess == 0:
@@ -164,9 +168,7 @@ def record_search(monitor: Record, frame: int) -> None:
 
 @internal_kernel
 def clear_evidence(monitor: Record) -> None:
-    """Trust a pole whose errors have been replaced."""
-    monitor.miss_evidence[:] = 0.0
+    """Forget what a pole's replaced errors caused. Only matches end its inconsistency."""
     monitor.missed_counts[:] = 0.0
-    monitor.missed_excess = monitor.unmatched_excess = monitor.search_count = 0.0
+    monitor.missed_excess = monitor.unmatched_excess = 0.0
     monitor.log_variance = monitor.variance_information = 0.0
-    monitor.is_inconsistent = False

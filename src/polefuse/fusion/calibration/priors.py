@@ -19,7 +19,7 @@ Errors: TypeAlias = NDArray[np.float64]  # of state.ERRORS_SHAPE
 # Standard deviations by error column. A deviation from the prior is usual, four times as wide, or
 # gross. The mixture attributes a disagreement to one pole instead of dividing it among all.
 USUAL_SIGMAS: Final = np.array([0.2, 0.2, math.radians(0.4), 0.012, 0.004, 0.05, 0.02])
-_COMMON_SIGMAS: Final = np.array([1e-3, 1e-3, math.radians(0.1), 1e-4, 0.003, 0.03, 0.06])
+_COMMON_SIGMAS: Final = np.array([1e-3, 1e-3, math.radians(0.1), 1e-4, 0.003, 0.08, 0.06])
 _GROSS_SIGMAS: Final = np.array([4.0, 4.0, 1.0, 0.5, 0.08, 1.0, 0.5])
 _WIDE_FACTOR: Final = 4.0
 _WIDE_ODDS: Final = 0.05

@@ -65,15 +65,16 @@ _INITIAL_UPDATE_COUNT: Final = 8  # these are made at every comparison
 _MAX_ELAPSED_S: Final = _REFINEMENT_PERIOD_FRAMES * FRAME_PERIOD_S
 # Searches are paid from a credit, which bounds their mean CPU time but allows a burst.
 _SEARCH_CREDIT_PER_FRAME: Final = 0.05
-MAX_SEARCH_CREDIT: Final = 300.0
+MAX_SEARCH_CREDIT: Final = 250.0
 _MAX_SEARCHES_PER_FRAME: Final = 4
 _MIN_SUSPICION: Final = 0.4
-# A pole without any suspicion is searched once in this many frames.
+# A pole without any suspicion is searched at the start, and then once in this many frames.
 _ROUTINE_SEARCH_FRAMES: Final = 6000
 # A pole whose tokens at _TYPICAL_RANGE_M move by more than _JUMP_M loses the slots it alone saw.
 _TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
 _JUMP_S: Final = 0.15
+_POOL_PRIOR_COUNT: Final = 0.2  # the weight of zero in a mean over groups
 
 
 @kernel
@@ -168,10 +169,14 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
 
 
 @internal_kernel
-def _select_suspect(state: CalibrationState, frame: int) -> tuple[int, int]:
-    """Return the group row and the member with the most suspicion, or -1 and -1."""
+def _select_suspect(state: CalibrationState, frame: int, rank: int) -> tuple[int, int]:
+    """Return the group row and the member with the most suspicion, or -1 and -1.
+
+    rank is the number of searches that frame has had.
+    """
     # Weak suspicions, which are frequent at a small budget, leave credit for a real fault.
     best_suspicion = _MIN_SUSPICION * (MAX_SEARCH_CREDIT / state.sector[0].search_credit) ** 2
+    best_suspicion *= 1 + 1.5 * rank
     best_row = best_member = -1
     for group_row, group in enumerate(state.groups):
         is_testing = (
@@ -184,7 +189,7 @@ def _select_suspect(state: CalibrationState, frame: int) -> tuple[int, int]:
             if frame - monitor.upload_frame >= _COMPARISON_PERIOD_FRAMES or monitor.is_frozen:
                 continue
             routine = _MIN_SUSPICION * (frame - monitor.search_frame) / _ROUTINE_SEARCH_FRAMES
-            suspicion = compute_suspicion(monitor) + min(routine, 1.1 * _MIN_SUSPICION)
+            suspicion = compute_suspicion(monitor) + min(routine, 3 * _MIN_SUSPICION)
             if suspicion > best_suspicion and monitor.sighting_count:
                 best_row, best_member, best_suspicion = group_row, member, suspicion
     return best_row, best_member
@@ -194,8 +199,8 @@ def _select_suspect(state: CalibrationState, frame: int) -> tuple[int, int]:
 def _search_suspects(state: CalibrationState, frame: int) -> None:
     sector, search = state.sector[0], state.search[0]
     sector.search_credit = min(sector.search_credit + _SEARCH_CREDIT_PER_FRAME, MAX_SEARCH_CREDIT)
-    for _ in range(min(_MAX_SEARCHES_PER_FRAME, int(sector.search_credit))):
-        group_row, member = _select_suspect(state, frame)
+    for rank in range(min(_MAX_SEARCHES_PER_FRAME, int(sector.search_credit))):
+        group_row, member = _select_suspect(state, frame, rank)
         if group_row < 0:
             return
         group = state.groups[group_row]
@@ -209,14 +214,15 @@ def _search_suspects(state: CalibrationState, frame: int) -> None:
 
 
 @internal_kernel
-def _pool_surface_shares(groups: RecordArray) -> None:
-    """Pull every group's common surface share to their mean, since the encoder decides it."""
-    total = count = 0.0
-    for group in groups:
-        if group.current.update_count:
-            total, count = total + group.current.errors[COMMON, SURFACE_SHARE], count + 1
-    for group in groups:
-        group.priors[COMMON, SURFACE_SHARE] = total / (count + 0.2)
+def _pool_common_errors(groups: RecordArray) -> None:
+    """Pull the biases that the encoder causes at every pole to their mean over the groups."""
+    for column in (RANGE_OFFSET, SURFACE_SHARE):
+        total = count = 0.0
+        for group in groups:
+            if group.current.errors[COMMON, column]:
+                total, count = total + group.current.errors[COMMON, column], count + 1
+        for group in groups:
+            group.priors[COMMON, column] = total / (count + _POOL_PRIOR_COUNT)
 
 
 @internal_kernel
@@ -253,8 +259,6 @@ def calibrate_frame(
             is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and not is_complete
             if not (is_needed and (len(own_tokens) or is_complete)):
                 continue
-            if not monitor.upload_frame:
-                monitor.search_frame = frame - row * _ROUTINE_SEARCH_FRAMES // len(poles)
             monitor.is_complete = is_complete
             detect_standstill(monitor, pole, own_tokens, frame)
             first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
@@ -265,5 +269,5 @@ def calibrate_frame(
             _compare_group(state, group, frame)
             _publish_group(state, group, poles)
     _search_suspects(state, frame)
-    _pool_surface_shares(state.groups)
+    _pool_common_errors(state.groups)
     state.sector[0].frame_count += 1

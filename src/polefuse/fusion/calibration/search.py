@@ -28,7 +28,6 @@ from polefuse.fusion.calibration.state import (
     HEADING,
     LATENCY,
     MAX_SCENE_ROWS,
-    SURFACE_SHARE,
     X,
     Y,
 )
@@ -88,7 +87,7 @@ def _restore_pole(group: Record, errors: Errors, member: int) -> None:
 
 @internal_kernel
 def _restore_group(group: Record, errors: Errors, common_heading_rad: float) -> int:
-    errors[COMMON, :SURFACE_SHARE] = 0.0
+    copy_errors(errors, group.priors, 1 << COMMON)
     errors[COMMON, HEADING] = common_heading_rad
     for member in range(group.member_count):
         _restore_pole(group, errors, member)

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.calibration.health import MIN_RATE
+from polefuse.fusion.calibration.health import INITIAL_DETECTION_RATE, INITIAL_MATCH_RATE
 from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.calibration.scheduling import (
     MAX_SEARCH_CREDIT,
@@ -95,7 +95,8 @@ class SectorCalibration:
             search=np.zeros(1, SEARCH_DTYPE),
         )
         self._state.sector["search_credit"] = MAX_SEARCH_CREDIT
-        self._state.sector["match_rate"] = self._state.sector["detection_rate"] = MIN_RATE
+        self._state.sector["match_rate"] = INITIAL_MATCH_RATE
+        self._state.sector["detection_rate"] = INITIAL_DETECTION_RATE
         self._codec = SnapshotCodec(self._state, layout, members, prior_values)
         publish_groups(self._state, poles)
 

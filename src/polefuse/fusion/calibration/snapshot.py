@@ -15,6 +15,7 @@ _MONITOR_FIELDS: Final = [
     *((name, "<f2", BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
     ("miss_evidence", "<f2", BEARING_BIN_COUNT),
     *((name, "<f2", ()) for name in ("log_variance", "variance_information")),
+    ("search_frame", "<i8", ()),
     ("standstill_evidence", "<f2", ()),
     *((name, "?", ()) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
 ]

@@ -73,6 +73,10 @@ class SectorStatus(msgspec.Struct, frozen=True):
     previous_key_poles: tuple[int, ...] = ()  # their key is valid, but a newer one was issued
     lagging_bundle_poles: tuple[int, ...] = ()  # they use the sector's previous bundle
     pose_corrections: tuple[PoseCorrection, ...] = ()  # of misaligned poles
+    stale_poles: tuple[int, ...] = ()
+    unreported_latencies_ms: tuple[int, ...] = ()  # of each of stale_poles
+    inconsistent_poles: tuple[int, ...] = ()  # no correction makes them agree with the others
+    excluded_poles: tuple[int, ...] = ()  # their tokens are checked, but not fused
     blind_poles: tuple[int, ...] = ()
     blindness_causes: tuple[str, ...] = ()  # of each of blind_poles
     refused_birth_count: int = 0  # objects that found no free slot in this replica's fusion
@@ -80,6 +84,7 @@ class SectorStatus(msgspec.Struct, frozen=True):
     def list_pole_faults(self) -> dict[str, dict[int, str]]:
         """Return by the name of each fault, and then by pole ID, a description for operators."""
         blind = zip(self.blind_poles, self.blindness_causes, strict=True)
+        stale = zip(self.stale_poles, self.unreported_latencies_ms, strict=True)
         return {
             "silent": dict.fromkeys(self.silent_poles, "is silent"),
             "blind": {pole: f"cannot see: {cause}" for pole, cause in blind},
@@ -89,5 +94,13 @@ class SectorStatus(msgspec.Struct, frozen=True):
                 item.pole: f"is misaligned by {item.describe_offsets()}"
                 for item in self.pose_corrections
             },
+            "stale": {
+                pole: f"sends views that are {latency_ms} ms older than it reports"
+                + ", and is excluded" * (pole in self.excluded_poles)
+                for pole, latency_ms in stale
+            },
+            "inconsistent": dict.fromkeys(
+                self.inconsistent_poles, "disagrees with the other poles, and is excluded"
+            ),
             "wrong_bundle": dict.fromkeys(self.wrong_bundle_poles, "has the wrong model bundle"),
         }
