@@ -122,7 +122,8 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         shift_m = 0.0
         for member in range(count):
             shift_m += abs(get_origin(group, moved, member) - get_origin(group, errors, member))
-        if gain > best_gain and shift_m > count * _MIN_OFFSET_M / 2:
+        is_trusted = anchor == count or not state.monitors[group.pole_rows[anchor]].is_excluded
+        if is_trusted and gain > best_gain and shift_m > count * _MIN_OFFSET_M / 2:
             best_anchor, best_gain = anchor, gain
     if best_anchor >= 0:
         _fit_group_to_anchor(group, errors, best_anchor)

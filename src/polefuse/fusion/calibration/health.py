@@ -27,6 +27,7 @@ _FAST_SPEED_M_S: Final = 4.0
 _MISS_RATE: Final = 1.5
 _MATCH_RATE: Final = 3.0
 _RECOVERY_RATE: Final = 2.0
+_FLAWLESS_RATE: Final = 15.0  # per second without misses, however few the objects
 _INCONSISTENT_EVIDENCE: Final = 7.0
 _RECOVERED_EVIDENCE: Final = 1.0
 # A pole without any camera token is expected to see at least this far around the centre.
@@ -62,14 +63,18 @@ def _count_misses(
     member: int,
     trusted_mask: int,
     elapsed_s: float,
-) -> tuple[float, float]:
+) -> tuple[float, float, float]:
     """Count the objects of two other poles that member lacks, for a time of elapsed_s.
 
-    Return the number that it has, and the excess of fast ones that it lacks over those it has.
+    Return the numbers that it has and lacks, and how many more fast ones it lacks than is usual.
     """
     origin_m = get_origin(group, group.current.errors, member)
     rotation = cmath.rect(1.0, -group.current.errors[member, HEADING])
-    witness_mask, match_count, excess = trusted_mask & ~(1 << member), 0.0, 0.0
+    witness_mask = trusted_mask & ~(1 << member)
+    # Without two trusted witnesses, excluded poles must be able to confirm each other.
+    if monitor.is_inconsistent and not witness_mask & witness_mask - 1:
+        witness_mask = ~(1 << member)
+    match_count = miss_count = excess = 0.0
     is_empty = scene.starts[member] == scene.starts[member + 1]
     for row in range(scene.starts[group.member_count]):
         offset_m = (get_position(scene, row) - origin_m) * rotation
@@ -89,6 +94,7 @@ def _count_misses(
             is_empty and abs(get_position(scene, row) - group.centre_m) < _CENTRE_RADIUS_M
         )
         if is_expected:
+            miss_count += 1 - match
             # A latency displaces only the fast objects.
             speed_weight = min(measure_speed(scene, row) / _FAST_SPEED_M_S, 2.0) ** 2
             excess += (_TOLERATED_SHARE * sector.detection_rate - match) * speed_weight
@@ -98,17 +104,20 @@ def _count_misses(
             evidence = monitor.miss_evidence[index] + _MISS_RATE * elapsed_s * surprise
             monitor.miss_evidence[index] = min(evidence, 1.0)
         add_miss(monitor, index, 10 * elapsed_s * (1 - match) * (trusted_mask >> member & 1))
-    return match_count, excess
+    return match_count, miss_count, excess
 
 
 @internal_kernel
-def _update_consistency(monitor: Record, matched_s: float) -> None:
-    """Remove the evidence that matched_s object-seconds refute, and set is_inconsistent."""
+def _update_consistency(
+    monitor: Record, match_count: float, miss_count: float, elapsed_s: float
+) -> None:
+    """Remove the evidence that the matches refute, and set is_inconsistent."""
     total = 0.0
     for index in range(BEARING_BIN_COUNT):
         total += monitor.miss_evidence[index]
-    rate = _RECOVERY_RATE if monitor.is_inconsistent else _MATCH_RATE
-    remaining = min(max(0.0, total - rate * matched_s), 1.5 * _INCONSISTENT_EVIDENCE)
+    rate = match_count * (_RECOVERY_RATE if monitor.is_inconsistent else _MATCH_RATE)
+    rate += _FLAWLESS_RATE * (match_count / (match_count + miss_count + 0.1)) ** 6
+    remaining = min(max(0.0, total - rate * elapsed_s), 1.5 * _INCONSISTENT_EVIDENCE)
     for index in range(BEARING_BIN_COUNT):
         evidence = monitor.miss_evidence[index] * remaining / (total + 1e-6)
         monitor.miss_evidence[index] = evidence * (evidence > 1e-4)
@@ -138,11 +147,11 @@ def check_members(
         matched_row_count = _count_matched_rows(scene, sector, member)
         # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
         exposure = 1.0 if monitor.is_complete else min(1.0, row_count / _FULL_EXPOSURE_ROWS)
-        match_count, excess = _count_misses(
+        match_count, miss_count, excess = _count_misses(
             scene, group, sector, monitor, member, trusted_mask, exposure * elapsed_s
         )
         match_count = match_count if monitor.is_complete else matched_row_count
-        _update_consistency(monitor, match_count * elapsed_s)
+        _update_consistency(monitor, match_count, miss_count, elapsed_s)
         excess = monitor.missed_excess + elapsed_s * excess
         monitor.missed_excess = min(max(0.0, excess), _MAX_EXCESS)
         tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, _MIN_MATCH_RATE) * row_count

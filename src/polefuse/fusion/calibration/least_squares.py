@@ -19,6 +19,7 @@ from polefuse.fusion.calibration.matching import (
     measure_speed,
 )
 from polefuse.fusion.calibration.priors import (
+    MAX_DEVIATIONS,
     USUAL_SIGMAS,
     Errors,
     evaluate_prior,
@@ -35,7 +36,7 @@ from polefuse.fusion.calibration.state import (
     X,
     Y,
 )
-from polefuse.fusion.geometry import invert_covariance
+from polefuse.fusion.geometry import clip_magnitude, invert_covariance
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
@@ -165,7 +166,12 @@ def _take_step(system: Record, group: Record, estimate: Record, free_mask: int) 
         _add_prior(system, group, estimate.errors, column)
     _solve_system(system, size, free_mask)
     for row in range(size):
-        estimate.errors[row // ERROR_COUNT, row % ERROR_COUNT] += system[row, size]
+        index = row // ERROR_COUNT, row % ERROR_COUNT
+        deviation = estimate.errors[index] - group.priors[index]
+        limited = clip_magnitude(deviation + system[row, size], MAX_DEVIATIONS[index[1]])
+        system[row, size] = limited - deviation
+        estimate.errors[index] += system[row, size]
+    for row in range(size):
         change = estimate.information[row * size + row] * system[row, size]
         for column in range(row + 1, size):
             entry = estimate.information[row * size + column]

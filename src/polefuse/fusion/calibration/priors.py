@@ -21,6 +21,8 @@ Errors: TypeAlias = NDArray[np.float64]  # of state.ERRORS_SHAPE
 USUAL_SIGMAS: Final = np.array([0.2, 0.2, math.radians(0.4), 0.012, 0.004, 0.05, 0.02])
 _COMMON_SIGMAS: Final = np.array([1e-3, 1e-3, math.radians(0.1), 1e-4, 0.003, 0.08, 0.06])
 _GROSS_SIGMAS: Final = np.array([4.0, 4.0, 1.0, 0.5, 0.08, 1.0, 0.5])
+# A pole that needs a larger correction is excluded. The first two limit each axis.
+MAX_DEVIATIONS: Final = np.array([15.0, 15.0, math.inf, 5.0, 0.15, 3.0, 1.2])
 _WIDE_FACTOR: Final = 4.0
 _WIDE_ODDS: Final = 0.05
 _GROSS_ODDS: Final = 0.02

@@ -2,7 +2,9 @@
 
 import { sumHistograms, sumValues } from "./latency.js";
 
-const POLE_FAULTS = ["silent", "blind", "frozen", "misaligned", "wrong_bundle"];
+const POLE_FAULTS = [
+  "silent", "blind", "frozen", "misaligned", "stale", "inconsistent", "wrong_bundle",
+];
 
 /** Return, by sector ID, the newest and oldest status of each reachable replica. */
 function collectReplicas(pollers) {
