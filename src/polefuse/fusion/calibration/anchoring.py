@@ -8,7 +8,7 @@ prior, and on the objects that poles of neighbouring intersections see too.
 import cmath
 from typing import Final
 
-from polefuse.fusion.calibration.latency import MIN_LATENCY_DEVIATION_S
+from polefuse.fusion.calibration.health import is_confirmed
 from polefuse.fusion.calibration.least_squares import reset_estimate
 from polefuse.fusion.calibration.matching import (
     get_origin,
@@ -19,7 +19,7 @@ from polefuse.fusion.calibration.matching import (
     project_sightings,
     score_row,
 )
-from polefuse.fusion.calibration.priors import Errors, compute_prior_cost
+from polefuse.fusion.calibration.priors import MIN_LATENCY_DEVIATION_S, Errors, compute_prior_cost
 from polefuse.fusion.calibration.search import copy_errors, move_pole
 from polefuse.fusion.calibration.state import (
     COMMON,
@@ -99,7 +99,11 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     errors, count, bridge = group.current.errors, group.member_count, state.bridge[0]
     least_s = largest_m = 0.0
     for member in range(count):
-        least_s = min(least_s, errors[member, LATENCY] - group.priors[member, LATENCY])
+        deviation_s = errors[member, LATENCY] - group.priors[member, LATENCY]
+        if is_confirmed(state.monitors[group.pole_rows[member]]):
+            least_s = min(least_s, deviation_s)
+        elif deviation_s < MIN_LATENCY_DEVIATION_S:
+            errors[member, LATENCY] -= deviation_s
         offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
         largest_m = max(largest_m, abs(offset_m))
     # No pole sees the future, so it is the other poles that lag.
@@ -122,7 +126,7 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         shift_m = 0.0
         for member in range(count):
             shift_m += abs(get_origin(group, moved, member) - get_origin(group, errors, member))
-        is_trusted = anchor == count or not state.monitors[group.pole_rows[anchor]].is_excluded
+        is_trusted = anchor == count or is_confirmed(state.monitors[group.pole_rows[anchor]])
         if is_trusted and gain > best_gain and shift_m > count * _MIN_OFFSET_M / 2:
             best_anchor, best_gain = anchor, gain
     if best_anchor >= 0:

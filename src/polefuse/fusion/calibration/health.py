@@ -162,6 +162,12 @@ def check_members(
 
 
 @internal_kernel
+def is_confirmed(monitor: Record) -> bool:
+    """Return whether the pole agrees so well that the others may be corrected to match it."""
+    return bool(not monitor.is_excluded and monitor.miss_evidence.sum() < _RECOVERED_EVIDENCE)
+
+
+@internal_kernel
 def compute_suspicion(monitor: Record) -> float:
     """Return the disagreement since the pole's last search, less after each fruitless search."""
     excess = monitor.missed_excess + monitor.unmatched_excess

@@ -12,6 +12,7 @@ from polefuse.fusion.calibration.matching import (
     measure_novelty,
     measure_speed,
 )
+from polefuse.fusion.calibration.priors import MIN_LATENCY_DEVIATION_S, NEGATIVE_LATENCY_COST
 from polefuse.fusion.calibration.state import LATENCY
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
@@ -26,9 +27,6 @@ _MIN_SPEED_M_S: Final = 1.5
 _MARGIN_M: Final = 3.0
 # The poles that see one object are all compared with the same token.
 _POLE_WEIGHT: Final = 0.6
-# A latency below the prior means that all other poles lag, which takes more evidence.
-MIN_LATENCY_DEVIATION_S: Final = -0.08
-_NEGATIVE_LATENCY_COST: Final = 10.0
 
 
 @internal_kernel
@@ -70,7 +68,7 @@ def update_latency_evidence(
     for lane in range(LANE_COUNT):
         change_s = _STEP_S * (lane - _ZERO_LANE)
         is_negative = deviation_s + change_s < MIN_LATENCY_DEVIATION_S
-        log_odds = monitor.latency_evidence[lane] - _NEGATIVE_LATENCY_COST * is_negative
+        log_odds = monitor.latency_evidence[lane] - NEGATIVE_LATENCY_COST / 2 * is_negative
         if log_odds > best_log_odds and abs(lane - _ZERO_LANE) >= _MIN_LANE_DISTANCE:
             best_change_s, best_log_odds = change_s, log_odds
     return best_change_s, best_log_odds

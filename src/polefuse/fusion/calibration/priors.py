@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.errors import InputError
-from polefuse.fusion.calibration.state import COMMON, ERROR_COUNT, HEADING, X, Y
+from polefuse.fusion.calibration.state import COMMON, ERROR_COUNT, HEADING, LATENCY, X, Y
 from polefuse.fusion.geometry import wrap_angle
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
@@ -23,6 +23,9 @@ _COMMON_SIGMAS: Final = np.array([1e-3, 1e-3, math.radians(0.1), 1e-4, 0.003, 0.
 _GROSS_SIGMAS: Final = np.array([4.0, 4.0, 1.0, 0.5, 0.08, 1.0, 0.5])
 # A pole that needs a larger correction is excluded. The first two limit each axis.
 MAX_DEVIATIONS: Final = np.array([15.0, 15.0, math.inf, 5.0, 0.15, 3.0, 1.2])
+# A latency this far below the prior means that all other poles lag, which takes more evidence.
+MIN_LATENCY_DEVIATION_S: Final = -0.08
+NEGATIVE_LATENCY_COST: Final = 24.0
 _WIDE_FACTOR: Final = 4.0
 _WIDE_ODDS: Final = 0.05
 _GROSS_ODDS: Final = 0.02
@@ -93,6 +96,8 @@ def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float
         if member == COMMON or member_mask >> member & 1:
             for column in range(ERROR_COUNT):
                 deviation = measure_deviation(group, errors, member, column)
+                if column == LATENCY and deviation < MIN_LATENCY_DEVIATION_S:
+                    cost += NEGATIVE_LATENCY_COST
                 # A displacement is one fault, whatever its direction.
                 if column == X:
                     deviation = math.hypot(deviation, measure_deviation(group, errors, member, Y))
