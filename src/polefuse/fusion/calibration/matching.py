@@ -35,6 +35,8 @@ _OBJECT_DENSITY_PER_M2: Final = 0.005
 # Per sighting and axis: the error of its pole's estimate.
 RESIDUAL_ERROR_M2: Final = 0.02
 _MIN_RATIO: Final = 0.1
+# Without this limit, a hypothesis would gain by moving sightings into the middle of a crowd.
+_MAX_RATIO: Final = 100.0
 # The density of r is Student's t with 14 degrees of freedom, whose exponent is -8.
 _DEGREES_OF_FREEDOM: Final = 14.0
 # A pole's error for one object is independent again after this travel, or this time at rest.
@@ -191,7 +193,7 @@ def match_sightings(scene: Record, group: Record, member_mask: int) -> None:
         for row in range(start_row, end_row):
             for start in range(first_row, row_count, LANE_COUNT):
                 lanes = _find_block_pairs(scene, row, start, row_count)
-                while lanes and count < MAX_PAIRS:
+                while lanes:
                     lane = find_lowest_bit(lanes)
                     lanes &= lanes - 1
                     other, ratio = start + lane, scene.block_ratios[lane]
@@ -200,7 +202,7 @@ def match_sightings(scene: Record, group: Record, member_mask: int) -> None:
                         scene.pair_ratios[count] = ratio
                         scene.ratio_sums[row, scene.members[other]] += ratio
                         scene.ratio_sums[other, member] += ratio
-                        count += 1
+                        count += count < MAX_PAIRS - 1  # a crowd may have more
     scene.pair_count = count
 
 
@@ -212,6 +214,6 @@ def score_row(scene: Record, group: Record, row: int) -> float:
     """
     total = product = 1.0
     for member in range(group.member_count):
-        total += scene.ratio_sums[row, member]
-        product *= 1 + scene.ratio_sums[row, member]
+        ratio = min(scene.ratio_sums[row, member], _MAX_RATIO)
+        total, product = total + ratio, product * (1 + ratio)
     return math.log(total * total * product) / 4 if total > 1 else 0.0
