@@ -36,6 +36,16 @@ def test_every_replica_rereads_the_streamed_bytes(cluster, results):
     assert json.loads(expected)["status"] == "abstain"
 
 
+def test_trace_command_merges_the_three_replicas(cluster, results):
+    frame = min(results)
+    explanation = json.loads(cluster.run_command("trace", 0, frame, "--json").stdout)
+    assert sorted(explanation["traces"]) == ["0", "1", "2"]
+    assert list(explanation["stages_ms"]) == ["collect", "fuse", "commit", "publish"]
+    assert json.loads(results[frame])["abstain_reason"] in explanation["causes"][-1]
+    assert "abstained" in cluster.run_command("trace").stdout
+    assert "no replica has a trace" in cluster.run_command("trace", 0, 5, expected_status=2).stderr
+
+
 def test_binary_stream_renders_to_the_saved_bytes(cluster):
     url = cluster.get_urls()[0]
     with cluster.open_request(url, RESULTS, {"Accept": ROW_STREAM_TYPE}) as response:

@@ -23,6 +23,7 @@ COMMAND_SUMMARIES = {
     "get": "Print one saved result.",
     "export": "Write an intersection's saved results to Parquet or JSON Lines.",
     "status": "Show nodes, sectors, faulty poles, and which losses the site would survive.",
+    "trace": "Explain why recent frames were slow or abstained.",
     "keys": "Add, revoke and rotate pole keys, API tokens and certificates.",
     "site": "Change the nodes, poles, budgets and model of a running site.",
     "backup": "Copy the data directory of a running or stopped node.",

@@ -29,23 +29,23 @@ class Client:
     def __init__(
         self, urls: str | Sequence[str], token: str, ca_path: Path | str | None = None
     ) -> None:
-        self._connection = Connection([urls] if isinstance(urls, str) else urls, token, ca_path)
+        self.connection = Connection([urls] if isinstance(urls, str) else urls, token, ca_path)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *exception: object) -> None:
-        await self._connection.close()
+        await self.connection.close()
 
     async def get_topology(self) -> Topology:
         """Return the site's nodes, sectors, intersections and poles."""
-        body = await self._connection.fetch_hedged(self._connection.known_urls, "/v1/site")
+        body = await self.connection.fetch_hedged(self.connection.known_urls, "/v1/site")
         return msgspec.json.decode(body, type=Topology)
 
     async def get_result_json(self, intersection: int, frame: int) -> bytes:
         """Return a saved result as the bytes that were delivered."""
-        urls = await self._connection.find_replicas(intersection)
-        return await self._connection.fetch_hedged(
+        urls = await self.connection.find_replicas(intersection)
+        return await self.connection.fetch_hedged(
             urls, f"/v1/intersections/{intersection}/results/{frame}"
         )
 
@@ -65,7 +65,7 @@ class Client:
         that behind a proxy that buffers other media types.
         """
         stream_format = BINARY_FORMAT if binary else EVENT_FORMAT
-        subscription = Subscription(self._connection, intersection, stream_format)
+        subscription = Subscription(self.connection, intersection, stream_format)
         try:
             while True:
                 yield await subscription.receive_event()
@@ -87,9 +87,9 @@ class Client:
         for attempt in itertools.count():
             failure = "the stream ended"
             try:
-                urls = await self._connection.find_replicas(intersection)
+                urls = await self.connection.find_replicas(intersection)
                 headers = {"Last-Event-ID": str(next_frame - 1)}
-                async with self._connection.open_stream(
+                async with self.connection.open_stream(
                     urls[attempt % len(urls)] + path, headers
                 ) as content:
                     async for frame, data in iterate_result_events(content):

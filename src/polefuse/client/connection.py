@@ -100,7 +100,7 @@ class Connection:
             await _raise_for_status(response)
             yield response.content
 
-    async def _fetch_body(self, url: str) -> bytes:
+    async def fetch_body(self, url: str) -> bytes:
         async with self.open_stream(url) as content:
             return await content.read()
 
@@ -116,7 +116,7 @@ class Connection:
             while remaining_urls or requests:
                 if remaining_urls:
                     url = remaining_urls.pop(0)
-                    requests[asyncio.create_task(self._fetch_body(url + path))] = url
+                    requests[asyncio.create_task(self.fetch_body(url + path))] = url
                 finished, _ = await asyncio.wait(
                     requests, timeout=_HEDGE_DELAY_S, return_when=asyncio.FIRST_COMPLETED
                 )

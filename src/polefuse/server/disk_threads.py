@@ -3,6 +3,7 @@
 import asyncio
 import queue
 import threading
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -34,6 +35,7 @@ class DiskThreads:
         self._queues = {lane: queue.SimpleQueue[_Submission | None]() for lane in Lane}
         self._completed_batches: deque[list[StorageCompletion]] = deque()
         self._input_count = 0
+        self._vote_start_ns = self._vote_write_ns = 0
         self._threads = [
             threading.Thread(target=self._run_lane, args=(lane,), name=lane.name, daemon=True)
             for lane in Lane
@@ -51,6 +53,11 @@ class DiskThreads:
         self._input_count += 1
         while self._completed_batches:
             self._handle_completions(self._completed_batches.popleft())
+
+    def take_vote_write_ns(self, now_ns: int) -> int:
+        """Return the longest vote write since the previous call, an unfinished one included."""
+        duration_ns, self._vote_write_ns = self._vote_write_ns, 0
+        return max(duration_ns, now_ns - (self._vote_start_ns or now_ns))
 
     async def close(self) -> None:
         """Wait until no thread can touch the files any more."""
@@ -70,7 +77,12 @@ class DiskThreads:
             request, input_count = submission
             requests.append(request)
             if submissions.empty():
+                if lane is Lane.VOTES:
+                    self._vote_start_ns = time.monotonic_ns()
                 self._execute_batch(requests)
+                if lane is Lane.VOTES:
+                    self._vote_write_ns = self.take_vote_write_ns(time.monotonic_ns())
+                    self._vote_start_ns = 0
                 if not request.is_deferrable or input_count != self._input_count or requests[1:]:
                     self._loop.call_soon_threadsafe(self._handle_wake_up)
                 requests = []

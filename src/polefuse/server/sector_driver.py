@@ -35,6 +35,7 @@ from polefuse.server.rate_meter import RateMeter
 from polefuse.server.scheduler import Scheduler
 from polefuse.server.sector.replica import SectorReplica
 from polefuse.server.sector.settings import build_sector_settings
+from polefuse.server.sector.trace import TraceRing
 from polefuse.server.status import LATENCY_BOUNDS_S, HostedSectorStatus, ServingStatus
 
 # Socket buffer per wire byte: the kernel charges about twice a datagram's size, and bursts occur.
@@ -76,7 +77,7 @@ class SectorDriver:
         self._reads: dict[int, asyncio.Future[ReadAnswer | None]] = {}
         self._read_ids = itertools.count()
         self._unapplied_effects: list[Effects] = []
-        self._poll_ns = self._poll_interval_ns = 0
+        self._poll_ns = self._poll_interval_ns = self._step_ns = 0
         self._busy_ns, self._busy_meter = 0, RateMeter()
         self._latency_counts = [0] * (len(LATENCY_BOUNDS_S) + 1)
         self._latency_sum_s = 0.0
@@ -92,6 +93,8 @@ class SectorDriver:
             worker_load,
             context.bundles.loaded,
         )
+        self._trace = TraceRing(context.node.id, sector.phase_ns)
+        self._replica.outcomes.observe_abstains = self._trace.record_abstains
 
     def set_pole_keys(self, keys: dict[int, list[bytes]]) -> None:
         """Accept exactly keys, which is by pole ID with the current key first."""
@@ -123,8 +126,19 @@ class SectorDriver:
 
     def handle_timer(self) -> None:
         """Read the poles' datagrams, and do the work that is due."""
+        start_ns, replica = time.monotonic_ns(), self._replica
+        self._trace.record_timer_lag(start_ns - max(self.deadline_ns, self._step_ns))
+        previous = replica.proposed_collection
         self._disk.deliver_completions()
         self._run_step(self._poll_inputs)
+        if (collection := replica.proposed_collection) and collection is not previous:
+            offset_ns, end_ns = replica.clock_offset_ns, time.monotonic_ns()
+            self._trace.record_proposal(collection, start_ns + offset_ns, end_ns + offset_ns)
+
+    def get_trace(self) -> TraceRing:
+        """Return the trace of this replica's recent frames."""
+        self._replica.outcomes.read_outcomes()
+        return self._trace
 
     def receive_message(self, node: int, worker: int, payload: bytes) -> None:
         """Process a message from the replica on node. Scheduler.finish_inputs must follow."""
@@ -206,7 +220,8 @@ class SectorDriver:
         self.deadline_ns = deadline_ns if deadline_ns < self._poll_ns else self._poll_ns
         self._unapplied_effects.append(effects)
         self._scheduler.unapplied[self] = None
-        self._busy_ns += time.monotonic_ns() - start_ns
+        self._step_ns = time.monotonic_ns()
+        self._busy_ns += self._step_ns - start_ns
 
     def apply_effects(self) -> None:
         """Send results and grants, answer reads and, last, start the disk threads.
@@ -231,8 +246,14 @@ class SectorDriver:
 
     def _publish_decision(self, decision: Decision) -> None:
         self.feed.publish_outcome(decision.frame, decision.outcome)
-        capture_ns = decision.frame * FRAME_PERIOD_NS + self._sector.phase_ns
-        latency_s = (time.monotonic_ns() + self._replica.clock_offset_ns - capture_ns) / SECOND_NS
+        offset_ns = self._replica.clock_offset_ns
+        end_ns, collection = (
+            time.monotonic_ns() + offset_ns,
+            self._replica.get_collection(decision.frame),
+        )
+        self._trace.record_vote_write(self._disk.take_vote_write_ns(end_ns - offset_ns))
+        self._trace.record_publication(decision, collection, self._step_ns + offset_ns, end_ns)
+        latency_s = (end_ns - decision.frame * FRAME_PERIOD_NS - self._sector.phase_ns) / SECOND_NS
         self._latency_counts[bisect.bisect_left(LATENCY_BOUNDS_S, latency_s)] += 1
         self._latency_sum_s += latency_s
         self._outcome_bytes += len(decision.outcome)

@@ -73,6 +73,7 @@ def build_application(
         "/v1/intersections/{intersection}/history": results.get_intersection_history,
         "/v1/intersections/{intersection}": results.get_route,
         "/v1/sectors/{sector}/history": results.get_sector_history,
+        "/v1/sectors/{sector}/trace": results.get_trace,
         "/v1/site": node.get_site,
         "/v1/status": node.get_status,
         "/metrics": node.get_metrics,

@@ -12,6 +12,7 @@ from polefuse.replication.interface import Permit
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import OUTCOME_STREAM_TYPE
 from polefuse.results.schema import Result
+from polefuse.server.sector.trace import FrameTrace
 from polefuse.server.status import NodeStatus
 
 
@@ -59,6 +60,12 @@ _PARAMETERS: Final = {
         _describe_parameter("first_frame", "query", "First frame of the range."),
         _describe_parameter("last_frame", "query", "Last frame of the range, inclusive."),
         _describe_parameter("until", "query", "End a replay after this frame.", required=False),
+        _describe_parameter(
+            "frames", "query", "Up to 300 frames, with commas.", required=False, kind="string"
+        ),
+        _describe_parameter(
+            "min_latency_ms", "query", "The latency from which a frame is slow.", required=False
+        ),
         _describe_parameter(
             "Last-Event-ID", "header", "Replay every frame after this one.", required=False
         ),
@@ -135,6 +142,15 @@ _OPERATIONS: Final = (
         _READ_STATUSES,
         ("sector", "first_frame", "last_frame"),
         _JSON_LINES,
+    ),
+    _Operation(
+        "getTrace",
+        "/v1/sectors/{sector}/trace",
+        "This replica's stage times for frames of the last hour. Without frames, those of its "
+        "newest 100 slow, skipped, taken-over or newly abstaining frames.",
+        list[FrameTrace],
+        (400, 401, 404, 421, 503),
+        ("sector", "frames", "min_latency_ms"),
     ),
     _Operation(
         "getRoute",

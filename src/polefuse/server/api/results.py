@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import HttpVersion11, web
 
 from polefuse.config.topology import SectorRoute
+from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.results.rendering import format_result_event, render_result, render_results
@@ -28,6 +29,7 @@ _EVENT_STREAM_HEADERS: Final = {
 # Linux would otherwise queue megabytes of stale results for a subscriber that stopped reading.
 _LIVE_SEND_BUFFER_BYTES: Final = 64 << 10
 _MAX_INTEGER_DIGITS: Final = 30
+_MAX_TRACE_COUNT: Final = 300
 _READ_BATCH_FRAMES: Final = 64
 _REPLAY_RETRY_INTERVAL_S: Final = 1.0
 # Keeps clients and proxies from timing out while a replay waits.
@@ -117,11 +119,27 @@ class ResultEndpoints:
 
     async def get_sector_history(self, request: web.Request) -> web.StreamResponse:
         """Answer with a whole sector's results for a range of frames, as JSON Lines."""
+        return await self._send_history(request, self._find_sector_driver(request), None)
+
+    async def get_trace(self, request: web.Request) -> web.Response:
+        """Answer with this replica's traces of the listed frames, or of its notable ones."""
+        trace = self._find_sector_driver(request).get_trace()
+        if "frames" in request.query:
+            frames = [_parse_integer("frames", text) for text in request.query["frames"].split(",")]
+            if len(frames) > _MAX_TRACE_COUNT:
+                message = f"frames may list {_MAX_TRACE_COUNT} frames, got {len(frames)}"
+                raise ApiError(HTTPStatus.BAD_REQUEST, message)
+        else:
+            latency_ms = _parse_integer("min_latency_ms", request.query.get("min_latency_ms", "0"))
+            frames = trace.find_notable_frames(latency_ms, _MAX_TRACE_COUNT // REPLICA_COUNT)
+        return build_json_response(trace.list_traces(frames))
+
+    def _find_sector_driver(self, request: web.Request) -> SectorDriver:
         sector = _parse_integer("sector", request.match_info["sector"])
         route = next((route for route in self.routes.values() if route.sector == sector), None)
         if route is None:
             raise ApiError(HTTPStatus.NOT_FOUND, f"unknown sector {request.match_info['sector']}")
-        return await self._send_history(request, self._find_driver(route), None)
+        return self._find_driver(route)
 
     async def _send_history(
         self, request: web.Request, driver: SectorDriver, intersection: int | None

@@ -38,6 +38,8 @@ class DecidedOutcomes:
         self._get_settings = get_settings  # of a frame; None if the layout never changes
         self.newest_frame = NO_FRAME
         self.frame_count = 0
+        # Called by read_outcomes with a frame in which some abstain, and every AbstainReason.
+        self.observe_abstains: Callable[[int, list[int]], None] = lambda *_: None
         self._unread: list[tuple[int, bytes]] = []  # frames and outcomes
         self._newest_results: Rows = np.zeros(0, RESULT_ROW)
         self._abstain_counts: Counter[int] = Counter()  # by intersection ID
@@ -57,13 +59,13 @@ class DecidedOutcomes:
             self.result_frame, self._result_outcome = frame, outcome
             self.is_result_foreign = not is_own
         if len(self._unread) >= _MAX_UNREAD_COUNT:
-            self._read_outcomes()
+            self.read_outcomes()
 
     def compute_evidence_ages_ms(
         self, frame: int, intersection_ids: NDArray[np.int64]
     ) -> NDArray[np.int64]:
         """Return the age at frame of each intersection's newest upload in a decided outcome."""
-        self._read_outcomes()
+        self.read_outcomes()
         ages_ms: dict[int, int] = {}
         for decided_frame, results in self._evidence:
             elapsed_ms = (frame - decided_frame) * FRAME_PERIOD_MS
@@ -88,7 +90,7 @@ class DecidedOutcomes:
 
     def list_intersections(self) -> tuple[IntersectionStatus, ...]:
         """Return the status of the intersections of the newest outcome."""
-        self._read_outcomes()
+        self.read_outcomes()
         ids, reasons = self._newest_results["intersection"], self._newest_results["abstain_reason"]
         ages_ms = self.compute_evidence_ages_ms(self.newest_frame, ids)
         return tuple(
@@ -102,12 +104,14 @@ class DecidedOutcomes:
             for key, reason, age_ms in np.column_stack([ids, reasons, ages_ms]).tolist()
         )
 
-    def _read_outcomes(self) -> None:
+    def read_outcomes(self) -> None:
+        """Decode the outcomes that were added since the previous call."""
         for frame, outcome in self._unread:
             results, hazards = decode_results_and_hazards(outcome)
             self._newest_results = results
             reasons, alarm_flags = results["abstain_reason"].tolist(), hazards["alarm_flag"]
             if any(reasons):
+                self.observe_abstains(frame, reasons)
                 self._abstain_counts.update(compress(results["intersection"].tolist(), reasons))
             if not all(reasons) or results["evidence_age_ms"].max() != UNKNOWN_EVIDENCE_AGE_MS:
                 self._evidence.append((frame, results))

@@ -38,6 +38,7 @@ class FrameProposer:
         counters: SectorCounters,
     ) -> None:
         self.deadline_ns = NEVER_NS
+        self.proposed_collection: FrameCollection | None = None
         self.outcomes = DecidedOutcomes(self.get_settings)
         self._replica, self._bundles = replica, bundles
         self._plans, self._ingest, self._counters = plans, ingest, counters
@@ -121,6 +122,7 @@ class FrameProposer:
         if frame not in self._proposals:
             self._proposals[frame] = self._build_proposal(now, time_ns, closing, is_takeover)
             self._counters.proposed_frame_count += 1
+            self.proposed_collection = closing.collection
         self._replica.propose_outcome(now, frame, *self._proposals[frame])
 
     def _build_proposal(

@@ -21,6 +21,7 @@ from polefuse.server.sector.downlink import Datagrams, Downlink
 from polefuse.server.sector.frame_plan import FramePlan, decode_frame_plan
 from polefuse.server.sector.grant_ledger import GrantLedger
 from polefuse.server.sector.ingest import Ingest, ReceivedDatagram
+from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.plan_builder import PlanBuilder
 from polefuse.server.sector.proposer import FrameProposer
 from polefuse.server.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
@@ -185,6 +186,19 @@ class SectorReplica:
     def fused_frame_count(self) -> int:
         """The number of frames that this replica has closed, planned and proposed."""
         return self._counters.proposed_frame_count
+
+    @property
+    def proposed_collection(self) -> FrameCollection | None:
+        """The frame that this replica closed last."""
+        return self._proposer.proposed_collection
+
+    @property
+    def outcomes(self) -> DecidedOutcomes:
+        return self._proposer.outcomes
+
+    def get_collection(self, frame: int) -> FrameCollection | None:
+        """Return the plan and the uploads of a recent frame, if it has a plan."""
+        return self._ingest.collections.get(frame)
 
     def get_status(self, now: Instant) -> SectorStatus:
         """Return a snapshot for health checks, metrics and the dashboard."""
