@@ -97,6 +97,11 @@ def _add_node(
     if disk_problem := describe_disk_problem(status, retention_days):
         reasons.add(disk_problem)
     summary.problems += [f"node {node.name}: {reason}" for reason in sorted(reasons)]
+    if peer_ids := {item for worker in status.workers for item in worker.stream_only_nodes}:
+        summary.problems.append(
+            f"node {node.name} exchanges no UDP with the nodes with IDs {sorted(peer_ids)}, so a "
+            "lost packet can make a result late; open the ports in docs/peer-network.md"
+        )
 
 
 def check_clock_spread(summary: SiteSummary) -> None:

@@ -52,6 +52,16 @@ _WORKER_METRICS: Final[list[tuple[str, str, Callable[[WorkerStatus], float]]]] =
         "Messages dropped on a closed or congested peer link.",
         lambda worker: worker.peer_dropped_message_count,
     ),
+    (
+        "peer_losses_total",
+        "Peers' blocks that lost packets.",
+        lambda worker: worker.peer_loss_count,
+    ),
+    (
+        "peer_stream_only_nodes",
+        "Connected peers that answer no UDP datagram.",
+        lambda worker: len(worker.stream_only_nodes),
+    ),
 ]
 _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float]]]] = [
     ("replica_ready", "Whether the replica votes.", lambda sector: sector.replication.is_ready),
