@@ -2,6 +2,7 @@
 
 import re
 import signal
+import time
 from datetime import UTC, datetime
 
 import pytest
@@ -105,7 +106,7 @@ def test_printed_address_signs_in_and_fills_every_panel(page, cluster):
     select_intersection(page)
     expect_live_results(page)
     expect(page.locator("#poles")).to_contain_text(re.compile(r"[1-9]\d* tokens"))
-    expect(page.locator("#sectors data.budget")).to_have_text("250.0")
+    expect(page.locator("#sectors data.budget")).to_have_text("20.00")
     expect(page.locator("#sectors data.granted")).to_have_text(POSITIVE_NUMBER)
     expect(page.locator("#sectors data.arrived")).to_have_text(POSITIVE_NUMBER)
     expect(page.locator("#latency-summary")).to_have_text(re.compile(r"median . \d+ ms"))
@@ -185,6 +186,99 @@ def test_frame_outside_the_history_is_reported(page, cluster, frame):
     assert count_scene_pixels(page) == 0
 
 
+def edit_statuses(page, edit_sector):
+    def fulfill_status(route):
+        response = route.fetch()
+        status = response.json()
+        for sector in status["sectors"]:
+            edit_sector(sector)
+        route.fulfill(response=response, json=status)
+
+    page.route("**/v1/status", fulfill_status)
+
+
+def test_uplink_is_relative_to_the_budget_and_late_results_are_marked(page, cluster):
+    def edit_sector(sector):
+        sector["state"] |= {"budget_bytes": 3125, "granted_bytes": 2925}
+        sector["serving"]["latency_counts"][-1] += sector["state"]["decided_frame_count"]
+
+    edit_statuses(page, edit_sector)
+    page.goto(cluster.address)
+    expect(page.locator("#sectors data.used")).to_have_text("93.6%")
+    expect(page.locator("#sectors data.budget")).to_have_text("0.25")
+    expect(page.locator("#sectors .bars .granted")).to_have_attribute("style", "width: 93.6%;")
+    expect(page.locator("#ranking .badge")).to_have_text(["abstain", "late"])
+
+
+def test_old_results_are_not_live(page, cluster):
+    page.clock.set_system_time(time.time() + 14)
+    page.goto(cluster.address)
+    expect(page.locator("#mode")).to_have_text(re.compile(r"DELAYED 1\d s"))
+
+
+def test_unanswered_status_is_stale_before_it_times_out(page, cluster):
+    page.goto(cluster.address)
+    select_intersection(page)
+    page.route("**/v1/status", lambda route: None)
+    page.wait_for_selector("main:has(#nodes .badge:text('stale')) #ranking .badge:text('no data')")
+
+
+def test_seven_windows_all_show_results(browser, cluster):
+    with browser.new_context() as context:
+        pages = [context.new_page() for _ in range(7)]
+        for page in pages:
+            page.goto(cluster.address)
+            select_intersection(page)
+        for page in pages:
+            expect_live_results(page)
+            expect(page.locator("#nodes .badge")).to_have_text(["ready"] * 3)
+
+
+def test_unknown_intersection_is_reported_and_failed_read_is_retried(page, cluster):
+    page.route("**/history?*", lambda route: route.abort())
+    page.goto(f"{cluster.address}&intersection=999")
+    expect(page.locator("#selection-error")).to_contain_text("no intersection 999")
+    expect(page.locator("#scan-range")).to_contain_text("retrying")
+    page.unroute_all()
+    expect(page.locator("#scan-range")).to_contain_text("since")
+
+
+@pytest.mark.parametrize("width", [320, 430])
+def test_names_fit_a_narrow_window(page, cluster, width):
+    page.set_viewport_size({"width": width, "height": 800})
+    page.goto(cluster.address)
+    read_displayed_frame(page)
+    for selector in ("#intersection-name", "#sectors .name", "#ranking .name", "body"):
+        assert page.locator(selector).first.evaluate("item => item.scrollWidth <= item.clientWidth")
+
+
+def test_keyboard_selects_intersections_and_keeps_the_saved_frame(page, cluster):
+    page.goto(cluster.address)
+    select_intersection(page)
+    page.fill("#search", "1")
+    page.press("#search", "Enter")
+    expect(page.locator("#intersection-name")).to_contain_text("Intersection 1")
+    page.fill("#search", "")
+    page.press("#ranking [data-id='0']", "Space")
+    expect(page.locator("#intersection-name")).to_contain_text("Intersection 0")
+    expect(page.locator("#mode")).to_have_text("LIVE")
+    page.evaluate("""async () => {
+      const { updateRows } = await import("/dashboard/dom.js");
+      const list = document.getElementById("ranking");
+      for (const ids of [[1, 0], [0, 1]]) {
+        updateRows(list, "button", ids.map((id) => ({ id })), () => {});
+      }
+    }""")
+    expect(page.locator("#ranking [data-id='0']")).to_be_focused()
+    page.keyboard.press("ArrowLeft")
+    expect(page.locator("#mode")).to_have_text("SAVED")
+    frame = read_displayed_frame(page)
+    page.press("#ranking [data-id='1']", "Enter")
+    expect(page).to_have_url(re.compile(f"intersection=1&frame={frame}$"))
+    page.press("#scene-legend summary", "Space")
+    expect(page.locator("#scene-legend ul")).to_be_visible()
+
+
 def test_changed_names_appear_as_text(page, cluster):
     page.goto(cluster.address)
     select_intersection(page)
@@ -240,6 +334,7 @@ def test_page_survives_its_node_and_reports_a_lost_connection(page, tmp_path):
         for node in (1, 2):
             cluster.signal_node(node, signal.SIGCONT)
         expect_live_results(page)
+        expect(page.locator("#scan-range")).to_contain_text("since")
 
         expect(page.locator("#summary [data-id=nodes] strong")).to_have_text("2 / 3")
         page.click("#switch-node")

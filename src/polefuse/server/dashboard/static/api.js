@@ -20,7 +20,7 @@ export class ApiClient {
    * Call handleLine with each line of the response body. Rejects after IDLE_TIMEOUT_MS without
    * data, because a paused or partitioned node does not close its connections.
    */
-  async readLines(url, handleLine, signal) {
+  async readLines(url, handleLine, signal, handleHeaders) {
     const timeout = new AbortController();
     const startTimer = () => setTimeout(
       () => timeout.abort(new Error(`no response within ${IDLE_TIMEOUT_MS} ms`)), IDLE_TIMEOUT_MS);
@@ -31,6 +31,7 @@ export class ApiClient {
         signal: signal ? AbortSignal.any([signal, timeout.signal]) : timeout.signal,
         cache: "no-store",
       });
+      handleHeaders?.();
       if (!response.ok) throw new HttpError(response.status, (await response.json()).error);
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       let partialLine = "";
@@ -50,9 +51,9 @@ export class ApiClient {
   }
 
   /** Return the values of a JSON Lines body. A JSON body of the API is a single line. */
-  async fetchValues(url, signal) {
+  async fetchValues(url, signal, handleHeaders) {
     const values = [];
-    await this.readLines(url, (line) => values.push(JSON.parse(line)), signal);
+    await this.readLines(url, (line) => values.push(JSON.parse(line)), signal, handleHeaders);
     return values;
   }
 

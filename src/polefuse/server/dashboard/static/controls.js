@@ -11,7 +11,7 @@ function handleKey(view, event) {
   if (event.key === "ArrowLeft") view.stepFrames(-frameCount);
   else if (event.key === "ArrowRight") view.stepFrames(frameCount);
   else if (event.key.toLowerCase() === "l") view.showLive();
-  else if (event.key === " " && !event.target.matches(":not(.list) > button")) view.togglePlayback();
+  else if (event.key === " " && !event.target.matches("button, summary")) view.togglePlayback();
   else return;
   event.preventDefault();
 }

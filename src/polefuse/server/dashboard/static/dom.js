@@ -18,6 +18,7 @@ export function setText(id, text) {
 /** Give container one row per item. Rows are reused by item.id, so they keep focus and hover. */
 export function updateRows(container, tag, items, fillRow) {
   const rows = new Map([...container.children].map((row) => [row.dataset.id, row]));
+  const focusedElement = document.activeElement;
   const ids = new Set(items.map((item) => String(item.id)));
   for (const [id, row] of rows) if (!ids.has(id)) row.remove();
   items.forEach((item, index) => {
@@ -27,6 +28,8 @@ export function updateRows(container, tag, items, fillRow) {
     const current = container.children[index] ?? null;
     if (current !== row) container.insertBefore(row, current);
   });
+  // Moving an element takes the focus from it.
+  if (focusedElement !== document.activeElement) focusedElement.focus({ preventScroll: true });
 }
 
 /** Call handleId with the numeric ID of each clicked row of container. */

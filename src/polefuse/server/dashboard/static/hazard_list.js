@@ -4,8 +4,8 @@ import { fillStatusRow, getElement, setText, updateRows } from "./dom.js";
 import { formatFrameTime, formatIdentifier } from "./format.js";
 
 function describeScan({ isScanning, scanError, firstScannedFrame }) {
+  if (scanError) return `retrying a read: ${scanError.message}`;
   if (isScanning) return "reading saved frames…";
-  if (scanError) return `read failed: ${scanError.message}`;
   return firstScannedFrame === null ? "" : `since ${formatFrameTime(firstScannedFrame)}`;
 }
 

@@ -5,7 +5,9 @@ import { ALARM_THRESHOLD } from "./constants.js";
 const MAX_GAP_FRAMES = 20;
 const MAX_EVENT_COUNT = 200;
 
-export const listAlarms = (result) => result.hazards.filter(({ score }) => score >= ALARM_THRESHOLD);
+/** A hazard that version 0.1 saved has no is_alarm. */
+export const isAlarmHazard = (hazard) => hazard.is_alarm ?? hazard.score >= ALARM_THRESHOLD;
+export const listAlarms = (result) => result.hazards.filter(isAlarmHazard);
 
 export class HazardLog {
   /** Newest first. hazard is the one with the highest score, and peakFrame its frame. */

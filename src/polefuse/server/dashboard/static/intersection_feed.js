@@ -1,5 +1,7 @@
 // What the page knows about the selected intersection, from its live stream and saved frames.
 
+import { sleepFor } from "./api.js";
+import { FRAME_PERIOD_MS } from "./constants.js";
 import { HazardLog } from "./hazard_log.js";
 import { subscribeToResults } from "./live_stream.js";
 import { RoadLayer } from "./road_layer.js";
@@ -8,6 +10,7 @@ import { LIVE_FRAME_COUNT, summarizeResult } from "./timeline.js";
 const STALE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 3000;
 const SCAN_FRAME_COUNT = 600;
+const RETRY_INTERVAL_MS = 2000;
 
 export class IntersectionFeed {
   newestResult = null;
@@ -18,6 +21,9 @@ export class IntersectionFeed {
   firstScannedFrame = null;
   scanError = null;
   #scanCount = 0;
+  /** The sector's newest decided frame when performance.now() was 0, extrapolated from its status. */
+  #frameOffset = -Infinity;
+  #reportedFrame = null;
   #arrivalMs = performance.now();
   #lifetime = new AbortController();
   #subscription = null;
@@ -36,6 +42,14 @@ export class IntersectionFeed {
     return this.silenceMs > (this.newestResult ? STALE_TIMEOUT_MS : CONNECT_TIMEOUT_MS);
   }
 
+  /** The age of the newest result by this computer's clock or by the nodes' status, if it is too old. */
+  get delayMs() {
+    if (!this.newestResult) return 0;
+    const { frame, capture_time_ms: captureTimeMs } = this.newestResult;
+    const ageMs = Math.max(Date.now() - captureTimeMs, (this.#estimateNewestFrame() - frame) * FRAME_PERIOD_MS);
+    return ageMs > STALE_TIMEOUT_MS ? ageMs : 0;
+  }
+
   get isScanning() {
     return this.#scanCount > 0;
   }
@@ -50,7 +64,19 @@ export class IntersectionFeed {
     if (document.hidden) return;
     this.#subscription = new AbortController();
     const { signal } = this.#subscription;
-    subscribeToResults(this.api, this.intersection, signal, (result) => this.#addLiveResult(result));
+    subscribeToResults(this.api, this.intersection, signal, (result) => this.#addLiveResult(result),
+      () => this.#estimateNewestFrame());
+  }
+
+  /** frame is the newest that the sector's status reports as decided, if any. */
+  setDecidedFrame(frame) {
+    if (!frame || frame === this.#reportedFrame) return;
+    this.#reportedFrame = frame;
+    this.#frameOffset = frame - performance.now() / FRAME_PERIOD_MS;
+  }
+
+  #estimateNewestFrame() {
+    return Math.floor(this.#frameOffset + performance.now() / FRAME_PERIOD_MS);
   }
 
   close() {
@@ -74,17 +100,21 @@ export class IntersectionFeed {
   }
 
   /** Add the hazards of the SCAN_FRAME_COUNT frames before firstScannedFrame. */
-  async scanEarlierFrames() {
-    const firstFrame = Math.max(this.firstScannedFrame - SCAN_FRAME_COUNT, this.firstRetainedFrame);
-    if (await this.#scanFrames(firstFrame, this.firstScannedFrame - 1)) this.firstScannedFrame = firstFrame;
+  scanEarlierFrames() {
+    const lastFrame = this.firstScannedFrame - 1;
+    this.firstScannedFrame = Math.max(this.firstScannedFrame - SCAN_FRAME_COUNT, this.firstRetainedFrame);
+    this.#scanFrames(this.firstScannedFrame, lastFrame);
   }
 
   async #scanFrames(firstFrame, lastFrame) {
     this.#scanCount += 1;
-    this.scanError = await this.fetchSavedResults(firstFrame, lastFrame).then(() => null, (error) => error);
+    while (!this.#lifetime.signal.aborted) {
+      this.scanError = await this.fetchSavedResults(firstFrame, lastFrame).then(() => null, (error) => error);
+      if (!this.scanError) break;
+      await sleepFor(RETRY_INTERVAL_MS);
+    }
     this.#scanCount -= 1;
     this.handleChange();
-    return !this.scanError;
   }
 
   #addLiveResult(result) {

@@ -3,7 +3,7 @@
 import { createDrawScheduler, getColor } from "./canvas.js";
 import { CLASS_NAMES } from "./constants.js";
 import { createElement, getElement, setText } from "./dom.js";
-import { formatTimestamp } from "./format.js";
+import { formatDuration, formatTimestamp } from "./format.js";
 import { updateFragment } from "./fragment.js";
 import { renderHazards } from "./hazard_list.js";
 import { listAlarms } from "./hazard_log.js";
@@ -27,7 +27,7 @@ function renderClassLegend() {
 function listFrameFacts(result) {
   const confidentCount = result.objects.filter(({ score }) => score >= CONFIDENT_SCORE).length;
   return [
-    ["Objects", confidentCount],
+    ["Objects", result.is_incomplete ? `${confidentCount}, incomplete` : confidentCount],
     ["Uncertain", result.objects.length - confidentCount],
     ["Alarms", listAlarms(result).length],
     ["Evidence age", result.evidence_age_ms === null ? "–" : `${result.evidence_age_ms} ms`],
@@ -52,7 +52,7 @@ export class IntersectionView {
     return this.#playback === null;
   }
 
-  /** Show intersection live. If only its site revision is new, keep the current frame. */
+  /** Show intersection at the time that is displayed: live, or the same saved frame. */
   showIntersection(site, intersection) {
     this.#site = site;
     setText("intersection-name", intersection.name);
@@ -63,10 +63,13 @@ export class IntersectionView {
     }
     this.feed?.close();
     this.feed = new IntersectionFeed(this.api, intersection, site.first_frame, this.#requestRender);
+    const frame = this.#playback?.frame;
     this.showLive();
+    this.showFrame(frame);
   }
 
-  setSectorSummary({ poleFaults, firstRetainedFrame }) {
+  setSectorSummary({ poleFaults, firstRetainedFrame, newestFrame }) {
+    this.feed.setDecidedFrame(newestFrame);
     this.#poleFaults = poleFaults;
     this.feed.firstRetainedFrame = Math.max(this.feed.firstRetainedFrame, firstRetainedFrame ?? 0);
   }
@@ -126,9 +129,12 @@ export class IntersectionView {
   }
 
   #renderMode(notice) {
-    const state = this.isLive ? notice?.state ?? "ok" : "saved";
+    const { delayMs, isStale } = this.feed;
+    const liveState = delayMs && !isStale ? "late" : notice?.state ?? "ok";
+    const state = this.isLive ? liveState : "saved";
+    const late = `DELAYED ${formatDuration(delayMs / 1000)}`;
     getElement("mode").dataset.state = state;
-    setText("mode", { saved: "SAVED", offline: "NO DATA", pending: "CONNECTING" }[state] ?? "LIVE");
+    setText("mode", { saved: "SAVED", offline: "NO DATA", pending: "CONNECTING", late }[state] ?? "LIVE");
     getElement("scene-frame").classList.toggle("saved", !this.isLive);
     getElement("show-live").disabled = getElement("next-frame").disabled = this.isLive;
     setText("toggle-playback", this.isLive || this.#playback.isPlaying ? "Pause" : "Play");

@@ -32,8 +32,10 @@ const latencyChart = new LatencyChart();
 let site = null;
 let ranking = [];
 
-/** An unknown id selects the site's first intersection. */
+/** An unknown id selects the site's first intersection, and is reported unless it is null. */
 function selectIntersection(id) {
+  const isUnknown = id !== null && !site.intersections.has(id);
+  setText("selection-error", isUnknown ? `This site has no intersection ${id}. Its first one is shown.` : "");
   view.showIntersection(site, site.intersections.get(id) ?? site.sectors[0].intersections[0]);
   requestRender();
 }

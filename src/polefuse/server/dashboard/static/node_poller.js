@@ -3,9 +3,11 @@
 import { sleepFor } from "./api.js";
 
 const WINDOW_MS = 10_000;
+// A node's last status is no longer shown once it has left a request unanswered for this long.
+const RESPONSE_TIMEOUT_MS = 900;
 
 export class NodePoller {
-  /** One of "connecting", "connected", "unreachable" and "unauthorized". */
+  /** One of "connecting", "connected", "stale", "unreachable" and "unauthorized". */
   connection = "connecting";
   #samples = [];
   #workerIndex = 0;
@@ -21,7 +23,7 @@ export class NodePoller {
 
   /** The newest and the oldest status in the window; undefined unless connected. */
   get newest() {
-    return this.#samples.at(-1)?.status;
+    return this.connection === "connected" ? this.#samples.at(-1).status : undefined;
   }
 
   get oldest() {
@@ -30,23 +32,27 @@ export class NodePoller {
 
   async pollUntilAborted(intervalMs, signal, handleConnectionChange) {
     while (!signal.aborted) {
-      const previousConnection = this.connection;
+      const setConnection = (connection) => {
+        if (this.connection !== connection) handleConnectionChange();
+        this.connection = connection;
+      };
+      const timer = setTimeout(() => this.newest && setConnection("stale"), RESPONSE_TIMEOUT_MS);
+      const fetchSample = () => this.#fetchSample(() => clearTimeout(timer));
       try {
         // The second attempt goes to the next worker: one failed worker is not a failed node.
-        await this.#fetchSample().catch(() => this.#fetchSample());
-        this.connection = "connected";
+        await fetchSample().catch(fetchSample);
+        setConnection("connected");
       } catch (error) {
         this.#samples = [];
-        this.connection = error.status === 401 ? "unauthorized" : "unreachable";
+        setConnection(error.status === 401 ? "unauthorized" : "unreachable");
       }
-      if (this.connection !== previousConnection) handleConnectionChange();
       await sleepFor(intervalMs);
     }
   }
 
-  async #fetchSample() {
+  async #fetchSample(handleHeaders) {
     try {
-      const [status] = await this.api.fetchValues(`${this.url}/v1/status`);
+      const [status] = await this.api.fetchValues(`${this.url}/v1/status`, null, handleHeaders);
       const timeMs = performance.now();
       const isComparable = (sample) =>
         timeMs - sample.timeMs <= WINDOW_MS &&

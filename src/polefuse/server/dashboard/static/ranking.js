@@ -4,7 +4,7 @@ import { FRAME_PERIOD_MS } from "./constants.js";
 import { formatCount, formatDuration, formatIdentifier, formatPercent } from "./format.js";
 
 /** In ascending order of severity. */
-export const STATES = ["ok", "degraded", "hazard", "abstain", "offline"];
+export const STATES = ["ok", "degraded", "hazard", "late", "abstain", "offline"];
 const HAZARD_HOLD_S = 5;
 
 /** Return the state, its texts, and a weight in [0, 1] that orders equal states. */
@@ -15,6 +15,10 @@ function classifyIntersection(intersection, summary, status, abstainFraction) {
   if (status.abstain_reason) {
     const detail = formatIdentifier(status.abstain_reason);
     return { state: "abstain", label: "abstain", detail, weight: abstainFraction };
+  }
+  if (summary.lateFraction) {
+    const detail = `${formatPercent(summary.lateFraction)} of results late`;
+    return { state: "late", label: "late", detail, weight: summary.lateFraction };
   }
   const alarmFrame = status.alarm_frame ?? -Infinity;
   const alarmAgeS = (Math.max(0, summary.newestFrame - alarmFrame) * FRAME_PERIOD_MS) / 1000;

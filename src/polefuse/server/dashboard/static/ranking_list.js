@@ -13,13 +13,18 @@ export class RankingList {
   constructor(selectIntersection) {
     handleRowClicks(this.#list, selectIntersection);
     this.#search.addEventListener("input", () => this.#renderRows(this.#findMatches()));
+    this.#search.addEventListener("keydown", ({ key }) => {
+      const [firstMatch] = key === "Enter" ? this.#findMatches() : [];
+      if (firstMatch) selectIntersection(firstMatch.id);
+    });
   }
 
   showRanking(ranking, selectedId) {
     this.#ranking = ranking;
     this.#selectedId = selectedId;
-    // The order is frozen under the mouse, so that a click hits the intended row.
-    const isFrozen = matchMedia("(hover: hover)").matches && this.#list.querySelector(":hover");
+    // The order is frozen under the mouse and the keyboard focus, so that both hit the intended row.
+    const isFrozen = this.#list.querySelector(":focus-visible") ||
+      (matchMedia("(hover: hover)").matches && this.#list.querySelector(":hover"));
     this.#renderRows(isFrozen ? this.#findDisplayedEntries() : this.#findMatches());
   }
 

@@ -1,8 +1,9 @@
 // One result from above, with north at the top. scale is in pixels per metre throughout.
 
 import { drawLine, drawText, getColor, prepareCanvas, traceCircle } from "./canvas.js";
-import { ALARM_THRESHOLD, PUBLISHED_RADIUS_M, TOKENS_PER_POLE } from "./constants.js";
+import { PUBLISHED_RADIUS_M, TOKENS_PER_POLE } from "./constants.js";
 import { formatIdentifier, formatPoleLetter } from "./format.js";
+import { isAlarmHazard } from "./hazard_log.js";
 import { projectPosition } from "./site.js";
 
 export const CONFIDENT_SCORE = 0.5;
@@ -103,7 +104,7 @@ function drawAlarmLabel(context, hazard, x, y) {
 function drawHazard(context, hazard, objects, scale) {
   const pair = objects.filter(({ id }) => id === hazard.a_id || id === hazard.b_id);
   if (pair.length < 2 || hazard.score < MIN_DRAWN_HAZARD_SCORE) return;
-  const isAlarm = hazard.score >= ALARM_THRESHOLD;
+  const isAlarm = isAlarmHazard(hazard);
   const positions = pair.map((object) => projectObject(object, scale));
   context.lineWidth = isAlarm ? 2 : 1;
   drawLine(context, ...positions, "hazard", isAlarm ? [] : [3, 4]);

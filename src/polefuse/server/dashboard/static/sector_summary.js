@@ -1,6 +1,6 @@
 // Combines the statuses of a sector's replicas into rates over the pollers' window.
 
-import { sumHistograms, sumValues } from "./latency.js";
+import { computeOnTimeFraction, sumHistograms, sumValues } from "./latency.js";
 
 const POLE_FAULTS = [
   "silent", "blind", "frozen", "misaligned", "stale", "inconsistent", "wrong_bundle",
@@ -20,18 +20,24 @@ function collectReplicas(pollers) {
   return replicas;
 }
 
-/** Return the mean wire bytes per frame, or null if no reachable replica proposed a frame. */
-function computeUplink(replicas) {
+/** Return the wire bytes per frame, or null if no reachable replica proposed a frame. */
+function computeUplink(replicas, current) {
   const sumIncrease = (name) => sumValues(
     replicas.map(({ newest, oldest }) => newest.state.counters[name] - oldest.state.counters[name]));
   const frameCount = sumIncrease("proposed_frame_count");
   if (frameCount <= 0) return null;
   return {
-    granted: sumIncrease("granted_bytes") / frameCount,
+    granted: current.newest.state.granted_bytes,  // with hellos, as `polefuse status` counts it
     arrived: sumIncrease("arrived_bytes") / frameCount,
     late: sumIncrease("late_bytes") / frameCount,
-    budget: replicas[0].newest.state.budget_bytes,
+    budget: current.newest.state.budget_bytes,
   };
+}
+
+/** Subscribers take the first copy of a result, so the most punctual replica counts. */
+function computeLateFraction(histograms) {
+  const fractions = histograms.map(computeOnTimeFraction).filter((fraction) => fraction !== null);
+  return fractions.length ? 1 - Math.max(...fractions) : 0;
 }
 
 function collectPoleFaults(replicas) {
@@ -46,17 +52,18 @@ function summarizeSector(sector, replicas) {
     .filter(({ newest }) => newest.state.replica.is_ready)
     .sort((first, second) => getFrame(second) - getFrame(first));
   const sources = current ? replicas : [];
+  const histograms = sources.map(({ newest, oldest }) =>
+    newest.serving.latency_counts.map((count, bucket) => count - oldest.serving.latency_counts[bucket]));
   return {
     id: sector.id,
     sector,
     current,
     newestFrame: current && getFrame(current),
     firstRetainedFrame: current?.newest.state.replica.first_retained_frame,
-    uplink: computeUplink(sources),
+    uplink: computeUplink(sources, current),
+    lateFraction: computeLateFraction(histograms),
     poleFaults: collectPoleFaults(replicas),
-    latencyCounts: sumHistograms(sources.map(({ newest, oldest }) =>
-      newest.serving.latency_counts.map(
-        (count, bucket) => count - oldest.serving.latency_counts[bucket]))),
+    latencyCounts: sumHistograms(histograms),
   };
 }
 

@@ -1,24 +1,26 @@
 // Granted, arrived and late bytes per sector, with the worst sector first.
 
+import { FRAME_PERIOD_MS } from "./constants.js";
 import { createElement, getElement, updateRows } from "./dom.js";
-import { computeOnTimeFraction, formatQuantile } from "./latency.js";
+import { formatPercent } from "./format.js";
+import { formatQuantile } from "./latency.js";
 
 const SERIES = ["granted", "arrived", "late"];
-// Coarse steps keep noise in the arrived fraction from reordering the rows.
-const ARRIVED_FRACTION_STEP = 0.25;
+// Coarse steps keep noise from reordering the rows.
+const SEVERITY_STEP = 0.1;
+const MBIT_S_PER_FRAME_BYTE = 8 / FRAME_PERIOD_MS / 1000;
 
-function classifySector({ current, latencyCounts, uplink }) {
+function classifySector({ current, lateFraction, uplink }) {
   if (!current) return { state: "offline", severity: 3 };
-  if ((computeOnTimeFraction(latencyCounts) ?? 1) < 1) return { state: "hazard", severity: 2 };
-  const missingFraction = uplink?.granted ? 1 - uplink.arrived / uplink.granted : 0;
-  const stepCount = Math.floor(missingFraction / ARRIVED_FRACTION_STEP);
-  return { state: "ok", severity: stepCount * ARRIVED_FRACTION_STEP };
+  if (lateFraction) return { state: "late", severity: 2 };
+  const fraction = uplink?.granted ? Math.max(uplink.granted / uplink.budget, uplink.late / uplink.granted) : 0;
+  return { state: "ok", severity: Math.floor(Math.min(fraction, 1) / SEVERITY_STEP) * SEVERITY_STEP };
 }
 
-function createBars(uplink, fullWidthBytes) {
+function createBars(uplink) {
   return createElement("span", "bars", ...SERIES.map((name) => {
     const bar = createElement("span", name);
-    bar.style.width = `${uplink ? Math.min(100, (100 * uplink[name]) / fullWidthBytes) : 0}%`;
+    bar.style.width = `${uplink ? Math.min(100, (100 * uplink[name]) / uplink.budget) : 0}%`;
     return bar;
   }));
 }
@@ -27,7 +29,6 @@ export function renderSectors(summaries, selectedSectorId) {
   const items = summaries
     .map((summary) => ({ ...summary, ...classifySector(summary) }))
     .sort((first, second) => second.severity - first.severity);
-  const largestGrantBytes = Math.max(1, ...summaries.map(({ uplink }) => uplink?.granted ?? 0));
   updateRows(getElement("sectors"), "button", items, (row, item) => {
     const { sector, state, uplink, latencyCounts } = item;
     row.className = "sector-row";
@@ -35,9 +36,10 @@ export function renderSectors(summaries, selectedSectorId) {
     row.setAttribute("aria-current", sector.id === selectedSectorId);
     row.replaceChildren(
       createElement("span", "name", sector.name),
-      createBars(uplink, largestGrantBytes),
+      createBars(uplink),
+      createElement("data", "used", uplink ? formatPercent(uplink.granted / uplink.budget) : "–"),
       ...["budget", ...SERIES].map((name) =>
-        createElement("data", name, uplink ? (uplink[name] / 1000).toFixed(1) : "–")),
+        createElement("data", name, uplink ? (uplink[name] * MBIT_S_PER_FRAME_BYTE).toFixed(2) : "–")),
       createElement("span", "", item.current ? formatQuantile(latencyCounts, 0.99) : "no data"),
     );
   });

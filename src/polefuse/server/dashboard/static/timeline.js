@@ -3,6 +3,7 @@
 import { drawLine, drawText, getColor, prepareCanvas } from "./canvas.js";
 import { ALARM_THRESHOLD, DEADLINE_MS } from "./constants.js";
 import { formatFrameTime } from "./format.js";
+import { listAlarms } from "./hazard_log.js";
 
 export const LIVE_FRAME_COUNT = 300;
 const TITLE_HEIGHT_PX = 20;
@@ -15,7 +16,7 @@ const LATENCY_AXIS = {
 };
 const SCORE_AXIS = {
   field: "score",
-  title: "Highest hazard score · dashed: alarm threshold",
+  title: `Highest hazard score · dashed: ${ALARM_THRESHOLD}`,
   limit: ALARM_THRESHOLD,
   maximum: 1,
 };
@@ -24,7 +25,7 @@ const SCORE_AXIS = {
 export function summarizeResult(result, latencyMs) {
   const score = Math.max(0, ...result.hazards.map((hazard) => hazard.score));
   if (result.status === "abstain") return { state: "abstain", score, latencyMs };
-  return { state: score >= ALARM_THRESHOLD ? "hazard" : "ok", score, latencyMs };
+  return { state: listAlarms(result).length ? "hazard" : "ok", score, latencyMs };
 }
 
 export function buildLiveTimeline({ newestResult, summaries }) {
