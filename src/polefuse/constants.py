@@ -2,6 +2,10 @@
 
 from typing import Final
 
+# Programs that differ in one of these cannot work together; tests/test_formats.py guards them.
+POLE_PROTOCOL_VERSION: Final = 3
+PEER_PROTOCOL_VERSION: Final = 2  # also covers the configuration and the admin endpoints
+
 MILLISECOND_NS: Final = 1_000_000
 SECOND_NS: Final = 1_000_000_000
 

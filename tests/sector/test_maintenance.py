@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
+from polefuse.constants import POLE_PROTOCOL_VERSION
 from tests.sector.cluster import list_fused_poles, start_cluster
 from tests.sector.test_ownership import assert_fresh_results
 
@@ -80,3 +81,16 @@ def test_previous_key_works_until_it_is_retired_also_on_a_restarted_replica():
     for replica in cluster.replicas.values():
         replica.set_pole_keys(cluster.keys)
     assert all(list_fused_poles([item]) == set(range(1, 8)) for item in cluster.run_frames(20)[2:])
+
+
+def test_pole_of_another_protocol_version_is_named_with_both_versions():
+    cluster = start_cluster()
+    del cluster.agents[3]
+    cluster.run_frames(40)
+    for pole in (2, 3):
+        cluster.deliver_uplink(cluster.owner_node, b"\x10" + pole.to_bytes(3) + bytes(33), pole)
+    assert 2 in list_fused_poles(cluster.run_frames(2))
+    faults = cluster.get_status().list_pole_faults()
+    assert faults["incompatible"] == {
+        3: f"uses protocol 2, but the nodes use {POLE_PROTOCOL_VERSION}"
+    }

@@ -86,7 +86,7 @@ def test_wrong_key_truncation_or_any_flipped_bit_is_rejected(datagram, read_data
 
 
 @seeded
-@given(st.sampled_from([0x10, 0x22, 0x32, 0x40, 0x80, 0xFF]), st.binary(max_size=100))
+@given(st.sampled_from([0x10, 0x14, 0x22, 0x32, 0x40, 0x80, 0xFF]), st.binary(max_size=100))
 def test_arbitrary_bytes_are_rejected(first_byte, rest):
     datagram = bytes([first_byte]) + rest
     assert read_upload(datagram) is read_hello(datagram) is read_downlink(datagram) is None

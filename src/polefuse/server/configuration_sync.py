@@ -17,6 +17,7 @@ from polefuse.server.control import RequestKind, SupervisorChannel
 from polefuse.server.logs import log_warning
 from polefuse.server.node_context import NodeContext
 from polefuse.server.tls import TlsContexts
+from polefuse.server.versions import describe_incompatibility
 from polefuse.server.worker_configuration import WorkerConfiguration
 
 _POLL_INTERVAL_S: Final = 3.0
@@ -78,18 +79,19 @@ class ConfigurationSynchronizer:
     async def _fetch_document(
         self, node: Node, path: str, headers: dict[str, str]
     ) -> tuple[int, bytes]:
-        """Return the HTTP status and the body. An unreachable node gives status 503."""
+        """Return the HTTP status and the body. An unreachable or incompatible node gives 503."""
         tokens = map(derive_node_token, self._get_configuration().credentials.secrets.root_keys)
-        try:
+        with contextlib.suppress(aiohttp.ClientError, OSError):
             async with self._session.get(
                 node.get_api_url() + path,
                 headers=headers | {"Authorization": f"Bearer {next(tokens, '')}"},
                 allow_redirects=False,
                 ssl=self._tls.peer_client,
             ) as response:
-                return response.status, await response.read()
-        except (aiohttp.ClientError, OSError):
-            return HTTPStatus.SERVICE_UNAVAILABLE, b""
+                if not (problem := describe_incompatibility(response.headers)):
+                    return response.status, await response.read()
+                log_warning("peer_incompatible", peer=node.id, reason=problem)
+        return HTTPStatus.SERVICE_UNAVAILABLE, b""
 
     async def _poll_node(self, node: Node) -> bool:
         headers = {"If-None-Match": format_configuration_tag(self._get_configuration())}

@@ -5,6 +5,7 @@ from random import Random
 
 import numpy as np
 
+from polefuse.codec.bundle import ModelBundle
 from polefuse.config.pole_file import build_pole_file
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, TOKENS_PER_POLE
 from polefuse.pole.agent import PoleAgent
@@ -20,6 +21,8 @@ from polefuse.simulation.sector_context import SectorContext
 _SUBMIT_LEAD_NS = 27 * MILLISECOND_NS
 # A shorter window keeps the caches warm, but delays the sends that are due meanwhile.
 _SUBMIT_WINDOW_NS = 12 * MILLISECOND_NS
+# A rollout reaches the last pole this much later than the first, which is after the nodes switch.
+_BUNDLE_COPY_NS = 5_000 * MILLISECOND_NS
 
 
 class PoleFleet:
@@ -45,6 +48,7 @@ class PoleFleet:
         ]
         rows = list(range(context.layout.pole_count))
         self._agents: list[PoleAgent | None] = [None] * len(rows)
+        self._installed_bundles: list[list[ModelBundle]] = [[] for _ in rows]
         self._power_off_counts = [1] * len(rows)
         self._clock_offsets_ns = [0] * len(rows)
         self._timers_ns = [NEVER_NS] * len(rows)
@@ -60,6 +64,10 @@ class PoleFleet:
 
     def _schedule_events(self) -> None:
         context, call_at = self._context, self._scheduler.call_at
+        for rollout_ns, bundle in context.rollouts:
+            for row in range(len(self._agents)):
+                delay_ns = row * _BUNDLE_COPY_NS // len(self._agents)
+                call_at(rollout_ns + delay_ns, self._install_bundle, row, bundle)
         for event in context.scenario.events:
             if not isinstance(event, RebootPoles | SkewClock):
                 continue
@@ -76,6 +84,11 @@ class PoleFleet:
             if end_ns:
                 call_at(end_ns, self._step_clocks, rows, -offset_ns)
 
+    def _install_bundle(self, row: int, bundle: ModelBundle) -> None:
+        self._installed_bundles[row].append(bundle)
+        if agent := self._agents[row]:
+            agent.add_bundle(bundle)
+
     def _power_off(self, rows: list[int]) -> None:
         for row in rows:
             self._power_off_counts[row] += 1
@@ -90,6 +103,8 @@ class PoleFleet:
                 self._agents[row] = agent = PoleAgent(
                     self._pole_files[row], self._context.bundle, boot_id, self._read_clock(row)
                 )
+                for bundle in self._installed_bundles[row]:
+                    agent.add_bundle(bundle)
                 self._set_timer(row, agent)
 
     def _step_clocks(self, rows: list[int], offset_ns: int) -> None:

@@ -248,6 +248,13 @@ class SetBudget(SiteEvent, frozen=True, tag="set_budget"):
     sector: Index | None = None  # None: all sectors
 
 
+class SetBundle(SiteEvent, frozen=True, tag="set_bundle"):
+    """Rolls bundle out to the nodes, and to one pole after another within 5 s."""
+
+    bundle: str
+    sector: Index | None = None  # None: all sectors
+
+
 Event = (
     BusHerd
     | CutPoles
@@ -268,6 +275,7 @@ Event = (
     | ReplaceNode
     | AddIntersections
     | SetBudget
+    | SetBundle
 )
 
 

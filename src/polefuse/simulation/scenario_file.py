@@ -117,6 +117,7 @@ def _iterate_path_keys(document: Document) -> Iterator[tuple[Any, str]]:
     if isinstance(events := document.get("events"), list):
         for event in events:
             yield event, "delay_trace"
+            yield event, "bundle"
 
 
 def _apply_override(document: Document, override: str) -> None:

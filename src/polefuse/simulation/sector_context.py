@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.bundle_archive import unpack_bundle
 from polefuse.config.geography import build_layout
 from polefuse.config.layout import SectorLayout
 from polefuse.config.site import HELLO_PERIOD_STEP, Sector, Site
@@ -57,6 +58,15 @@ class SectorContext:
         if not self.is_recorded:
             return NEVER_NS
         return self.recorded_frames.stop * FRAME_PERIOD_NS + DRAIN_NS
+
+    @cached_property
+    def rollouts(self) -> list[tuple[int, ModelBundle]]:
+        """The Unix time and the bundle of each set_bundle event."""
+        return [
+            (self.start_ns + change.offset_ns, unpack_bundle(change.bundle_archive))
+            for change in self.history.changes
+            if change.bundle_archive
+        ]
 
     @cached_property
     def recorded_frames(self) -> range:

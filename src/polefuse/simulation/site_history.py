@@ -4,6 +4,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from polefuse.codec.bundle import load_bundle
+from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config import site_edits
 from polefuse.config.site import Sector, Site
 from polefuse.errors import InputError
@@ -14,6 +16,7 @@ from polefuse.simulation.scenario import (
     ReplaceNode,
     Scenario,
     SetBudget,
+    SetBundle,
     SiteEvent,
 )
 
@@ -21,6 +24,7 @@ from polefuse.simulation.scenario import (
 class SiteChange(NamedTuple):
     offset_ns: int  # from the start of warm-up
     target: Site
+    bundle_archive: bytes = b""  # that the change rolls out
 
 
 class SiteHistory(NamedTuple):
@@ -55,7 +59,8 @@ def plan_site_history(scenario: Scenario, complete: Site) -> SiteHistory:
                 site = _apply_event(site, complete, event)
             except InputError as error:
                 raise InputError(f"events[{index}]: {error}") from None
-            changes.append(SiteChange(event.start_offset_ns, site))
+            archive = pack_bundle(event.bundle) if isinstance(event, SetBundle) else b""
+            changes.append(SiteChange(event.start_offset_ns, site, archive))
     return SiteHistory(complete, initial, tuple(changes))
 
 
@@ -75,6 +80,15 @@ def _apply_event(site: Site, complete: Site, event: SiteEvent) -> Site:
             for sector in site.sectors:
                 if event.sector in (None, sector.id):
                     site = site_edits.set_budget(site, str(sector.id), event.budget_mbit_s)
+        case SetBundle():
+            bundle, initial = load_bundle(event.bundle), load_bundle(site.bundle)
+            if bundle.token_width != initial.token_width:
+                raise InputError(
+                    f"bundle has token_width {bundle.token_width}, but model.bundle has "
+                    f"{initial.token_width}"
+                )
+            sectors = [sector for sector in site.sectors if event.sector in (None, sector.id)]
+            site = site_edits.set_bundle(site, sectors, bundle.hash, initial.hash)
         case AddIntersections():
             count = sum(len(sector.intersections) for sector in site.sectors) + event.count
             site = site_edits.set_sectors(site, _resize_site(site, complete, count).sectors)

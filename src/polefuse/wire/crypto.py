@@ -12,6 +12,7 @@ from typing import Final
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 
+from polefuse.constants import POLE_PROTOCOL_VERSION
 from polefuse.wire.sizes import UPLOAD_TAG_BYTES
 
 NONCE_BYTES: Final = 12
@@ -20,6 +21,7 @@ _DERIVED_KEY_BYTES: Final = 16
 _BOOT_RANDOM_BITS: Final = 39
 _MAX_CACHED_CIPHERS: Final = 16
 _HELLO, _UPLOAD, _DOWNLINK = range(3)
+_DERIVATION_PREFIX: Final = b"polefuse wire %d" % POLE_PROTOCOL_VERSION
 _DERIVATION_INPUT: Final = struct.Struct(">Bqq")
 
 
@@ -64,7 +66,7 @@ class PoleKey:
         return AESCCM(self._derive_key((_UPLOAD, boot_id, 0)), UPLOAD_TAG_BYTES)
 
     def _derive_key(self, context: tuple[int, int, int]) -> bytes:
-        message = b"polefuse wire 2" + _DERIVATION_INPUT.pack(*context)
+        message = _DERIVATION_PREFIX + _DERIVATION_INPUT.pack(*context)
         return hmac.digest(self.get_boot_secret(context[1]), message, "sha256")[:_DERIVED_KEY_BYTES]
 
     def _derive_cipher(self, context: tuple[int, int, int]) -> AESGCM:

@@ -7,13 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.site import HELLO_WIRE_BYTES
-from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_HELLO_WIRE_BYTES
+from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_HELLO_WIRE_BYTES, POLE_PROTOCOL_VERSION
 from polefuse.wire.crypto import FULL_TAG_BYTES, PoleKey, decrypt_full_tag
 
 BUNDLE_FINGERPRINT_BYTES: Final = 4
 
-# The high bit is 0, unlike an upload's. The two low bits are flags.
-_TYPE: Final = 0x10
+# The high bit is 0, unlike an upload's. Five bits of version and two flags follow.
+_VERSION_SHIFT, _VERSION_BIAS = 2, 2
+_TYPE: Final = (POLE_PROTOCOL_VERSION + _VERSION_BIAS) << _VERSION_SHIFT
 _VERIFIED_FLAG, _UPLOADING_FLAG = 1, 2
 _TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG)
 _POLE_BYTES, _FRAME_BYTES = 3, 5
@@ -70,6 +71,17 @@ def parse_hello(datagram: bytes) -> Hello | None:
     frame = int.from_bytes(frame, signed=True)
     flags = first_byte & _VERIFIED_FLAG != 0, first_byte & _UPLOADING_FLAG != 0
     return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, *flags)
+
+
+def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
+    """Return the pole ID and the version if datagram may be a hello of another protocol version.
+
+    Every version starts its hellos with these two fields.
+    """
+    if len(datagram) <= _POLE_BYTES + FULL_TAG_BYTES or datagram[0] & _TYPE_MASK == _TYPE:
+        return None
+    version = (datagram[0] >> _VERSION_SHIFT) - _VERSION_BIAS
+    return int.from_bytes(datagram[1 : 1 + _POLE_BYTES]), version
 
 
 def verify_hello(key: PoleKey, datagram: bytes, hello: Hello, node: int) -> bool:

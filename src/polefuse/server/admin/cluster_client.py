@@ -19,6 +19,7 @@ from polefuse.config.topology import Topology
 from polefuse.config.votes import Proposal, Vote
 from polefuse.replication.interface import Permit
 from polefuse.server.status import NodeStatus
+from polefuse.server.versions import describe_incompatibility
 
 Body = TypeVar("Body")
 
@@ -134,6 +135,8 @@ class ClusterClient:
         try:
             try:
                 with self._opener.open(request, timeout=timeout_s) as response:
+                    if problem := describe_incompatibility(response.headers):
+                        return Failure(problem)
                     body = response.read()
                     is_raw = isinstance(body, body_type)
                     return cast(Body, body) if is_raw else msgspec.json.decode(body, type=body_type)

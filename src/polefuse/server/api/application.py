@@ -13,6 +13,7 @@ from polefuse.server.api.responses import ApiError
 from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.dashboard.endpoints import DashboardEndpoints
+from polefuse.server.versions import VERSION_HEADERS
 
 # A configuration takes about 150 bytes per pole.
 _MAX_REQUEST_BYTES: Final = 64 << 20
@@ -48,6 +49,7 @@ async def _add_shared_headers(request: web.Request, response: web.StreamResponse
     response.headers["Access-Control-Allow-Origin"] = "*"
     response.headers["X-Content-Type-Options"] = "nosniff"
     response.headers["Server"] = "polefuse"
+    response.headers.update(VERSION_HEADERS)
 
 
 def build_application(

@@ -11,7 +11,7 @@ from polefuse.server.sector.relay import RelayMessage
 from polefuse.server.sector.sessions import Address, SessionTable, is_current_hello
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
-from polefuse.wire.hello import Hello, parse_hello, verify_hello
+from polefuse.wire.hello import Hello, parse_foreign_hello, parse_hello, verify_hello
 from polefuse.wire.reassembly import ENTRY_HEADER
 from polefuse.wire.upload import (
     MAX_ORDINAL,
@@ -166,6 +166,8 @@ class Ingest:
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address
     ) -> DropReason | None:
         if (hello := parse_hello(datagram)) is None:
+            if foreign := parse_foreign_hello(datagram):
+                self._sessions.record_foreign_version(*foreign)
             return DropReason.MALFORMED
         if (session := self._sessions.by_pole.get(hello.pole)) is None:
             return DropReason.UNKNOWN_POLE

@@ -224,6 +224,7 @@ class SectorReplica:
             blind_poles=tuple(blindness_causes),
             blindness_causes=tuple(blindness_causes.values()),
             misaligned_poles=tuple(pole_ids[health.is_misaligned & is_owner].tolist()),
+            incompatible_poles=dict(self._sessions.foreign_versions),
             previous_key_poles=self._sessions.list_previous_key_poles() if is_owner else (),
             lagging_bundle_poles=self._list_lagging_poles() if is_owner else (),
             wrong_bundle_poles=tuple(

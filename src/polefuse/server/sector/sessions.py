@@ -8,7 +8,7 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from numpy.typing import NDArray
 
-from polefuse.constants import PLAN_HORIZON_FRAMES
+from polefuse.constants import PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
 from polefuse.server.logs import log_warning
 from polefuse.server.sector.frame_plan import Boot, decode_boots, encode_plan_part
 from polefuse.wire.crypto import PoleKey
@@ -75,6 +75,7 @@ class SessionTable:
 
     def __init__(self) -> None:
         self.by_pole: dict[int, PoleSession] = {}
+        self.foreign_versions: dict[int, int] = {}  # by pole ID
         self.newest_boot_frame = 0
         self._accepted_tags: set[int] = set()
         self._hello_poles: set[int] = set()
@@ -100,6 +101,19 @@ class SessionTable:
         for pole, session in self.by_pole.items():
             if session.boot_id != NO_BOOT_ID:
                 self._check_bundle(pole, session)
+
+    def record_foreign_version(self, pole: int, version: int) -> None:
+        """Note an unauthenticated hello of another protocol version, which explains a silence."""
+        if pole not in self.by_pole:
+            return
+        if pole not in self.foreign_versions:
+            log_warning(
+                "pole_incompatible",
+                pole=pole,
+                pole_protocol=version,
+                protocol=POLE_PROTOCOL_VERSION,
+            )
+        self.foreign_versions[pole] = version
 
     def list_previous_key_poles(self) -> tuple[int, ...]:
         """Return the poles whose newest boot uses a key that is being replaced."""
@@ -130,6 +144,7 @@ class SessionTable:
         if session is None or hello.frame <= session.boot_frame:
             return
         session.heard_frame = hello.frame
+        self.foreign_versions.pop(hello.pole, None)
         self._hello_poles.add(hello.pole)
         boot = Boot(hello.boot_id, hello.frame, int.from_bytes(hello.bundle_fingerprint))
         self._set_boot(hello.pole, session, boot)

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from polefuse.constants import POLE_PROTOCOL_VERSION
 from polefuse.replication.interface import ReplicaStatus
 from polefuse.wire.drops import DropReason
 
@@ -70,6 +71,8 @@ class SectorStatus(msgspec.Struct, frozen=True):
     frozen_poles: tuple[int, ...]
     misaligned_poles: tuple[int, ...]
     wrong_bundle_poles: tuple[int, ...]
+    # The protocol version that each claims, by pole ID.
+    incompatible_poles: dict[int, int] = msgspec.field(default_factory=dict)
     previous_key_poles: tuple[int, ...] = ()  # their key is valid, but a newer one was issued
     lagging_bundle_poles: tuple[int, ...] = ()  # they use the sector's previous bundle
     pose_corrections: tuple[PoseCorrection, ...] = ()  # of misaligned poles
@@ -87,6 +90,11 @@ class SectorStatus(msgspec.Struct, frozen=True):
         stale = zip(self.stale_poles, self.unreported_latencies_ms, strict=True)
         return {
             "silent": dict.fromkeys(self.silent_poles, "is silent"),
+            "incompatible": {
+                pole: f"uses protocol {version}, but the nodes use {POLE_PROTOCOL_VERSION}"
+                for pole, version in self.incompatible_poles.items()
+                if pole in self.silent_poles
+            },
             "blind": {pole: f"cannot see: {cause}" for pole, cause in blind},
             "frozen": dict.fromkeys(self.frozen_poles, "repeats one view"),
             "misaligned": dict.fromkeys(self.misaligned_poles, "is misaligned")

@@ -5,12 +5,16 @@ import time
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
 from polefuse.server.admin.administrator import Administrator
+from polefuse.server.admin.rollout import upload_bundle
 from polefuse.simulation.sector_context import SectorContext
 
 
 def apply_site_changes(context: SectorContext, directory: SiteDirectory) -> None:
     """Start each change at its time, or when the previous change has finished."""
-    for offset_ns, target in context.history.changes:
+    for offset_ns, target, bundle_archive in context.history.changes:
         if (time_ns := context.start_ns + offset_ns) < context.end_ns:
             time.sleep(max(time_ns - time.time_ns(), 0) / SECOND_NS)
-            Administrator(directory, lambda _: None).change_site(target)
+            administrator = Administrator(directory, lambda _: None)
+            if bundle_archive:
+                upload_bundle(administrator, bundle_archive)
+            administrator.change_site(target)

@@ -39,7 +39,7 @@ _BATCH_DELIVERY_COUNT = 256
 
 def _list_endpoints(context: SectorContext) -> list[Endpoint]:
     """Return every replica that the scenario gives the sector during the run."""
-    later_sectors = (find_sector(site, context.sector.id) for _, site in context.history.changes)
+    later_sectors = (find_sector(site, context.sector.id) for _, site, _ in context.history.changes)
     sectors = [context.sector, *filter(None, later_sectors)]
     return [
         Endpoint(replica.node, context.site.get_node(replica.node).get_api_url(replica.worker))

@@ -101,7 +101,7 @@ def _tabulate_site_changes(
     initial = find_sector(context.history.initial, context.sector.id)
     intersection_counts = np.full(len(offsets_ns), len(initial.intersections) if initial else 0)
     budget_bytes = np.full(len(offsets_ns), context.sector.budget_bytes)
-    for offset_ns, target in context.history.changes:
+    for offset_ns, target, _ in context.history.changes:
         if sector := find_sector(target, context.sector.id):
             is_requested = offsets_ns >= offset_ns
             budget_bytes[is_requested] = np.maximum(budget_bytes[is_requested], sector.budget_bytes)

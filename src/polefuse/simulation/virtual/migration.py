@@ -33,7 +33,7 @@ class SectorMigration:
         self._scheduler = scheduler
         self._processes = processes
         self._apply_site = apply_site
-        for offset_ns, target in context.history.changes:
+        for offset_ns, target, _ in context.history.changes:
             scheduler.call_at(context.start_ns + offset_ns, self._add_target, select_sector(target))
 
     def list_members(self) -> list[int]:

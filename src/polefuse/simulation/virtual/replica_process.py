@@ -56,8 +56,14 @@ class ReplicaProcess:
         self._busy_until_ns = 0
         self._timer_ns = NEVER_NS
         identity = Owner(node, random.getrandbits(63))
+        bundles = {bundle.hash: bundle for _, bundle in context.rollouts}
         self.replica = SectorReplica(
-            identity, settings, context.bundle, context.pole_keys, self.read_clock()
+            identity,
+            settings,
+            context.bundle,
+            context.pole_keys,
+            self.read_clock(),
+            bundles=bundles,
         )
         self.set_faults(faults)
 
