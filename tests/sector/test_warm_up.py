@@ -26,6 +26,15 @@ def print_kernels_loaded_after_warm_up(bundle):
     compile_pole_kernels(get_bundle(bundle))
     loaded = list_loaded_kernels()
     cluster = start_cluster(bundle=bundle)
+    other = get_bundle("dense" if bundle == "compact" else "compact")
+    cluster.bundles[other.hash] = other
+    cluster.agents[5].add_bundle(other)
+    cluster.change_sector(
+        bundle_hashes=(other.hash, cluster.bundle.hash),
+        intersections=cluster.all_intersections[::-1],
+        budget_mbit_s=0.1,
+    )
+    cluster.run_frames(60)
     del cluster.agents[0], cluster.replicas[cluster.owner_node]
     cluster.run_frames(60)
     print(sorted(name for name, _ in list_loaded_kernels() - loaded))

@@ -1,5 +1,6 @@
 """Rotations, surveys, limited tokens and bundle distribution on real nodes."""
 
+import json
 import shutil
 import socket
 
@@ -48,6 +49,17 @@ def test_limited_token_reads_only_its_intersections(cluster):
         "/v1/status": 403,
     }
     assert {path: cluster.fetch(url, path, headers)[0] for path in expected} == expected
+
+
+def test_result_commands_accept_intersection_names(cluster, tmp_path):
+    line = cluster.run_command("subscribe", "Crossing 2", "--count", 1).stdout
+    frame, path = json.loads(line)["frame"], tmp_path / "results.jsonl"
+    cluster.run_command("export", "Crossing 2", path, "--from", frame, "--to", frame)
+    assert cluster.run_command("get", "Crossing 2", frame).stdout == path.read_text()
+    assert json.loads(path.read_text())["intersection"] == json.loads(line)["intersection"] == 2
+    assert (
+        "unknown intersection" in cluster.run_command("get", "X", frame, expected_status=2).stderr
+    )
 
 
 def test_survey_moves_and_adds_poles_and_a_removed_intersection_stays_readable(cluster, tmp_path):

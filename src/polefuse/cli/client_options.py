@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import signal
 from collections.abc import Awaitable, Callable
 from datetime import datetime
@@ -12,13 +13,14 @@ import typer
 
 from polefuse.client import Client, ServiceUnavailableError
 from polefuse.config.files import parse_token, read_file
+from polefuse.config.site import find_by_name_or_id
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.errors import InputError
 
 Value = TypeVar("Value")
 
-IntersectionArgument = Annotated[int, typer.Argument(min=0, help="Intersection ID.")]
+IntersectionArgument = Annotated[str, typer.Argument(help="ID or name of an intersection.")]
 SiteOption = Annotated[
     Path,
     typer.Option(
@@ -53,6 +55,15 @@ def parse_frame(text: str) -> int:
     if time.tzinfo is None:
         raise InputError(f"time {text!r} has no UTC offset; append Z or one such as -08:00")
     return round(time.timestamp() * 1000) * MILLISECOND_NS // FRAME_PERIOD_NS
+
+
+async def resolve_intersection(client: Client, name_or_id: str) -> int:
+    """Return name_or_id if it is a number, and else the ID of the intersection of that name."""
+    if re.fullmatch(r"[0-9]{1,18}", name_or_id):
+        return int(name_or_id)
+    sectors = (await client.get_topology()).sectors
+    intersections = (item for sector in sectors for item in sector.intersections)
+    return find_by_name_or_id("intersection", intersections, name_or_id).id
 
 
 def _cancel_on_sigterm() -> None:

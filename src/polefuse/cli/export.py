@@ -13,6 +13,7 @@ from polefuse.cli.client_options import (
     TokenFileOption,
     UrlsOption,
     parse_frame,
+    resolve_intersection,
     run_with_client,
 )
 from polefuse.client import Client
@@ -41,10 +42,11 @@ def run_command(
         raise InputError(f"{output_path} already exists")
 
     async def export_results(client: Client, path: Path) -> int:
+        intersection_id = await resolve_intersection(client, intersection)
         # A range that the service holds only in part is refused before any of it is read.
         for frame in (first_frame, last_frame):
-            await client.get_result_json(intersection, frame)
-        return await write_file(client.replay_json(intersection, first_frame, last_frame), path)
+            await client.get_result_json(intersection_id, frame)
+        return await write_file(client.replay_json(intersection_id, first_frame, last_frame), path)
 
     try:
         with tempfile.TemporaryDirectory(dir=output_path.parent) as directory:

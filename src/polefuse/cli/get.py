@@ -12,8 +12,10 @@ from polefuse.cli.client_options import (
     TokenFileOption,
     UrlsOption,
     parse_frame,
+    resolve_intersection,
     run_with_client,
 )
+from polefuse.client import Client
 
 
 def run_command(
@@ -25,10 +27,9 @@ def run_command(
 ) -> None:
     """Print one saved result as the JSON that was delivered."""
     frame_number = parse_frame(frame)
-    line = run_with_client(
-        site_directory,
-        urls,
-        token_file,
-        lambda client: client.get_result_json(intersection, frame_number),
-    )
-    print(line.decode())
+
+    async def fetch_result(client: Client) -> bytes:
+        intersection_id = await resolve_intersection(client, intersection)
+        return await client.get_result_json(intersection_id, frame_number)
+
+    print(run_with_client(site_directory, urls, token_file, fetch_result).decode())

@@ -1,6 +1,7 @@
 """Dispatch to the subcommands, importing only the one that is invoked."""
 
 import importlib
+import importlib.util
 import os
 import sys
 from typing import Annotated
@@ -61,10 +62,13 @@ def build_application(invoked_name: str | None) -> typer.Typer:
         pretty_exceptions_enable=False,
     )
     for name, summary in COMMAND_SUMMARIES.items():
+        module_name = f"polefuse.cli.{name.replace('-', '_')}"
+        if not importlib.util.find_spec(module_name):
+            continue  # The pole's distribution has only one command.
         if name != invoked_name:
             application.command(name, help=summary)(lambda: None)
             continue
-        module = importlib.import_module(f"polefuse.cli.{name.replace('-', '_')}")
+        module = importlib.import_module(module_name)
         if hasattr(module, "run_command"):
             application.command(name)(module.run_command)
         else:

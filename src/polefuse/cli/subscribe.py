@@ -17,6 +17,7 @@ from polefuse.cli.client_options import (
     TokenFileOption,
     UrlsOption,
     parse_frame,
+    resolve_intersection,
     run_with_client,
 )
 from polefuse.client import Client, Gap, Result, Unavailable
@@ -57,9 +58,10 @@ def run_command(
     async def print_results(client: Client) -> None:
         # There is nothing to clean up, and a full pipe blocks the event loop.
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        intersection_id = await resolve_intersection(client, intersection)
         if start is None:
-            await _print_events(client.subscribe(intersection), count)
+            await _print_events(client.subscribe(intersection_id), count)
         else:
-            await _print_events(client.replay_results(intersection, parse_frame(start)), count)
+            await _print_events(client.replay_results(intersection_id, parse_frame(start)), count)
 
     run_with_client(site_directory, urls, token_file, print_results)

@@ -19,13 +19,13 @@ from polefuse.config.certificates import format_peer_name
 from polefuse.config.site import Node, Replica
 from polefuse.errors import InputError
 from polefuse.server.environment import NodeEnvironment
+from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.server.logs import log_info, log_warning
 from polefuse.server.peer_socket import PeerSocket
 from polefuse.server.tls import TlsContexts
 from polefuse.server.transport.channel import Burst, Channel, ChannelOffer, SectorMessage
 from polefuse.server.transport.endpoint import Endpoint
 
-_PROTOCOL_VERSION: Final = 2
 # Protocol version, node ID, worker, bulk flag; the first bytes from the connecting side.
 _GREETING: Final = struct.Struct("<HHH?")
 # Payload size, sector ID. An empty payload is a heartbeat.
@@ -86,7 +86,7 @@ class _Connection(asyncio.BufferedProtocol):
         if self.key is not None:
             local = self._links.local
             self.transport.write(
-                _GREETING.pack(_PROTOCOL_VERSION, local.node, local.worker, self.key.is_bulk)
+                _GREETING.pack(PEER_PROTOCOL_VERSION, local.node, local.worker, self.key.is_bulk)
             )
         self._links.add_connection(self)
 
@@ -140,8 +140,14 @@ class _Connection(asyncio.BufferedProtocol):
     def _accept_greeting(self) -> None:
         version, node, worker, is_bulk = _GREETING.unpack_from(self._unparsed)
         names = self.transport.get_extra_info("peercert").get("subjectAltName", ())
-        if version != _PROTOCOL_VERSION or ("DNS", format_peer_name(node)) not in names:
-            log_warning("peer_rejected", peer=node, version=version, certificate_names=names)
+        if version != PEER_PROTOCOL_VERSION or ("DNS", format_peer_name(node)) not in names:
+            log_warning(
+                "peer_rejected",
+                peer=node,
+                version=version,
+                expected_version=PEER_PROTOCOL_VERSION,
+                certificate_names=names,
+            )
             self.transport.abort()
             return
         del self._unparsed[: _GREETING.size]

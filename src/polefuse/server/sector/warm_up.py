@@ -2,7 +2,9 @@
 
 import numpy as np
 
-from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.bundle import SHIPPED_NAMES, ModelBundle, load_bundle
+from polefuse.server.sector.bundles import SectorBundles
+from polefuse.wire.hello import compute_bundle_tag
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
@@ -27,7 +29,15 @@ _AMPLE_BUDGET_BYTES = 1_000_000
 
 
 def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
-    """Run the pipeline of a two-pole sector through a takeover, uploads and late uploads."""
+    """Compile every kernel that bundle, or one that is rolled out later, can reach."""
+    # Which kernels run depends on the token sizes: only large ones make the budget bind.
+    loaded = {item.hash: item for item in (bundle, *map(load_bundle, SHIPPED_NAMES))}
+    for model in loaded.values():
+        _run_pipeline(model, loaded, policy)
+
+
+def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: str) -> None:
+    """Run the pipeline of a two-pole sector through a rollout, a takeover and late uploads."""
     layout = SectorLayout(
         sector=0,
         phase_ns=0,
@@ -39,11 +49,13 @@ def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
         pole_heading_rad=np.zeros(2),
     )
     outcomes = DecidedOutcomes()
-    pipeline = SectorPipeline(layout, bundle, policy, outcomes, SectorCounters())
+    pipeline = SectorPipeline(layout, bundle, policy, outcomes, SectorCounters(), SectorBundles(bundle, loaded))
+    users = {compute_bundle_tag(bundle_hash): np.array([False, True]) for bundle_hash in loaded}
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
         pipeline.plan_frame(
             frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.MINIMAL
         )
+        pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.NORMAL, users)
         plan = pipeline.plan_frame(
             frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, PlanMode.NORMAL
         )

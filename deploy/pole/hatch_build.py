@@ -1,0 +1,19 @@
+"""Selects the files of the pole's distribution by following the imports of its command."""
+
+import modulefinder
+from pathlib import Path
+
+from hatchling.builders.hooks.plugin.interface import BuildHookInterface
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2] / "src"
+
+
+class PoleFilesHook(BuildHookInterface):
+    def initialize(self, version, build_data):
+        package = SOURCE_DIRECTORY / "polefuse"
+        finder = modulefinder.ModuleFinder([str(SOURCE_DIRECTORY)])
+        finder.import_hook("polefuse.cli", fromlist=["main", "pole"])
+        finder.import_hook("polefuse.pole", fromlist=["*"])
+        paths = [Path(module.__file__) for module in finder.modules.values() if module.__file__]
+        for path in [*paths, package / "py.typed", *package.glob("codec/bundles/*/*")]:
+            build_data["force_include"][str(path)] = str(path.relative_to(SOURCE_DIRECTORY))
