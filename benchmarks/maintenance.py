@@ -7,6 +7,7 @@ rereads a sample. With --kill-at, a node dies a second after that command has st
 import argparse
 import asyncio
 import collections
+import gc
 import json
 import os
 import random
@@ -117,6 +118,7 @@ def main():
     parser.add_argument("--intersections", type=int, default=50)
     parser.add_argument("--kill-at", metavar="COMMAND")
     arguments = parser.parse_args()
+    gc.disable()  # A collection in this subscriber would count as latency.
     with tempfile.TemporaryDirectory() as name:
         output = Path(name) / "up"
         options = ["--output", output, "--set", f"site.intersections={arguments.intersections}"]

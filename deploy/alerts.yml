@@ -14,18 +14,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Sector {{ $labels.sector }} has no quorum"
-      - alert: PolefuseAdapterDown
-        expr: up{job="polefuse-ntcip"} == 0
-        for: 15s
-        labels: {severity: critical}
-        annotations:
-          summary: "The NTCIP adapter {{ $labels.instance }} is down; without a standby, its controllers see an empty road"
-      - alert: PolefuseControllerNotDriven
-        expr: max by (intersection, controller) (polefuse_controller_writing * (1 - polefuse_controller_fail_safe)) == 0
-        for: 15s
-        labels: {severity: critical}
-        annotations:
-          summary: "Controller {{ $labels.controller }} accepts no writes, or gets only fail-safe calls"
       - alert: PolefuseDiskFailing
         expr: max by (instance) (polefuse_disk_failing) == 1
         for: 30s
@@ -44,6 +32,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The nodes do not all use the same site file and access list"
+      - alert: PolefuseCertificateExpiring
+        expr: polefuse_certificate_expiry_timestamp_seconds - time() < 180 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} or its authority expires within 180 days"
+      - alert: PolefuseVersionsDiffer
+        expr: count(count by (version) (polefuse_build_info)) > 1 or count(count by (hash) (polefuse_model_info)) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes run different software versions or have different bundles installed"
       - alert: PolefuseResultsLate
         expr: min by (sector) (increase(polefuse_publish_latency_seconds_count[5m]) - ignoring (le) increase(polefuse_publish_latency_seconds_bucket{le="0.25"}[5m])) > 0.5
         for: 0s

@@ -1,8 +1,8 @@
-# Example Prometheus configuration. The three files that it names are in its directory.
+# Example Prometheus configuration. The files that it names are in its directory.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, ntcip-alerts.yml]
 scrape_configs:
   - job_name: polefuse
     scheme: https

@@ -17,9 +17,9 @@ from typing import Final, NamedTuple, cast
 
 from polefuse.config.certificates import format_peer_name
 from polefuse.config.site import Node, Replica
+from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.errors import InputError
 from polefuse.server.environment import NodeEnvironment
-from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.server.logs import log_info, log_warning
 from polefuse.server.peer_socket import PeerSocket
 from polefuse.server.tls import TlsContexts

@@ -3,8 +3,6 @@
 import numpy as np
 
 from polefuse.codec.bundle import SHIPPED_NAMES, ModelBundle, load_bundle
-from polefuse.server.sector.bundles import SectorBundles
-from polefuse.wire.hello import compute_bundle_tag
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
@@ -14,6 +12,7 @@ from polefuse.results.rendering import render_results
 from polefuse.results.row_stream import split_rows
 from polefuse.results.rows import decode_rows
 from polefuse.results.tables import AbstainReason, ObjectTable
+from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan
 from polefuse.server.sector.outcomes import DecidedOutcomes
@@ -21,6 +20,7 @@ from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.grant import pack_grants, unpack_grants
+from polefuse.wire.hello import compute_bundle_tag
 from polefuse.wire.reassembly import pack_log_entry
 
 # The planner runs its allocation kernels only if the budget binds.
@@ -49,13 +49,17 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         pole_heading_rad=np.zeros(2),
     )
     outcomes = DecidedOutcomes()
-    pipeline = SectorPipeline(layout, bundle, policy, outcomes, SectorCounters(), SectorBundles(bundle, loaded))
+    pipeline = SectorPipeline(
+        layout, bundle, policy, outcomes, SectorCounters(), SectorBundles(bundle, loaded)
+    )
     users = {compute_bundle_tag(bundle_hash): np.array([False, True]) for bundle_hash in loaded}
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
         pipeline.plan_frame(
             frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.MINIMAL
         )
-        pipeline.plan_frame(frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.NORMAL, users)
+        pipeline.plan_frame(
+            frame, _AMPLE_BUDGET_BYTES, np.ones(2, np.bool_), set(), PlanMode.NORMAL, users
+        )
         plan = pipeline.plan_frame(
             frame, _BINDING_BUDGET_BYTES, np.ones(2, np.bool_), {0, 1}, PlanMode.NORMAL
         )

@@ -1,0 +1,16 @@
+# Rules for `polefuse ntcip`. docs/runbook.md says what to do about each.
+groups:
+  - name: polefuse-ntcip
+    rules:
+      - alert: PolefuseAdapterDown
+        expr: up{job="polefuse-ntcip"} == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The NTCIP adapter {{ $labels.instance }} is down; without a standby, its controllers see an empty road"
+      - alert: PolefuseControllerNotDriven
+        expr: max by (intersection, controller) (polefuse_controller_writing * (1 - polefuse_controller_fail_safe)) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Controller {{ $labels.controller }} accepts no writes, or gets only fail-safe calls"
