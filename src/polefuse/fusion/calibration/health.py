@@ -21,6 +21,7 @@ from polefuse.jit import internal_kernel, kernel
 
 _EVEN_RATIO: Final = 2.0  # the likelihood ratio at which a match counts half
 _MAX_RANGE_M: Final = 36.0
+_MIN_EXISTENCE: Final = 0.9
 _FAST_SPEED_M_S: Final = 4.0
 # Evidence of inconsistency per second and missed object. A bin holds at most 1, so that one
 # obstruction cannot exclude a pole.
@@ -86,7 +87,9 @@ def _count_misses(
         ratio = scene.ratio_sums[row, member]
         match = ratio / (ratio + _EVEN_RATIO)
         match_count += match
-        if offset_m.real**2 + offset_m.imag**2 > _MAX_RANGE_M**2:
+        # Two poles' clutter coincides now and then, but the filter does not confirm it.
+        is_doubtful = scene.existence[row] < _MIN_EXISTENCE and trusted_mask & own_bit
+        if is_doubtful or offset_m.real**2 + offset_m.imag**2 > _MAX_RANGE_M**2:
             continue
         index = find_bearing_bin(offset_m.real, offset_m.imag)
         is_expected = compute_visibility(monitor, index) > 0.6

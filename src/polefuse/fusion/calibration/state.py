@@ -110,7 +110,7 @@ SECTOR_DTYPE: Final = np.dtype(
 
 _ROW_NAMES: Final = (
     *("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2", "vx_m_s", "vy_m_s", "velocity_m2_s2"),
-    *("age_s", "vehicle_probability"),
+    *("age_s", "vehicle_probability", "existence"),
 )
 _PADDED_ROWS: Final = MAX_SCENE_ROWS + LANE_COUNT
 
