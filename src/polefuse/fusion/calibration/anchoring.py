@@ -6,6 +6,7 @@ prior, and on the objects that poles of neighbouring intersections see too.
 """
 
 import cmath
+import math
 from typing import Final
 
 from polefuse.fusion.calibration.health import is_confirmed
@@ -29,7 +30,7 @@ from polefuse.fusion.calibration.state import (
     CalibrationState,
 )
 from polefuse.fusion.geometry import wrap_angle
-from polefuse.fusion.slots import Record
+from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
 # Anchors are tried only if a pole is displaced by this much, and the errors are this improbable.
@@ -93,22 +94,30 @@ def _score_guests(state: CalibrationState, own_count: int, elapsed_s: float) -> 
     return score
 
 
+@internal_kernel
+def _anchor_latencies(group: Record, monitors: RecordArray) -> None:
+    """Shift all latencies until the lowest is near its prior, since only differences show."""
+    errors, least_s = group.current.errors, math.inf
+    for member in range(group.member_count):
+        deviation_s = errors[member, LATENCY] - group.priors[member, LATENCY]
+        is_negative = deviation_s < MIN_LATENCY_DEVIATION_S
+        if is_negative and not is_confirmed(monitors[group.pole_rows[member]]):
+            errors[member, LATENCY], deviation_s = group.priors[member, LATENCY], 0.0
+        least_s = min(least_s, deviation_s)
+    if abs(least_s) > abs(MIN_LATENCY_DEVIATION_S):
+        for member in range(group.member_count):
+            errors[member, LATENCY] -= least_s
+
+
 @kernel
 def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: float) -> None:
     """Move all members together if that makes their errors more probable. Overwrites the scene."""
     errors, count, bridge = group.current.errors, group.member_count, state.bridge[0]
-    least_s = largest_m = 0.0
+    _anchor_latencies(group, state.monitors)
+    largest_m = 0.0
     for member in range(count):
-        deviation_s = errors[member, LATENCY] - group.priors[member, LATENCY]
-        if is_confirmed(state.monitors[group.pole_rows[member]]):
-            least_s = min(least_s, deviation_s)
-        elif deviation_s < MIN_LATENCY_DEVIATION_S:
-            errors[member, LATENCY] -= deviation_s
         offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
         largest_m = max(largest_m, abs(offset_m))
-    # No pole sees the future, so it is the other poles that lag.
-    for member in range(count * (least_s < MIN_LATENCY_DEVIATION_S)):
-        errors[member, LATENCY] -= least_s
     all_mask, moved = (1 << count) - 1, bridge.current.errors
     cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
     if cost < _MIN_COST:

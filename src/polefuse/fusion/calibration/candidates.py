@@ -25,7 +25,6 @@ ADOPTION_LEAD: Final = 10.0
 _MIN_GAIN: Final = 3.5
 _REJECTION_LEAD: Final = -12.0
 _COST_WEIGHT: Final = 0.5
-_LATENCY_COST: Final = 3.0
 _MAX_AGE_FRAMES: Final = 150
 # The objects in view count once in total: partly in the search, and the rest in the next updates.
 _SEARCH_WEIGHT: Final = 0.3
@@ -52,11 +51,8 @@ def propose_candidate(search: Record, group: Record, frame: int) -> None:
 
 
 @internal_kernel
-def propose_latency(
-    group: Record, member: int, change_s: float, log_odds: float, frame: int
-) -> None:
+def propose_latency(group: Record, member: int, change_s: float, lead: float, frame: int) -> None:
     """Make a change of member's latency the group's candidate, unless that has a larger lead."""
-    lead = log_odds - _LATENCY_COST
     if lead > 0 and _replace_candidate(group, group.current.errors, 1 << member, lead, frame):
         group.candidate.errors[member, LATENCY] += change_s
 
