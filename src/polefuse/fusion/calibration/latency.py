@@ -27,6 +27,7 @@ _MIN_SPEED_M_S: Final = 1.5
 _MARGIN_M: Final = 3.0
 # The poles that see one object are all compared with the same token.
 _POLE_WEIGHT: Final = 0.6
+_MAX_GAIN: Final = 5.0  # per comparison, so that one late image decides nothing
 _FAULT_COST: Final = 3.0  # a return to the prior latency is free
 
 
@@ -56,14 +57,14 @@ def update_latency_evidence(
     scene: Record, group: Record, monitor: Record, member: int, elapsed_s: float
 ) -> tuple[float, float]:
     """Add the scene to monitor.latency_evidence. Return the best change and its log-odds."""
-    evidence = load_vector(monitor.latency_evidence, 0)
+    evidence = previous = load_vector(monitor.latency_evidence, 0)
     for row in range(scene.starts[member], scene.starts[member + 1]):
         speed_m_s = measure_speed(scene, row)
         if speed_m_s > _MIN_SPEED_M_S:
             scores = _score_changes(scene, group, row, speed_m_s)
             gains = scores - sum_lanes(scores * (get_lane_indices() == _ZERO_LANE))
             evidence += _POLE_WEIGHT * measure_novelty(speed_m_s, elapsed_s) * gains
-    store_vector(monitor.latency_evidence, 0, max(evidence, 0.0))
+    store_vector(monitor.latency_evidence, 0, max(min(evidence, previous + _MAX_GAIN), 0.0))
     deviation_s = group.current.errors[member, LATENCY] - group.priors[member, LATENCY]
     best_change_s = best_log_odds = 0.0
     for lane in range(LANE_COUNT):

@@ -98,6 +98,9 @@ def _add_pair(
         lever_m = get_position(scene, row) - noise_m - origin_m
         sighting, columns = get_sighting(scene, group, sightings, row), side * ERROR_COUNT
         _differentiate_row(jacobian[columns:], lever_m, sighting, complex(vx_m_s, vy_m_s), sign)
+        # The velocity turns with the poles. Without this, their common rotation would seem to show.
+        interval_s = scene.age_s[rows[0]] - scene.age_s[rows[1]]
+        jacobian[columns + HEADING] += 0.5j * interval_s * complex(vx_m_s, vy_m_s)
     size = group.member_count * ERROR_COUNT
     for side in range(2):
         for column in range(ERROR_COUNT):

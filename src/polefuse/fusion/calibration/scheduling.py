@@ -155,7 +155,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         update_noise(scene, group, sightings, monitors, state.sector[0], trusted_mask)
         refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
         group.updated_frame = frame
-    if group.candidate_mask:
+    if group.candidate_mask and group.candidate_frame < frame:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
     if group.candidate_mask and group.candidate_lead > ADOPTION_LEAD:
         for member in range(group.member_count):
