@@ -6,8 +6,7 @@ import functools
 import numpy as np
 import pytest
 
-from benchmarks.accuracy.recordings import record_sector
-from benchmarks.accuracy.replay import Replay
+from benchmarks.pole_calibration import record_health
 from polefuse.errors import InputError
 from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.interface import Coverage
@@ -180,17 +179,9 @@ def test_irreconcilable_poles_are_excluded_and_come_back(fault):
 def replay_scenario(**settings):
     """Return the scenario, the final health, and the poles that were ever excluded or reported."""
     scenario = parse_scenario(SETTINGS | {"duration_s": 20} | settings)
-    replay = Replay(scenario, record_sector(scenario, 0), BUNDLE)
-    was_faulty, fuse_frame = np.zeros(16, bool), replay.fusion.fuse_frame
-
-    def fuse_and_check(*arguments, **keywords):
-        health = replay.fusion.pole_health
-        was_faulty[:] |= (health.weights == 0) | health.is_misaligned | health.is_stale
-        return fuse_frame(*arguments, **keywords)
-
-    replay.fusion.fuse_frame = fuse_and_check
-    replay.run_frames()
-    return scenario, replay.fusion.pole_health, was_faulty
+    healths = record_health(scenario)
+    faults = [(item.weights == 0) | item.is_misaligned | item.is_stale for item in healths]
+    return scenario, healths[-1], np.any(faults, axis=0)
 
 
 @pytest.mark.parametrize(
