@@ -8,39 +8,35 @@ import argparse
 import dataclasses
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from unittest import mock
 
 import numpy as np
 
-from benchmarks.accuracy.replay import Replay, ReplayResult
+from benchmarks.accuracy.replay import Replay
 from benchmarks.accuracy.trials import Trial, run_trials
-from polefuse.fusion import sector_fusion
 from polefuse.fusion.networks import decode_networks, encode_networks
 
 SEEDS = range(1_900_000, 1_900_008)
-NIGHT_CUT = {"traffic": {"condition": "night"}, "events": [{"kind": "cut_poles"}]}
+FIELD = {"sensors": {"profile": "field"}, "traffic": {"behaviour": "rough"}}
 TRIALS = {
-    "20 Mbit/s": Trial(20),
-    "0.5 Mbit/s": Trial(0.5),
-    "20, night, cut": Trial(20, scenario_keys=NIGHT_CUT),
+    "standard": Trial(20),
+    "field": Trial(20, scenario_keys=FIELD),
+    "field, 0.25 Mbit/s": Trial(0.25, scenario_keys=FIELD),
 }
+# The turning mode, which allows for every smooth manoeuvre, is never left.
+ONE_MODE = {"exit_probability": [0.99, 0.99, 0.99, 0, 0.99], "entry_weight": [1e-9] * 3 + [1, 1e-9]}
 FILTER_OVERRIDES = {
-    "measurement differencing": {"position_correlation": 0.0, "motion_correlation": 0.0},
-    "index continuity": {
-        "same_index_odds": 2000,
-        "changed_index_odds": 2000,
-        "new_pole_odds": 2000,
-    },
-    "repeated views": {"repeat_share": 1e-9, "repeated_view_odds": 1e-9},
-    "manoeuvre detection": {"manoeuvre_threshold": 1e6},
-    "sideslip constraint": {"sideslip_variance": 1e6},
+    "measurement differencing": {"position_correlation_s": 0.001, "motion_correlation_s": 0.001},
+    "bias per sensor and object": {"bias_gain": 0.0},
+    "error continuity in association": {"continued_view_odds": 1e-9},
+    "repeated views": {"long_vehicle_repeat_share": 1e-9, "car_repeat_share": 1e-9},
+    "all motion modes but one": {"vehicle": ONE_MODE, "pedestrian": ONE_MODE},
 }
-OTHER_PARTS = ("both networks", "pair network", "pose calibration", "coverage", "neighbours' poles")
+OTHER_PARTS = ("both networks", "pair network", "pole calibration", "coverage", "neighbours' poles")
 OWN_RADIUS_M = 50
 
 
 def remove_parameters(parameters: dict, part: str) -> dict:
-    parameters = parameters | {"filter": parameters["filter"] | FILTER_OVERRIDES.get(part, {})}
+    parameters = parameters | {"filter": FILTER_OVERRIDES.get(part, {})}
     zeros = encode_networks(decode_networks(None))
     layers = {"both networks": zeros, "pair network": {"pair_output": zeros["pair_output"]}}
     return parameters | {"networks": parameters["networks"] | layers.get(part, {})}
@@ -54,12 +50,8 @@ class AblatedReplay(Replay):
         )
         self._part, self._fuse_frame = part, self.fusion.fuse_frame
         self.fusion.fuse_frame = self._fuse_reduced_batch
-
-    def run_frames(self) -> ReplayResult:
-        if self._part != "pose calibration":
-            return super().run_frames()
-        with mock.patch.object(sector_fusion, "align_poles", lambda *_: None):
-            return super().run_frames()
+        if part == "pole calibration":
+            self.fusion.calibration.observe_frame = lambda *_: None
 
     def _fuse_reduced_batch(self, frame, pole_rows, token_indices, measurements, coverage):
         if self._part == "neighbours' poles":

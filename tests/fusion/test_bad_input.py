@@ -9,6 +9,7 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.codec.decoding import decode_measurements
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.errors import InputError
+from polefuse.fusion.parameters import FORMAT_VERSION
 from polefuse.fusion.sector_fusion import SectorFusion
 from tests.fusion.scenes import BUNDLE, FIRST_FRAME, Actor, Scene
 
@@ -33,13 +34,15 @@ def test_invalid_batch_is_refused_and_changes_nothing():
 @pytest.mark.parametrize(
     ("parameters", "message"),
     [
-        ({"filter": {"position_correlation": 1.0}}, "position_correlation"),
+        ({"filter": {"bias_share": 1.0}}, "bias_share"),
+        ({"format_version": 3}, "format_version 3"),
         ({"filter": {"unknown_name": 1.0}}, "unknown_name"),
         ({"networks": {"slot_input": "AAAA"}}, "slot_input"),
         ({"networks": [1]}, "slot_input"),
     ],
 )
 def test_invalid_bundle_parameter_is_named(parameters, message):
+    parameters = {"format_version": FORMAT_VERSION} | parameters
     with pytest.raises(InputError, match=message):
         SectorFusion(Scene([]).layout, dataclasses.replace(BUNDLE, fusion_parameters=parameters))
 
@@ -64,11 +67,15 @@ def test_random_bytes_give_finite_results_and_fusion_recovers(bundle_name):
 
 def test_full_slot_table_refuses_births_and_keeps_confirmed_objects():
     scene, generator = Scene([Actor(2j)]), np.random.default_rng(0)
-    (object_id,) = scene.advance_frames(10).objects.object_ids
+    fused, incomplete_count = scene.advance_frames(10), 0
+    (object_id,) = fused.objects.object_ids
+    assert not fused.is_incomplete.any()
     for _ in range(40):
         positions = generator.uniform(10, 55, 63) * np.exp(2j * np.pi * generator.random(63))
         velocities = np.exp(2j * np.pi * generator.random(63))
         scene.actors[1:] = map(Actor, positions, velocities, generator.integers(3, 5, 63))
-        objects = scene.advance_frames(1).objects
-    assert scene.fusion.refused_birth_count > 0
-    assert object_id in objects.object_ids
+        refused_count, fused = scene.fusion.refused_birth_count, scene.advance_frames(1)
+        assert fused.is_incomplete.item() == (scene.fusion.refused_birth_count > refused_count)
+        incomplete_count += fused.is_incomplete.item()
+    assert incomplete_count > 0
+    assert object_id in fused.objects.object_ids

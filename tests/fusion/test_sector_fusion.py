@@ -5,6 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
+from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.tables import AbstainReason
@@ -56,6 +57,42 @@ def test_arrival_order_and_duplicates_change_nothing(sector):
         np.testing.assert_equal(actual[:2], expected[:2])
         np.testing.assert_equal(actual.token_slots, expected.token_slots[rows])
         np.testing.assert_equal(rows[actual.result_token_rows], expected.result_token_rows)
+
+
+@pytest.mark.parametrize("profile", ["standard", "field"])
+def test_token_indices_change_nothing(profile):
+    layout, batches, _ = simulate_sector(
+        parse_scenario(SETTINGS | {"sensors": {"profile": profile}}), 60
+    )
+    original, permuted = SectorFusion(layout, BUNDLE), SectorFusion(layout, BUNDLE)
+    generator = np.random.default_rng(0)
+    for frame, pole_rows, indices, measurements in batches:
+        permutations = generator.random((layout.pole_count, TOKENS_PER_POLE)).argsort()
+        expected = original.fuse_frame(frame, pole_rows, indices, measurements)
+        actual = permuted.fuse_frame(
+            frame, pole_rows, permutations[pole_rows, indices], measurements
+        )
+        np.testing.assert_equal(actual[:3], expected[:3])
+
+
+@pytest.mark.parametrize("sensors", [{"merge_modalities": False}, {"profile": "field"}])
+def test_separate_sensor_tokens_and_single_vehicle_tokens_are_fused(sensors):
+    layout, batches, frames = simulate_sector(
+        parse_scenario(SETTINGS | {"sensors": sensors}), FRAME_COUNT
+    )
+    accuracy = score_frames(fuse_batches(SectorFusion(layout, BUNDLE), batches)[30:], frames[30:])
+    assert accuracy.mean_ap > 96
+    assert accuracy.hazard_ap > 70
+
+
+def test_parameters_of_release_0_1_are_replaced_by_the_shipped_ones(sector):
+    layout, batches, _ = sector
+    parameters = {"networks": {"slot_input": "2SofLYss"}, "filter": {"same_index_odds": 19600.0}}
+    expected, actual = (
+        fuse_batches(SectorFusion(layout, bundle), batches[:20])[-1]
+        for bundle in (BUNDLE, dataclasses.replace(BUNDLE, fusion_parameters=parameters))
+    )
+    np.testing.assert_equal(actual, expected)
 
 
 def test_results_list_exactly_the_tokens_of_their_poles_and_objects(sector):

@@ -2,9 +2,12 @@
 
 import math
 
+import numba
+import numpy as np
 import pytest
 
 from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN, RADAR, TOKENS_PER_POLE
+from polefuse.fusion.alarms import decide_alarm
 from polefuse.fusion.grid import MAX_NEIGHBOURS
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.sector_fusion import SectorFusion
@@ -44,7 +47,7 @@ def fuse_camera_frame(scene, objectness, has_heading=True, is_detected=True):
     measurements.modalities[:, RADAR] = False
     measurements.radial_speed_variance_m2_s2[:] = math.inf
     measurements.heading_variance_rad2[:] += 0 if has_heading else math.inf
-    measurements.objectness_log_ratio[:] = objectness
+    measurements.objectness_log_ratio[:] = measurements.objectness_evidence[:] = objectness
     batch = FIRST_FRAME + scene.step, pole_rows, indices, measurements
     return scene.fusion.fuse_frame(*batch, scene.create_coverage(1)).objects
 
@@ -99,7 +102,7 @@ def test_neighbouring_poles_contribute_and_are_listed():
     scene = Scene([Actor(30 + 2j), Actor(75 + 2j)], intersections=2, block_length_m=60)
     fused = scene.advance_frames(10, poles=[4, 5])
     assert fused.objects.offsets.tolist() == [0, 1, 3]
-    assert fused.objects.object_ids[0] == fused.objects.object_ids[1]
+    assert fused.objects.object_ids[0] in fused.objects.object_ids[1:]
     assert fused.result_token_offsets.tolist() == [0, 2, 6]
     assert fused.result_token_rows.tolist() == [0, 2, 0, 1, 2, 3]
 
@@ -126,7 +129,33 @@ def test_collision_course_raises_an_alarm_until_impact(other, kind, expected_tim
     assert sorted(fused.hazards.object_ids[0]) == sorted(fused.objects.object_ids)
     assert fused.hazards.time_to_collision_s[0] == pytest.approx(expected_time_s, abs=0.1)
     for _ in range(10):
-        assert scene.advance_frames(1).hazards.scores.item() >= DEFAULT_ALARM_THRESHOLD
+        hazards = scene.advance_frames(1).hazards
+        assert hazards.scores.item() >= DEFAULT_ALARM_THRESHOLD
+        assert hazards.is_alarm.item()
+
+
+def test_alarm_outlasts_one_low_score_also_across_a_takeover():
+    pair = np.rec.array([(0.05, 0.05, 0.05)], names="score,forecast,imminence", formats="f4,f4,f4")
+    run_rule = numba.njit(lambda pairs, score, is_set: decide_alarm(pairs[0], score, is_set))
+    assert [run_rule(pair, 0.9, True), run_rule(pair, 0.05, True)] == [True, False]
+    assert not run_rule(pair, 0.9, False)
+
+    # The boxes miss each other narrowly, so the score can hold an alarm but not start one.
+    outcomes = set()
+    for offset_m in np.arange(1.7, 2.2, 0.05):
+        alarms = []
+        for was_alarm in (False, True):
+            scene = Scene([Actor(-30 + 0j, 10 + 0j), Actor(4.5 + offset_m * 1j)])
+            fused = scene.advance_frames(21)
+            hazards = fused.hazards._replace(
+                is_alarm=np.full_like(fused.hazards.is_alarm, was_alarm)
+            )
+            scene.fusion = SectorFusion(scene.layout, BUNDLE)
+            scene.fusion.seed_slots(FIRST_FRAME + scene.step, fused.objects, hazards)
+            alarms.append(scene.advance_frames(1).hazards.is_alarm.any())
+        outcomes.add(tuple(alarms))
+    assert (False, True) in outcomes
+    assert (True, False) not in outcomes
 
 
 @pytest.mark.parametrize(

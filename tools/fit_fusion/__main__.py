@@ -29,7 +29,7 @@ def run_round(workspace: Workspace, executor: Executor, settings: Round) -> None
     """Record episodes, then fit the filter, the slot network and the pair network in turn."""
     indices = range(settings.episode_count)
     record_episodes(workspace, executor, indices)
-    tune_filter(workspace, executor, settings.tuning_generation_count)
+    tune_filter(workspace, executor, settings.episode_count, settings.tuning_generation_count)
     for name, step_count in ("slot", settings.slot_step_count), ("pair", settings.pair_step_count):
         fit_network(workspace, name, collect_examples(workspace, executor, indices), step_count)
 
@@ -43,7 +43,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=6, help="each takes about 1.5 GB of memory")
     arguments = parser.parse_args()
     workspace = Workspace(arguments.workspace)
-    write_parameters(workspace.directory, "fusion", {})
+    workspace.reset_parameters()
     with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as executor:
         for counts in ROUNDS:
             settings = Round(*(math.ceil(count * arguments.scale) for count in counts))

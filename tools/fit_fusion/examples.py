@@ -7,11 +7,11 @@ import numpy as np
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.evaluation.matching import UNMATCHED, match_predictions
-from polefuse.fusion.pair_features import FORECAST_FRAMES
+from polefuse.fusion.pair_features import FORECAST_FRAMES, IMMINENT_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.fusion.slots import ERROR_COUNT, HEADING, VX, VY, X, Y
 from tools.fit_fusion.episodes import Episode
-from tools.fit_fusion.traffic import Columns
+from tools.fit_fusion.rare_motion import Columns
 
 # Truth ends at 44 m, so a slot further out than this may have an unrecorded object.
 LABELLED_RADIUS_M = 42.0
@@ -19,9 +19,12 @@ MATCH_DISTANCE_M = 2.0
 # A confirmed slot still counts as existing at this error, so that its variance can grow.
 DRIFT_DISTANCE_M = 4.0
 CONFIRMED_EXISTENCE = 0.3
-OWNER_CHANGE_PROBABILITY = 0.008
+OWNER_CHANGE_PROBABILITY = 0.003
 HAZARD_MOTION_WEIGHT = 15.0
 MIN_TRACK_PROBABILITY = 0.08
+# Without these limits, the few episodes with crowds would supply most examples.
+MAX_SLOT_ROWS_PER_EPISODE = 70_000
+MAX_PAIRS_PER_EPISODE = 16_000
 
 LABEL_DTYPE = np.dtype(
     [
@@ -94,7 +97,7 @@ def _label_slots(slots: np.ndarray, truth: Columns, matches: np.ndarray) -> np.n
     position = rotation * (truth["x_m"] - state[X] + 1j * (truth["y_m"] - state[Y]))
     velocity = truth["velocity_x_m_s"] - state[VX] + 1j * (truth["velocity_y_m_s"] - state[VY])
     velocity *= rotation
-    heading = (truth["heading_rad"] - state[HEADING] + np.pi) % (2 * np.pi) - np.pi
+    heading = (truth["heading_rad"] - state[HEADING] + np.pi / 2) % np.pi - np.pi / 2
     errors = position.real, position.imag, velocity.real, velocity.imag, heading
     labels["errors"] = np.column_stack(errors) * labels["exists"][:, None]
     # Weighting by true hazards would bias the estimates towards collision courses.
@@ -132,9 +135,11 @@ def _get_member_indices(fusion: SectorFusion) -> np.ndarray:
     return np.column_stack([fusion.pairs["vehicle_index"], fusion.pairs["other_index"]])
 
 
-def _label_forecasts(member_ids: np.ndarray, episode: Episode, frame: int) -> np.ndarray:
-    """Return whether each pair of true IDs is a hazard in one of FORECAST_FRAMES after frame."""
-    later = episode.truth_hazards[frame + FORECAST_FRAMES.start : frame + FORECAST_FRAMES.stop]
+def _label_forecasts(
+    member_ids: np.ndarray, episode: Episode, frame: int, offsets: range
+) -> np.ndarray:
+    """Return whether each pair of true IDs is a hazard at frame plus one of offsets."""
+    later = episode.truth_hazards[frame + offsets.start : frame + offsets.stop]
     pairs = {
         frozenset(pair)
         for table in later
@@ -143,7 +148,7 @@ def _label_forecasts(member_ids: np.ndarray, episode: Episode, frame: int) -> np
     return np.array([frozenset(pair) in pairs for pair in member_ids.tolist()], np.bool_)
 
 
-def _label_pairs(fusion: SectorFusion, episode: Episode, frame: int) -> np.ndarray:
+def label_pairs(fusion: SectorFusion, episode: Episode, frame: int) -> np.ndarray:
     """Return whether each pair would match a true hazard."""
     rows, truth = fusion.pairs["intersection_row"], episode.truth_hazards[frame]
     pairs = {"intersection": rows, "frame": 0 * rows}
@@ -180,14 +185,18 @@ def extract_examples(episode: Episode, bundle: ModelBundle, seed: int) -> Exampl
     for frame, batch in enumerate(episode.batches):
         objects = fusion.fuse_frame(*batch).objects
         indices, slots, labels, truth_ids = label_awake_slots(fusion, episode, frame)
-        forecasts = _label_forecasts(truth_ids[_get_member_indices(fusion)], episode, frame)
+        member_ids = truth_ids[_get_member_indices(fusion)]
+        forecasts = [
+            _label_forecasts(member_ids, episode, frame, offsets)
+            for offsets in (FORECAST_FRAMES, IMMINENT_FRAMES)
+        ]
         pair_rows = np.flatnonzero(fusion.pairs["is_kept"])
         examples = Examples(
             view_as_matrix(fusion.recording.features)[indices].astype(np.float16),
             fusion.recording.baselines.take(indices),
             labels,
             fusion.pair_features.take(pair_rows),
-            np.column_stack([_label_pairs(fusion, episode, frame), forecasts])[pair_rows],
+            np.column_stack([label_pairs(fusion, episode, frame), *forecasts])[pair_rows],
         )
         parts.append((slots["object_id"].astype(np.int64) + (owner_count << 32), *examples))
         if generator.random() < OWNER_CHANGE_PROBABILITY:
@@ -195,4 +204,8 @@ def extract_examples(episode: Episode, bundle: ModelBundle, seed: int) -> Exampl
             fusion.seed_slots(frame, objects)
     track_keys, *columns = map(np.concatenate, zip(*parts, strict=True))
     rows = _sample_tracks(track_keys, Examples(*columns).labels, generator)
-    return Examples(*(column.take(rows, axis=0) for column in columns[:3]), *columns[3:])
+    pair_rows = generator.permutation(len(columns[-1]))[:MAX_PAIRS_PER_EPISODE]
+    return Examples(
+        *(column.take(rows[:MAX_SLOT_ROWS_PER_EPISODE], axis=0) for column in columns[:3]),
+        *(column.take(pair_rows, axis=0) for column in columns[3:]),
+    )

@@ -3,20 +3,20 @@
 import numpy as np
 from scipy.special import expit, log_softmax
 
-from polefuse.fusion.estimates import MAX_LOG_SIGMA_RATIO, PRECISE_BASE_LOG_ODDS, REST_BASE_LOG_ODDS
-from polefuse.fusion.networks import HIDDEN_WIDTH, MEMORY_WIDTH, Networks
-from polefuse.fusion.slots import (
-    OUTPUT_DTYPE,
-    SPEED_ACROSS_ERROR,
-    SPEED_ALONG_ERROR,
+from polefuse.fusion.estimates import (
+    MAX_CLASS_CORRECTION,
+    MAX_CORRECTION_SIGMAS,
+    MAX_LOG_SIGMA_RATIO,
+    PRECISE_BASE_LOG_ODDS,
 )
+from polefuse.fusion.networks import HIDDEN_WIDTH, MEMORY_WIDTH, Networks
+from polefuse.fusion.slots import OUTPUT_DTYPE
 from tools.fit_fusion.examples import view_as_matrix
 
 MOTION_LOSS_WEIGHT = 0.1
 # Errors below these do not matter, and must not dominate the likelihood. In m, m/s and rad.
 ERROR_FLOORS = np.array([0.06, 0.06, 0.04, 0.04, 0.012], np.float32)
 STUDENT_DEGREES = 5
-SPEED_COLUMNS = slice(SPEED_ALONG_ERROR, SPEED_ACROSS_ERROR + 1)
 
 Gradients = dict[str, np.ndarray]  # by layer name
 
@@ -38,6 +38,12 @@ def _compute_cross_entropy(
     return (weights * losses).sum(), weights * (expit(log_odds) - labels)
 
 
+def _saturate_values(values: np.ndarray, limit: float) -> tuple[np.ndarray, np.ndarray]:
+    """Return polefuse.fusion.geometry.saturate_value and its derivative."""
+    scales = 1 / np.sqrt(1 + (values / limit) ** 2)
+    return values * scales, scales * scales * scales
+
+
 def _compute_motion_loss(
     outputs: np.ndarray,
     baselines: np.ndarray,
@@ -46,16 +52,9 @@ def _compute_motion_loss(
     gradient: np.ndarray,
 ) -> float:
     """Return the Student t negative log-likelihood of the estimates, and fill gradient for it."""
-    rest_weight = expit(REST_BASE_LOG_ODDS + outputs["rest_log_odds"])[:, None]
     sigmas = baselines["sigmas"]
-    corrections = outputs["corrections"] * sigmas
-    # What changes if the object is at rest: it lies at its rest position and has no velocity.
-    rest_changes = np.column_stack(
-        [baselines[name] for name in ("rest_along_m", "rest_across_m", "along_m_s", "across_m_s")]
-        + [np.zeros_like(weights)]
-    )
-    rest_changes[:, SPEED_COLUMNS] = -(rest_changes + corrections)[:, SPEED_COLUMNS]
-    residuals = corrections + rest_weight * rest_changes - errors
+    corrections, derivatives = _saturate_values(outputs["corrections"], MAX_CORRECTION_SIGMAS)
+    residuals = corrections * sigmas - errors
     log_ratios = outputs["log_sigma_ratios"].clip(-MAX_LOG_SIGMA_RATIO, MAX_LOG_SIGMA_RATIO)
     predicted_variances = (sigmas * np.exp(log_ratios)) ** 2
     variances = predicted_variances + ERROR_FLOORS**2
@@ -64,11 +63,7 @@ def _compute_motion_loss(
     precisions = (STUDENT_DEGREES + 1) / (spreads + squares)
 
     slopes = weights[:, None] * precisions * residuals
-    gradient["rest_log_odds"] = (slopes * rest_changes * rest_weight * (1 - rest_weight)).sum(
-        axis=1
-    )
-    slopes[:, SPEED_COLUMNS] *= 1 - rest_weight
-    gradient["corrections"] = slopes * sigmas
+    gradient["corrections"] = slopes * sigmas * derivatives
     slopes = weights[:, None] * (1 - precisions * squares) * predicted_variances / variances
     gradient["log_sigma_ratios"] = slopes * (abs(log_ratios) < MAX_LOG_SIGMA_RATIO)
     losses = np.log(variances) + (STUDENT_DEGREES + 1) * np.log1p(squares / spreads)
@@ -88,9 +83,10 @@ def _compute_slot_losses(
     precision_loss, gradient["precise_log_odds"] = _compute_cross_entropy(
         PRECISE_BASE_LOG_ODDS + outputs["precise_log_odds"], labels["precision"], weights
     )
-    logits = log_softmax(baselines["class_logits"] + outputs["class_logits"], axis=1)
+    corrections, derivatives = _saturate_values(outputs["class_logits"], MAX_CLASS_CORRECTION)
+    logits = log_softmax(baselines["class_logits"] + corrections, axis=1)
     is_class = labels["class_index"][:, None] == np.arange(logits.shape[1])
-    gradient["class_logits"] = weights[:, None] * (np.exp(logits) - is_class)
+    gradient["class_logits"] = weights[:, None] * (np.exp(logits) - is_class) * derivatives
     motion_loss = _compute_motion_loss(
         outputs,
         baselines,

@@ -2,7 +2,7 @@
 
 The generator has straight lanes, well-spaced pedestrians and drivers who always brake in time.
 Distorted traffic has curved roads, other and uneven speeds, crowds, pedestrians next to moving
-vehicles, and real collisions.
+vehicles, real collisions, and rare motion.
 """
 
 from pathlib import Path
@@ -16,6 +16,7 @@ from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.simulation.world.grid import build_sector_layout
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
 from polefuse.simulation.world.truth import build_truth
+from tools.fit_fusion.rare_motion import Columns, add_rare_tracks
 
 SPEED_SCALE_RANGE = (0.75, 1.35)
 MAX_CURVATURE_PER_M = 0.012
@@ -30,8 +31,7 @@ DISPLACEMENT_SIGMA_M = 1.2
 SWAY_PERIODS_S = np.array([0.5, 1.2, 3.0])
 MAX_SWAY_SHARE = 0.08
 SWAY_SATURATION_M_S = 1.5
-
-Columns = dict[str, np.ndarray]
+MAX_RARE_TRACKS_PER_INTERSECTION = 14
 
 
 def _generate_tracks(
@@ -110,6 +110,13 @@ def write_distorted_traffic(scenario: Scenario, path: Path) -> None:
     is_delayed = generator.random(id_count) < DELAYED_FRACTION
     delays_s = is_delayed * generator.uniform(0, MAX_DELAY_S, id_count)
     tracks["time_s"] = tracks["time_s"] / speed_scale + delays_s[tracks["id"]]
-    tracks["class"] = np.array(CLASS_NAMES)[tracks["class"]]
     del tracks["velocity_x_m_s"], tracks["velocity_y_m_s"]
+    track_count = generator.uniform(0.3, 1) * MAX_RARE_TRACKS_PER_INTERSECTION
+    tracks = add_rare_tracks(
+        tracks,
+        round(track_count * scenario.site.intersections),
+        WARM_UP_FRAMES + scenario.recorded_frame_count,
+        generator,
+    )
+    tracks["class"] = np.array(CLASS_NAMES)[tracks["class"]]
     pyarrow.csv.write_csv(pyarrow.table(tracks), path)

@@ -1,9 +1,8 @@
 """Gradient descent on both networks."""
 
-import itertools
 import math
+import multiprocessing
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import threadpoolctl
@@ -12,15 +11,19 @@ from polefuse.fusion.networks import LAYER_SHAPES, MEMORY_WIDTH, Networks
 from tools.fit_fusion.examples import Examples
 from tools.fit_fusion.gradients import Gradients, differentiate_pair_loss, differentiate_slot_loss
 
-# Each batch is split into this many shards, one per thread, whatever the number of cores.
-SHARD_COUNT = 2
-STREAMS_PER_SHARD = 128
+# Each batch is split into this many shards, one per process, whatever the number of cores.
+SHARD_COUNT = 7
+STREAMS_PER_SHARD = 64
 WINDOW_FRAMES = 16
-PAIRS_PER_SHARD = 768
+PAIRS_PER_SHARD = 512
 PEAK_LEARNING_RATE = 4e-3
 WARM_UP_FRACTION = 0.03
 WEIGHT_DECAY = 0.02
 PROGRESS_PERIOD_STEPS = 2000
+FORK_CONTEXT = multiprocessing.get_context("fork")
+
+# (step, shard) -> losses, gradients
+ShardFunction = Callable[[int, int], tuple[np.ndarray, Gradients]]
 
 
 def initialize_networks(seed: int) -> Networks:
@@ -33,32 +36,67 @@ def initialize_networks(seed: int) -> Networks:
     return Networks(**layers)
 
 
-def _minimize_loss(
+class GradientExchange:
+    """Averages the shards' gradients across forked processes."""
+
+    def __init__(self) -> None:
+        self._barrier = FORK_CONTEXT.Barrier(SHARD_COUNT, timeout=120)
+        # Consecutive steps use different halves, so that one barrier per step suffices.
+        self._buffers = {
+            name: np.frombuffer(
+                FORK_CONTEXT.RawArray("f", 2 * SHARD_COUNT * math.prod(shape)), np.float32
+            ).reshape(2, SHARD_COUNT, *shape)
+            for name, shape in LAYER_SHAPES.items()
+        }
+
+    def average_gradients(self, step: int, shard: int, gradients: Gradients) -> Gradients:
+        for name, gradient in gradients.items():
+            self._buffers[name][step % 2, shard] = gradient
+        self._barrier.wait()
+        return {name: self._buffers[name][step % 2].mean(axis=0) for name in gradients}
+
+
+def _descend_gradient(
     networks: Networks,
-    differentiate_shard: Callable[[int, int], tuple[np.ndarray, Gradients]],
+    differentiate_shard: ShardFunction,
     step_count: int,
+    exchange: GradientExchange,
+    shard: int,
 ) -> None:
     """Update networks in place by AdamW, with a cosine schedule and gradient clipping."""
     means, squares = dict.fromkeys(LAYER_SHAPES, 0), dict.fromkeys(LAYER_SHAPES, 0)
     history = []
-    with threadpoolctl.threadpool_limits(1, "blas"), ThreadPoolExecutor(SHARD_COUNT) as executor:
-        for step in range(1, step_count + 1):
-            shards = executor.map(differentiate_shard, itertools.repeat(step), range(SHARD_COUNT))
-            losses, parts = zip(*shards, strict=True)
-            gradients = {name: sum(part[name] for part in parts) / SHARD_COUNT for name in parts[0]}
-            norm = max(1, math.hypot(*map(np.linalg.norm, gradients.values())))
-            progress = step / step_count
-            rate = min(progress / WARM_UP_FRACTION, math.cos(progress * math.pi / 2) ** 2)
-            for name, gradient in gradients.items():
-                means[name] += 0.1 * (gradient / norm - means[name])
-                squares[name] += max(0.002, 1 / step) * ((gradient / norm) ** 2 - squares[name])
-                layer = getattr(networks, name)
-                direction = means[name] / (np.sqrt(squares[name]) + 1e-8) + WEIGHT_DECAY * layer
-                layer -= PEAK_LEARNING_RATE * rate * direction
-            history += losses
-            if step % PROGRESS_PERIOD_STEPS == 0:
-                print(f"step {step}/{step_count}: losses {np.mean(history, axis=0)}", flush=True)
-                history.clear()
+    for step in range(1, step_count + 1):
+        losses, gradients = differentiate_shard(step, shard)
+        gradients = exchange.average_gradients(step, shard, gradients)
+        norm = max(1, math.hypot(*map(np.linalg.norm, gradients.values())))
+        progress = step / step_count
+        rate = min(progress / WARM_UP_FRACTION, math.cos(progress * math.pi / 2) ** 2)
+        for name, gradient in gradients.items():
+            means[name] += 0.1 * (gradient / norm - means[name])
+            squares[name] += max(0.002, 1 / step) * ((gradient / norm) ** 2 - squares[name])
+            layer = getattr(networks, name)
+            direction = means[name] / (np.sqrt(squares[name]) + 1e-8) + WEIGHT_DECAY * layer
+            layer -= PEAK_LEARNING_RATE * rate * direction
+        history.append(losses)
+        if step % PROGRESS_PERIOD_STEPS == 0 and shard == 0:
+            print(f"step {step}/{step_count}: losses {np.mean(history, axis=0)}", flush=True)
+            history.clear()
+
+
+def _minimize_loss(networks: Networks, differentiate_shard: ShardFunction, step_count: int) -> None:
+    """Run the same descent in one process per shard. This process takes shard 0."""
+    arguments = networks, differentiate_shard, step_count, GradientExchange()
+    with threadpoolctl.threadpool_limits(1, "blas"):
+        processes = [
+            FORK_CONTEXT.Process(target=_descend_gradient, args=(*arguments, shard), daemon=True)
+            for shard in range(1, SHARD_COUNT)
+        ]
+        for process in processes:
+            process.start()
+        _descend_gradient(*arguments, 0)
+    for process in processes:
+        process.join()
 
 
 def fit_slot_network(networks: Networks, examples: Examples, step_count: int) -> None:

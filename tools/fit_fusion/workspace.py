@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 from polefuse.codec.bundle import ModelBundle, load_bundle, read_parameters, write_parameters
+from polefuse.fusion.parameters import FORMAT_VERSION, FilterParameters
 from tools.fit_fusion.episodes import Episode
 
 
@@ -17,6 +18,15 @@ class Workspace:
 
     def read_parameters(self) -> dict[str, Any]:
         return read_parameters(self.directory, "fusion")
+
+    def reset_parameters(self) -> None:
+        """Start from the filter's defaults, without networks."""
+        sections = {
+            "format_version": FORMAT_VERSION,
+            "filter": FilterParameters(),
+            "networks": None,
+        }
+        write_parameters(self.directory, "fusion", sections)
 
     def update_parameters(self, **sections: Any) -> None:
         write_parameters(self.directory, "fusion", self.read_parameters() | sections)

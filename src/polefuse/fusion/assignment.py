@@ -1,7 +1,7 @@
 """Chooses among the plausible (token, slot) pairs of one pole.
 
 Slots compete for each token in a softmax that includes the birth of a new slot. Belief propagation
-adds the constraint that a slot takes one token per pole.
+adds the constraint that a slot takes one token per sensor.
 """
 
 import math
@@ -22,10 +22,12 @@ _PROPAGATION_ITERATIONS: Final = 3
 
 CANDIDATE_DTYPE: Final = np.dtype(
     [
-        *((name, np.int32) for name in ("token_row", "token_index", "slot_index", "link_index")),
+        *((name, np.int32) for name in ("token_row", "slot_index", "track_row")),
         ("odds", np.float32),
-        ("repeat_odds", np.float32),  # the odds if the slot also takes another token of the pole
-        ("is_repeat", np.int64),
+        ("token_key", np.int32),  # counts the pole's tokens
+        ("slot_key", np.int32),  # identifies the slot and the sensor
+        ("repeat_odds", np.float32),  # the odds if the slot also takes another token of the sensor
+        ("is_repeat", np.int32),
         ("belief", np.float64),  # odds times the slot's availability to this token
         ("claim", np.float64),  # the token's message to the slot
     ]
@@ -39,19 +41,19 @@ def _propagate_beliefs(
     """Set each pair's belief to its marginal probability under one-to-one assignment."""
     for iteration in range(_PROPAGATION_ITERATIONS + 1):
         for pair in pairs:
-            token_sums[pair.token_index] = slot_sums[pair.slot_index] = 0.0
+            token_sums[pair.token_key] = slot_sums[pair.slot_key] = 0.0
         for pair in pairs:
-            token_sums[pair.token_index] += pair.belief
+            token_sums[pair.token_key] += pair.belief
         if iteration == _PROPAGATION_ITERATIONS:
             break
         for pair in pairs:
-            pair.claim = pair.odds / (1 + max(0.0, token_sums[pair.token_index] - pair.belief))
-            slot_sums[pair.slot_index] += pair.claim
+            pair.claim = pair.odds / (1 + max(0.0, token_sums[pair.token_key] - pair.belief))
+            slot_sums[pair.slot_key] += pair.claim
         for pair in pairs:
-            belief = pair.odds / (1 + max(0.0, slot_sums[pair.slot_index] - pair.claim))
+            belief = pair.odds / (1 + max(0.0, slot_sums[pair.slot_key] - pair.claim))
             pair.belief = max(belief, pair.repeat_odds)
     for pair in pairs:
-        pair.belief /= 1 + token_sums[pair.token_index]
+        pair.belief /= 1 + token_sums[pair.token_key]
 
 
 @internal_kernel
@@ -65,21 +67,21 @@ def _select_pairs(
     count = len(pairs)
     while count:
         for pair in pairs[:count]:
-            token_best[pair.token_index] = slot_best[pair.slot_index] = 0.0
+            token_best[pair.token_key] = slot_best[pair.slot_key] = 0.0
         for pair in pairs[:count]:
-            token_best[pair.token_index] = max(token_best[pair.token_index], pair.belief)
-            slot_best[pair.slot_index] = max(slot_best[pair.slot_index], pair.belief)
+            token_best[pair.token_key] = max(token_best[pair.token_key], pair.belief)
+            slot_best[pair.slot_key] = max(slot_best[pair.slot_key], pair.belief)
         for pair in pairs[:count]:
-            if not pair.belief < max(token_best[pair.token_index], slot_best[pair.slot_index]):
+            if not pair.belief < max(token_best[pair.token_key], slot_best[pair.slot_key]):
                 token = tokens[pair.token_row]
                 token.slot_index, token.probability = pair.slot_index, pair.belief
                 token.is_repeat = pair.is_repeat
-                token_best[pair.token_index] = slot_best[pair.slot_index] = math.inf
+                token_best[pair.token_key] = slot_best[pair.slot_key] = math.inf
         remaining_count = 0
         for pair in pairs[:count]:
-            pair.is_repeat |= slot_best[pair.slot_index] == math.inf
+            pair.is_repeat |= slot_best[pair.slot_key] == math.inf
             is_possible = not pair.is_repeat or pair.repeat_odds > MIN_PAIR_ODDS
-            if is_possible and token_best[pair.token_index] < math.inf:
+            if is_possible and token_best[pair.token_key] < math.inf:
                 pairs[remaining_count] = pair
                 remaining_count += 1
         count = remaining_count
@@ -94,13 +96,13 @@ def _accept_uncontested_pairs(
 ) -> int:
     """Assign the pairs that share no member. Move the others to the front and count them."""
     for pair in pairs:
-        token_counts[pair.token_index] = slot_counts[pair.slot_index] = 0.0
+        token_counts[pair.token_key] = slot_counts[pair.slot_key] = 0.0
     for pair in pairs:
-        token_counts[pair.token_index] += 1
-        slot_counts[pair.slot_index] += 1
+        token_counts[pair.token_key] += 1
+        slot_counts[pair.slot_key] += 1
     count = 0
     for pair in pairs:
-        is_contested = token_counts[pair.token_index] + slot_counts[pair.slot_index] > 2
+        is_contested = token_counts[pair.token_key] + slot_counts[pair.slot_key] > 2
         token = tokens[pair.token_row]
         token.slot_index = select_lanes(is_contested, NO_SLOT, pair.slot_index)
         token.probability = pair.odds / (1 + pair.odds)
@@ -115,7 +117,7 @@ def assign_tokens(
 ) -> None:
     """Set slot_index, probability and is_repeat of the tokens that win a pair.
 
-    scratch has one element per token index and one per slot.
+    scratch has one element per token_key and one per slot_key.
     """
     token_values, slot_values = scratch[:TOKENS_PER_POLE], scratch[TOKENS_PER_POLE:]
     contested = pairs[: _accept_uncontested_pairs(pairs, tokens, token_values, slot_values)]

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from polefuse.fusion.links import find_link
+from polefuse.fusion.links import find_link, remove_link
 from polefuse.fusion.slots import MAX_LINKS, NO_LINK, SlotTable, count_frames
 from polefuse.jit import kernel
 
@@ -17,9 +17,8 @@ def forget_pole(table: SlotTable, pole_row: int) -> None:
         slot, links = table.slots[index], table.links[index * MAX_LINKS :]
         link_index = find_link(slot, pole_row)
         if slot.is_active and link_index != NO_LINK:
-            slot.link_count -= 1
-            slot.link_pole_rows[link_index] = slot.link_pole_rows[slot.link_count]
-            links[link_index], slot.is_active = links[slot.link_count], False
+            remove_link(table, index, link_index)
+            slot.is_active = False
             for link in links[: slot.link_count]:
                 age = count_frames(link.alive_frame, counters.frame)
                 slot.is_active |= age <= _MAX_SUPPORT_AGE_FRAMES

@@ -1,19 +1,12 @@
-"""Plane geometry on scalars or vectors, and nominal object sizes."""
+"""Plane geometry on scalars or vectors."""
 
 import math
-from typing import Final
-
-import numpy as np
 
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block
 from polefuse.simd.functions import compute_exp, compute_log
 from polefuse.simd.vectors import Value, Vector
-
-# Indexed like CLASS_NAMES. Tokens carry no size, so an object has the nominal size of its class.
-CLASS_LENGTHS_M: Final = np.array([4.5, 8.0, 12.0, 1.8, 0.6])
-CLASS_WIDTHS_M: Final = np.array([1.8, 2.5, 2.55, 0.6, 0.6])
 
 
 @internal_kernel
@@ -23,18 +16,31 @@ def wrap_angle(angle_rad: Value) -> Value:
 
 
 @internal_kernel
-def measure_surface_distance(box: Record | Block, unit_x: Value, unit_y: Value) -> Value:
-    """Return the distance from the centre of box to its edge along a unit vector."""
-    along, across = rotate_vector(unit_x, unit_y, box.cosine, -box.sine)
-    length_m, width_m = box.length_m, box.width_m
-    limit = max(max(abs(along) * width_m, abs(across) * length_m), width_m / 2 + 1e-6)
-    return length_m * width_m / (2 * limit)
+def wrap_axis_angle(angle_rad: Value) -> Value:
+    """Return the angle between two undirected axes, in [-pi / 2, pi / 2)."""
+    return wrap_angle(2 * angle_rad) / 2
 
 
 @internal_kernel
 def rotate_vector(x: Value, y: Value, cosine: Value, sine: Value) -> tuple[Value, Value]:
     """Rotate (x, y) anticlockwise. With -sine, the result is (along, across) that direction."""
     return cosine * x - sine * y, sine * x + cosine * y
+
+
+@internal_kernel
+def normalize_vector(x: Value, y: Value) -> tuple[Value, Value]:
+    """Return (x, y) with unit length, or 0 at the origin."""
+    scale = 1 / math.sqrt(x * x + y * y + 1e-6)
+    return scale * x, scale * y
+
+
+@internal_kernel
+def measure_surface_distance(box: Record | Block, unit_x: Value, unit_y: Value) -> Value:
+    """Return the distance from the centre of box to its edge along a unit vector."""
+    along, across = rotate_vector(unit_x, unit_y, box.cosine, -box.sine)
+    length_m, width_m = box.length_m, box.width_m
+    limit = max(max(abs(along) * width_m, abs(across) * length_m), width_m / 2 + 1e-6)
+    return length_m * width_m / (2 * limit)
 
 
 @internal_kernel
@@ -64,6 +70,12 @@ def invert_covariance(xx: Value, xy: Value, yy: Value) -> tuple[Value, Value, Va
 def clip_magnitude(value: Value, limit: Value) -> Value:
     """Saturate value to [-limit, limit]."""
     return min(max(value, -limit), limit)
+
+
+@internal_kernel
+def saturate_value(value: Vector, limit: float) -> Vector:
+    """Return a smooth odd function that is linear near 0 and stays within (-limit, limit)."""
+    return value / math.sqrt(1 + (value / limit) ** 2)
 
 
 @internal_kernel

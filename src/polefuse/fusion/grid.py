@@ -5,16 +5,18 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.fusion.slots import Record, RecordArray, X, Y
+from polefuse.fusion.slots import ENTRY, Record, RecordArray, X, Y
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import allocate_aligned, load_vector
 from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 
-# Objects are tracked before they enter a result, so that they enter it confirmed.
-TRACKED_RADIUS_M: Final = 50.0
 MAX_NEIGHBOURS: Final = 48
 _RADIUS_REDUCTION: Final = 0.75
 _MIN_RADIUS_M: Final = 0.1
+# A slot with an uncertain position is found from further away.
+_REACH_SIGMAS: Final = 3.0
+_MAX_REACH_M: Final = 12.0
+_EXTENT_MARGIN_M: Final = 3.0
 _CHUNK_SIZE: Final = 3 * LANE_COUNT  # one bit per entry fits an int64
 _NO_CHUNK: Final = -1
 _CHUNK_DTYPE: Final = np.dtype(
@@ -23,6 +25,7 @@ _CHUNK_DTYPE: Final = np.dtype(
         ("last", np.int32),  # the chunk that takes the list's next entry
         ("padding", np.int32, LANE_COUNT - 3),
         *((name, np.float32, _CHUNK_SIZE) for name in ("x_m", "y_m", "existence")),
+        ("reach_m2", np.float32, _CHUNK_SIZE),
         ("slot_indices", np.int32, _CHUNK_SIZE),
     ]
 )
@@ -32,6 +35,7 @@ class SlotGrid(NamedTuple):
     """Each slot is in the list of its nearest intersection."""
 
     centres_xy_m: NDArray[np.float32]  # [2, intersection], padded to whole vectors with infinity
+    extents_m: NDArray[np.float32]  # [intersection], the largest distance of a listed slot
     # List i starts at chunk i. The `last` field of the final chunk is the newest chunk in use.
     chunks: RecordArray
     neighbours: NDArray[np.int64]  # [MAX_NEIGHBOURS], written by find_neighbours
@@ -42,7 +46,8 @@ def allocate_grid(centres_xy_m: NDArray[np.float32], slot_count: int) -> SlotGri
     padding = (0, 0), (0, -len(centres_xy_m) % LANE_COUNT)
     padded_xy_m = np.ascontiguousarray(np.pad(centres_xy_m.T, padding, constant_values=np.inf))
     chunks = allocate_aligned(padded_xy_m.shape[1] + slot_count // _CHUNK_SIZE + 1, _CHUNK_DTYPE)
-    return SlotGrid(padded_xy_m, chunks, np.zeros(MAX_NEIGHBOURS, np.int64))
+    extents_m = np.zeros_like(padded_xy_m[0])
+    return SlotGrid(padded_xy_m, extents_m, chunks, np.zeros(MAX_NEIGHBOURS, np.int64))
 
 
 @internal_kernel
@@ -51,13 +56,15 @@ def clear_grid(grid: SlotGrid) -> None:
     for row in range(grid.centres_xy_m.shape[1]):
         chunk = grid.chunks[row]
         chunk.count, chunk.next, chunk.last = 0, _NO_CHUNK, row
-        grid.chunks[-1].last = row
+        grid.chunks[-1].last, grid.extents_m[row] = row, 0.0
 
 
 @internal_kernel
-def insert_slot(chunks: RecordArray, slot_index: int, slot: Record) -> None:
+def insert_slot(grid: SlotGrid, slot_index: int, slot: Record) -> None:
     """Add a slot that is not in the grid."""
-    head = chunks[slot.intersection_row]
+    chunks, row = grid.chunks, slot.intersection_row
+    grid.extents_m[row] = max(grid.extents_m[row], slot.centre_distance_m)
+    head = chunks[row]
     chunk = chunks[head.last]
     if chunk.count == _CHUNK_SIZE:
         chunks[-1].last = head.last = chunk.next = chunks[-1].last + 1
@@ -66,6 +73,8 @@ def insert_slot(chunks: RecordArray, slot_index: int, slot: Record) -> None:
     entry = np.uint64(chunk.count)
     chunk.x_m[entry], chunk.y_m[entry] = slot.state[X], slot.state[Y]
     chunk.existence[entry], chunk.slot_indices[entry] = slot.estimate.existence, slot_index
+    variance_m2 = slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]
+    chunk.reach_m2[entry] = min(_REACH_SIGMAS**2 * variance_m2, _MAX_REACH_M**2)
     chunk.count += 1
 
 
@@ -78,7 +87,7 @@ def _match_entries(
     for start in range(0, _CHUNK_SIZE, LANE_COUNT):
         offset_x = load_vector(chunk.x_m, start) - x_m
         offset_y = load_vector(chunk.y_m, start) - y_m
-        is_near = offset_x**2 + offset_y**2 <= radius_m * radius_m
+        is_near = offset_x**2 + offset_y**2 <= radius_m**2 + load_vector(chunk.reach_m2, start)
         is_probable = load_vector(chunk.existence, start) >= min_existence
         matches |= pack_mask(is_near & is_probable) << start
     return int(matches & (1 << chunk.count) - 1)
@@ -93,7 +102,8 @@ def _list_matches(
     for start in range(0, list_count, LANE_COUNT):
         offset_x = load_vector(grid.centres_xy_m, start) - x_m
         offset_y = load_vector(grid.centres_xy_m, list_count + start) - y_m
-        list_mask = pack_mask(offset_x**2 + offset_y**2 <= (TRACKED_RADIUS_M + radius_m) ** 2)
+        limits_m = load_vector(grid.extents_m, start) + radius_m + _EXTENT_MARGIN_M
+        list_mask = pack_mask(offset_x**2 + offset_y**2 <= limits_m**2)
         while list_mask:
             chunk_index = start + find_lowest_bit(list_mask)
             list_mask &= list_mask - 1

@@ -57,7 +57,7 @@ PAIR_DTYPE: Final = np.dtype(
         *((name, np.int32) for name in ("intersection_row", "vehicle_index", "other_index")),
         ("is_kept", np.int32),
         ("proximity", np.float32),  # in [0, 1], closeness to being a hazard
-        *((name, np.float32) for name in ("time_to_collision_s", "score", "forecast")),
+        *((name, np.float32) for name in ("time_to_collision_s", "score", "forecast", "imminence")),
     ]
 )
 
@@ -203,10 +203,12 @@ def score_pairs(
         _preview_gaps(features, first, second)
         overlap = estimate_overlap(features, first.estimate, second.estimate, samples)
         describe_pairs(features, first, second, overlap, table.counters[0].frame)
-        hazard, forecast = apply_pair_network(networks, view_columns(features))
+        hazard, forecast, imminence = apply_pair_network(networks, view_columns(features))
         block.is_kept = (overlap > _MIN_OVERLAP_PROBABILITY) | _is_converging(features)
         block.score = block.is_kept * compute_probability(features.baseline_log_odds + hazard)
         block.forecast = block.is_kept * compute_probability(features.baseline_log_odds + forecast)
+        imminence = compute_probability(features.baseline_log_odds + imminence)
+        block.imminence = block.is_kept * imminence
         block.time_to_collision_s = features.time_to_collision
         store_block(pairs, rows, block)
         if len(recorded_features):

@@ -73,3 +73,5 @@ class FusedFrame(NamedTuple):
     # They are sorted by pole ID and token index, without duplicates.
     result_token_offsets: NDArray[np.int64]  # [intersection + 1]
     result_token_rows: NDArray[np.int64]
+    # [intersection]: a candidate near it found no free slot, so its objects may be incomplete.
+    is_incomplete: NDArray[np.bool_]

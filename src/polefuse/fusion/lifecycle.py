@@ -6,13 +6,19 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.codec.measurements import XX, YY
-from polefuse.fusion.grid import TRACKED_RADIUS_M, SlotGrid, clear_grid, insert_slot
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.fusion.grid import SlotGrid, clear_grid, insert_slot
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.motion import UNKNOWN_HEADING_VARIANCE, constrain_sideslip, predict_motion
+from polefuse.fusion.motion import UNKNOWN_HEADING_VARIANCE, initialize_modes
+from polefuse.fusion.sizes import CLASS_SIZES_M
 from polefuse.fusion.slots import (
+    AX,
+    CLASS_PRIOR,
     ENTRY,
-    STATE_SIZE,
+    HEADING,
+    VX,
+    VY,
+    YAW_RATE,
     Record,
     RecordArray,
     SlotTable,
@@ -22,9 +28,13 @@ from polefuse.fusion.slots import (
 )
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
-from polefuse.simd.blocks import Block, clear_record, load_records, store_block
+from polefuse.simd.blocks import Block, clear_record, load_fields, store_block
 from polefuse.simd.vectors import LANE_COUNT, Value, select_lanes
 
+# Objects are tracked for about 1 s before they enter a result, so that they enter it confirmed.
+_SCORED_RADIUS_M: Final = 40.0
+_LEAD_TIME_S: Final = 1.0
+_TRACKED_RADIUS_RANGE_M: Final = (50.0, 75.0)
 MAX_SILENT_FRAMES: Final = 60
 # A slot without tokens is removed once its existence falls below this, times the silent frames.
 _MIN_EXISTENCE_PER_SILENT_FRAME: Final = 0.002
@@ -36,8 +46,15 @@ _MAX_MISSED_DETECTIONS: Final = 70.0
 # period, or when a new pole or sensor sees it.
 CLUTTER_EXISTENCE: Final = 0.012
 _CLUTTER_PERIOD_FRAMES: Final = 8
-# Position, velocity, acceleration, heading and yaw rate.
-_BIRTH_VARIANCES: Final = np.array([100, 100, 25, 25, 1, 1, UNKNOWN_HEADING_VARIANCE, 0.01])
+_MAX_CLUTTER_SPEED_M_S: Final = 1.0
+# Until its first estimate, a slot counts as real with this probability.
+_BIRTH_EXISTENCE: Final = 0.2
+_BIRTH_POSITION_VARIANCE_M2: Final = 100.0
+# The velocity variance of a new vehicle and pedestrian, and its multiple in each motion mode.
+_BIRTH_VELOCITY_VARIANCES: Final = (60.0, 2.0)
+_BIRTH_SPEED_SCALES: Final = np.array([1e-4, 0.7, 2.0, 0.5, 8.0])
+# Per frame, in the prediction that tokens are compared with.
+_RATE_RETENTION: Final = 0.7
 
 
 @internal_kernel
@@ -54,49 +71,87 @@ def _find_nearest_intersection(
 
 
 @internal_kernel
-def start_frame(slot: Record | Block) -> None:
-    """Prepare a slot that is not dormant to take this frame's tokens."""
-    for index in range(STATE_SIZE):
-        slot.predicted_state[index] = slot.state[index]
-    slot.hazard_proximity = slot.hazard_forecast = 0.0
-
-
-@internal_kernel
-def _initialize_slot(slot: Record, frame: int, x_m: float, y_m: float) -> None:
-    clear_record(slot)
-    slot.is_active, slot.cosine = True, 1.0
-    slot.birth_frame = slot.update_frame = slot.alive_frame = slot.rest_frame = frame
-    slot.estimate_frame = frame
-    for row in range(STATE_SIZE):
-        slot.covariance[ENTRY[row, row]] = _BIRTH_VARIANCES[row]
-    slot.state[X] = slot.rest_xy_m[0] = slot.estimate.x_m = x_m
-    slot.state[Y] = slot.rest_xy_m[1] = slot.estimate.y_m = y_m
-    slot.rest_covariance_m2[XX] = slot.rest_covariance_m2[YY] = _BIRTH_VARIANCES[X]
-    start_frame(slot)
+def _get_tracked_radius(speed_m_s: float) -> float:
+    lowest_m, highest_m = _TRACKED_RADIUS_RANGE_M
+    return min(max(_SCORED_RADIUS_M + _LEAD_TIME_S * speed_m_s, lowest_m), highest_m)
 
 
 @internal_kernel
 def create_slot(
-    slots: RecordArray, counters: Record, centres_xy_m: NDArray[np.float32], x_m: float, y_m: float
+    table: SlotTable, centres_xy_m: NDArray[np.float32], x_m: float, y_m: float, speed_m_s: float
 ) -> int:
     """Activate the lowest free slot. Return NO_SLOT if there is none or (x_m, y_m) is untracked."""
+    slots, counters = table.slots, table.counters[0]
     row, distance_m = _find_nearest_intersection(centres_xy_m, x_m, y_m)
-    if distance_m > TRACKED_RADIUS_M:
+    if distance_m > _get_tracked_radius(speed_m_s):
         return NO_SLOT
     index: int = counters.first_free_slot
     while index < len(slots) and slots[index].is_active:
         index += 1
     counters.first_free_slot = index
     if index == len(slots):
-        counters.refused_birth_count += 1
+        table.refused_birth_counts[row] += 1
         return NO_SLOT
     slot = slots[index]
-    _initialize_slot(slot, counters.frame, x_m, y_m)
+    clear_record(slot)
+    clear_record(table.sums[index])
+    slot.is_active, slot.cosine, slot.heading_variance = True, 1.0, UNKNOWN_HEADING_VARIANCE
+    slot.birth_frame = slot.update_frame = slot.alive_frame = counters.frame
+    slot.estimate_frame = slot.heading_frame = counters.frame
+    slot.state[X] = slot.birth_xy_m[0] = slot.estimate.x_m = x_m
+    slot.state[Y] = slot.birth_xy_m[1] = slot.estimate.y_m = y_m
     slot.intersection_row, slot.centre_distance_m = row, distance_m
     slot.object_id = counters.next_object_id  # modulo 2 ** 32
     counters.next_object_id += 1
     counters.slot_limit = max(counters.slot_limit, index + 1)
     return index
+
+
+@internal_kernel
+def create_token_slot(table: SlotTable, grid: SlotGrid, token: Record) -> int:
+    """Start a slot for an unexplained token. Return its index or NO_SLOT."""
+    index = create_slot(table, grid.centres_xy_m, token.x_m, token.y_m, abs(token.radial_speed_m_s))
+    if index == NO_SLOT:
+        return index
+    slot = table.slots[index]
+    estimate, covariance = slot.estimate, slot.covariance
+    estimate.existence = _BIRTH_EXISTENCE
+    estimate.cosine, estimate.sine = math.cos(token.heading_rad), math.sin(token.heading_rad)
+    for class_index in range(CLASS_COUNT):
+        probability = CLASS_PRIOR[class_index] * token.class_ratios[class_index]
+        estimate.class_probabilities[class_index] = probability
+        estimate.length_m += probability * CLASS_SIZES_M[0, class_index]
+        estimate.width_m += probability * CLASS_SIZES_M[1, class_index]
+    variance = _BIRTH_VELOCITY_VARIANCES[1] + token.radial_speed_m_s**2
+    variance += _BIRTH_VELOCITY_VARIANCES[0] * (1 - estimate.class_probabilities[PEDESTRIAN])
+    for axis in range(2):
+        covariance[ENTRY[X + axis, X + axis]] = _BIRTH_POSITION_VARIANCE_M2
+        covariance[ENTRY[VX + axis, VX + axis]] = variance
+    initialize_modes(table, index, _BIRTH_SPEED_SCALES)
+    # The modes take the token later. The next poles' tokens are compared with it now.
+    covariance[ENTRY[X, X]], covariance[ENTRY[Y, Y]] = token.xx_m2, token.yy_m2
+    covariance[ENTRY[X, Y]] = token.xy_m2
+    insert_slot(grid, index, slot)
+    return index
+
+
+@internal_kernel
+def _extrapolate_moments(slot: Block, parameters: Record) -> None:
+    """Advance the moments by one frame, for association. The modes are predicted separately."""
+    state, covariance, period_s = slot.state, slot.covariance, FRAME_PERIOD_S
+    state[YAW_RATE] *= _RATE_RETENTION * (1 - slot.estimate.class_probabilities[PEDESTRIAN])
+    state[HEADING] += period_s * state[YAW_RATE]
+    for axis in range(2):
+        state[AX + axis] *= _RATE_RETENTION
+        state[X + axis] += period_s * (state[VX + axis] + period_s / 2 * state[AX + axis])
+        state[VX + axis] += period_s * state[AX + axis]
+        covariance[ENTRY[VX + axis, VX + axis]] += parameters.association_velocity_noise
+    for row, column in ((X, X), (X, Y), (Y, Y)):
+        rate = covariance[ENTRY[row, VX + column]] + covariance[ENTRY[VX + row, column]]
+        rate += period_s * covariance[ENTRY[VX + row, VX + column]]
+        covariance[ENTRY[row, column]] += period_s * rate
+    for row, column in ((X, VX), (X, VY), (Y, VX), (Y, VY)):
+        covariance[ENTRY[row, column]] += period_s * covariance[ENTRY[VX + row, column]]
 
 
 @internal_kernel
@@ -123,8 +178,9 @@ def _expire_slots(
         slot.is_active &= not _has_expired(slot, counters.frame)
         idle_frames = count_frames(slot.estimate_frame, counters.frame) + frame_count
         is_clutter = slot.estimate.existence < CLUTTER_EXISTENCE
+        is_clutter &= abs(slot.state[VX]) + abs(slot.state[VY]) < _MAX_CLUTTER_SPEED_M_S
+        slot.hazard_proximity = slot.hazard_forecast = 0.0
         slot.is_dormant = is_clutter & (idle_frames < _CLUTTER_PERIOD_FRAMES)
-        clear_record(slot.sums)
         awake_indices[count] = index
         count += slot.is_active & (not slot.is_dormant)
     return count
@@ -139,11 +195,9 @@ def advance_slots(
     awake_count = _expire_slots(slots, counters, frame_count, scratch)
     for start in range(0, awake_count, LANE_COUNT):
         indices = gather_vector(scratch, get_block_rows(start, awake_count))
-        block = load_records(slots, indices)
+        block = load_fields(slots, indices, "intersection_row", "covariance")
         for _ in range(frame_count):
-            predict_motion(block, parameters)
-            constrain_sideslip(block, indices != NO_SLOT, parameters)
-        start_frame(block)
+            _extrapolate_moments(block, parameters)
         block.intersection_row, block.centre_distance_m = _find_nearest_intersection(
             grid.centres_xy_m, block.state[X], block.state[Y]
         )
@@ -152,9 +206,10 @@ def advance_slots(
     slot_limit = 0
     for index in range(counters.slot_limit):
         slot = slots[index]
-        slot.is_active &= slot.centre_distance_m <= TRACKED_RADIUS_M
+        speed_m_s = math.sqrt(slot.state[VX] ** 2 + slot.state[VY] ** 2)
+        slot.is_active &= slot.centre_distance_m <= _get_tracked_radius(speed_m_s)
         if slot.is_active:
-            insert_slot(grid.chunks, index, slot)
+            insert_slot(grid, index, slot)
             slot_limit = index + 1
     counters.frame, counters.slot_limit, counters.first_free_slot = frame, slot_limit, 0
     counters.next_object_id = max(counters.next_object_id, frame * counters.ids_per_frame)

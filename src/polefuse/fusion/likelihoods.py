@@ -4,119 +4,110 @@ import math
 from typing import Final
 
 from polefuse.constants import BUS, CAR, CLASS_COUNT, TRUCK
-from polefuse.fusion.geometry import project_covariance, wrap_angle
-from polefuse.fusion.links import MAX_LINK_AGE
-from polefuse.fusion.motion import project_variance
-from polefuse.fusion.slots import (
-    ENTRY,
-    HEADING,
-    MAX_LINKS,
-    NO_LINK,
-    VX,
-    VY,
-    Record,
-    RecordArray,
-    SlotTable,
-    count_frames,
+from polefuse.fusion.geometry import project_covariance, rotate_vector, wrap_angle, wrap_axis_angle
+from polefuse.fusion.innovations import (
+    compute_innovation_covariance,
+    compute_position_innovation,
+    get_track_age,
+    predict_radial_speed,
 )
-from polefuse.fusion.tokens import MAX_VARIANCE
-from polefuse.fusion.update import compute_innovation_covariance, compute_position_innovation
+from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE, project_variance
+from polefuse.fusion.slots import ENTRY, HEADING, VX, VY, Record, RecordArray, SlotTable, X, Y
+from polefuse.fusion.tokens import MAX_VARIANCE, NO_TRACK
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block, load_fields, load_records
-from polefuse.simd.vectors import Value, Vector, select_lanes
+from polefuse.simd.vectors import Vector, select_lanes
 
-# The density of a new candidate's radial speed, per m/s.
+# The density of a new candidate's radial speed at 0, per m/s, and the speed where it has halved.
 _BIRTH_SPEED_DENSITY: Final = 0.25
-# A car yields a second token at one pole this rarely, relative to a truck or bus.
-_REPEATED_CAR_VIEW_RATIO: Final = 0.02
-_UNCHANGED_SIGMAS: Final = 3.0
-_NEGLIGIBLE_ODDS: Final = 0.05
-_MIN_LONG_PROBABILITY: Final = 0.15
+_BIRTH_SPEED_SCALE_M_S: Final = 2.0
+_REVERSED_HEADING_PROBABILITY: Final = 0.07
 
 
 @internal_kernel
-def _compute_plane_density(x: Value, y: Value, xx: Value, xy: Value, yy: Value) -> Value:
-    """Return a Student t density with 6 degrees of freedom, whose tails allow for outliers."""
-    determinant = xx * yy - xy * xy
-    base = 1 + project_covariance(yy, -xy, xx, x, y) / (6 * determinant)
-    return 1 / (2 * math.pi * math.sqrt(determinant) * base**4)
+def _compare_position(
+    x: Vector, y: Vector, xx: Vector, xy: Vector, yy: Vector
+) -> tuple[Vector, Vector]:
+    """Return the peak density and the squared Mahalanobis distance of an error (x, y)."""
+    inverse = 1 / abs(xx * yy - xy * xy)
+    return math.sqrt(inverse) / (2 * math.pi), abs(project_covariance(yy, -xy, xx, x, y)) * inverse
 
 
 @internal_kernel
-def _compute_line_density(error: Value, variance: Value) -> Value:
+def _compute_line_density(error: Vector, variance: Vector) -> Vector:
     """Return a Student t density with 7 degrees of freedom."""
     return 0.385 / (math.sqrt(variance) * (1 + error * error / (7 * variance)) ** 4)
 
 
 @internal_kernel
-def _compare_motion(slot: Record | Block, token: Record | Block, parameters: Record) -> Value:
-    """Return the likelihood of the token's heading and radial speed, relative to a birth."""
-    error = wrap_angle(token.heading_rad - slot.state[HEADING])
-    variance = token.heading_variance + slot.covariance[ENTRY[HEADING, HEADING]]
-    density = _compute_line_density(error, variance)
-    has_heading = (token.heading_variance < MAX_VARIANCE) & (slot.has_heading > 0)
-    heading_ratio = parameters.heading_mismatch_ratio + 2 * math.pi * density
-    predicted = slot.state[VX] * token.unit_x + slot.state[VY] * token.unit_y
-    variance = token.speed_variance + project_variance(slot, VX, token.unit_x, token.unit_y)
-    density = _compute_line_density(token.radial_speed_m_s - predicted, variance)
-    has_speed = token.speed_variance < MAX_VARIANCE
-    speed_ratio = parameters.speed_mismatch_ratio + density / _BIRTH_SPEED_DENSITY
-    return select_lanes(has_heading, heading_ratio, 1.0) * select_lanes(has_speed, speed_ratio, 1.0)
+def _compare_heading(slot: Block, token: Block, parameters: Record) -> Vector:
+    """Return the likelihood of the token's heading, relative to a birth."""
+    turn_rad = wrap_angle(token.heading_rad - slot.state[HEADING])
+    variance = token.heading_variance + slot.heading_variance
+    density = _compute_line_density(wrap_axis_angle(turn_rad), variance)
+    is_reversed = (abs(turn_rad) > math.pi / 2) ^ (slot.direction_evidence < 0)
+    density *= select_lanes(is_reversed, _REVERSED_HEADING_PROBABILITY, 1.0)
+    is_comparable = token.heading_variance < MAX_VARIANCE
+    is_comparable &= slot.heading_variance <= MAX_USABLE_HEADING_VARIANCE
+    ratio = parameters.heading_mismatch_ratio + 2 * math.pi * density
+    return select_lanes(is_comparable, ratio, 1.0)
+
+
+@internal_kernel
+def _compare_speed(slot: Block, token: Block, parameters: Record) -> Vector:
+    """Return the likelihood of the token's radial speed, relative to a birth."""
+    unit_x, unit_y, speed_m_s = token.unit_x, token.unit_y, token.radial_speed_m_s
+    # The line of sight is known only as well as the token's bearing.
+    tangential = rotate_vector(slot.state[VX], slot.state[VY], unit_x, -unit_y)[1]
+    across_m2 = project_covariance(token.xx_m2, token.xy_m2, token.yy_m2, -unit_y, unit_x)
+    variance = token.speed_variance + across_m2 * (tangential / token.range_m) ** 2
+    variance += project_variance(slot, VX, unit_x, unit_y)
+    error = speed_m_s - predict_radial_speed(slot, unit_x, unit_y, token.age_s)
+    birth_density = _BIRTH_SPEED_DENSITY / (1 + abs(speed_m_s) / _BIRTH_SPEED_SCALE_M_S)
+    ratio = parameters.speed_mismatch_ratio + _compute_line_density(error, variance) / birth_density
+    return select_lanes(token.speed_variance < MAX_VARIANCE, ratio, 1.0)
 
 
 @internal_kernel
 def compute_pair_odds(table: SlotTable, tokens: RecordArray, pair: Block) -> Vector:
-    """Return the odds that each pair's token belongs to its slot rather than to a new candidate."""
+    """Return the odds that each pair's token belongs to its slot rather than to a new candidate.
+
+    The token either continues the error of the sensor's previous token, or has a fresh error.
+    Both densities are Student t, with 6 and 4 degrees of freedom, which allows for outliers.
+    """
     frame, parameters = table.counters[0].frame, table.parameters[0]
     token = load_fields(tokens, pair.token_row, "x_m", "class_ratios")
     slot = load_fields(table.slots, pair.slot_index, "estimate", "covariance")
-    link = load_records(table.links, pair.slot_index * MAX_LINKS + max(pair.link_index, 0))
-    is_linked = pair.link_index != NO_LINK
-    age = select_lanes(is_linked, count_frames(link.frame, frame), MAX_LINK_AGE)
-    innovation = compute_position_innovation(slot.state, link, token, age, parameters)
-    xx, xy, yy = compute_innovation_covariance(slot.covariance, token, innovation)
-    is_same_index = link.token_index == pair.token_index
-    odds = select_lanes(is_same_index, parameters.same_index_odds, parameters.changed_index_odds)
-    odds = select_lanes(is_linked, odds, parameters.new_pole_odds)
-    odds *= parameters.existence_floor + slot.estimate.existence
+    track = load_records(table.sensor_tracks, max(pair.track_row, 0))
+    track_age_s, existence = get_track_age(track, token, frame), slot.estimate.existence
+    innovation = compute_position_innovation(slot, track, token, track_age_s, parameters)
+    covariance = compute_innovation_covariance(slot, token, innovation)
+    peak, distance = _compare_position(innovation.x_m, innovation.y_m, *covariance)
+    odds = parameters.continued_view_odds * (parameters.continued_existence_floor + existence)
+    odds *= peak / (1 + distance / 6) ** 4
+    odds /= 1 + (track_age_s / parameters.continued_view_time_s) ** 2
+    odds = select_lanes(pair.track_row != NO_TRACK, odds, 0.0)
+
+    peak, distance = _compare_position(
+        innovation.residual_x_m,
+        innovation.residual_y_m,
+        token.xx_m2 + slot.covariance[ENTRY[X, X]] + slot.bias_variance_m2,
+        token.xy_m2 + slot.covariance[ENTRY[X, Y]],
+        token.yy_m2 + slot.covariance[ENTRY[Y, Y]] + slot.bias_variance_m2,
+    )
+    weight = parameters.new_view_odds * (parameters.new_existence_floor + existence)
+    odds += weight * peak / (1 + distance / 4) ** 3
     class_ratio = parameters.class_mismatch_ratio
     for index in range(CLASS_COUNT):
         class_ratio += slot.estimate.class_probabilities[index] * token.class_ratios[index]
-    odds *= _compute_plane_density(innovation[0], innovation[1], xx, xy, yy) * class_ratio
-    motion_ratio = _compare_motion(slot, token, parameters)
-    return select_lanes(odds > _NEGLIGIBLE_ODDS, odds * motion_ratio, 0.0)
+    odds *= class_ratio * _compare_heading(slot, token, parameters)
+    return odds * _compare_speed(slot, token, parameters)
 
 
 @internal_kernel
 def get_repeat_share(slot: Record, parameters: Record) -> float:
-    """Return the odds of a second token of one pole for slot, relative to the first."""
+    """Return the odds of a second token of one sensor for slot, relative to the first."""
     probabilities = slot.estimate.class_probabilities
     long_probability = probabilities[TRUCK] + probabilities[BUS]
-    return float(parameters.repeat_share * max(0.0, long_probability - _MIN_LONG_PROBABILITY))
-
-
-@internal_kernel
-def compute_repeated_view_odds(
-    slot: Record, link: Record, token: Record, parameters: Record
-) -> float:
-    """Return the odds that token is a further part of the long vehicle that link describes."""
-    class_ratio = 0.0
-    for index in (CAR, TRUCK, BUS):
-        share = _REPEATED_CAR_VIEW_RATIO if index == CAR else 1.0
-        class_ratio += share * slot.estimate.class_probabilities[index] * token.class_ratios[index]
-    extra_m2 = link.position_variance_m2 / 2 if link.modality_mask != token.modality_mask else 0.0
-    xx, yy = token.xx_m2 + extra_m2, token.yy_m2 + extra_m2
-    density = _compute_plane_density(
-        token.x_m - link.x_m, token.y_m - link.y_m, xx, token.xy_m2, yy
-    )
-    odds: float = parameters.repeated_view_odds
-    return float(odds * class_ratio * density * _compare_motion(slot, token, parameters))
-
-
-@internal_kernel
-def is_unchanged_view(link: Record, token: Record) -> bool:
-    """Return whether token repeats the linked token's sensors and position, within its noise."""
-    xx, xy, yy = token.xx_m2, token.xy_m2, token.yy_m2
-    distance = project_covariance(yy, -xy, xx, token.x_m - link.x_m, token.y_m - link.y_m)
-    is_near = distance < _UNCHANGED_SIGMAS**2 * (xx * yy - xy * xy)
-    return bool(is_near & (link.modality_mask == token.modality_mask))
+    share = parameters.long_vehicle_repeat_share * long_probability**2
+    return float(share + parameters.car_repeat_share * probabilities[CAR])

@@ -1,17 +1,25 @@
-"""A slot's links: the newest token that each nearby pole contributed to it."""
+"""A slot's links: the poles that see it, and what each of their sensors last measured."""
 
 from typing import Final
 
 import numpy as np
 
-from polefuse.fusion.slots import MAX_LINKS, NO_LINK, Record, RecordArray, count_frames
+from polefuse.fusion.slots import (
+    MAX_LINKS,
+    NO_LINK,
+    SENSORS_PER_POLE,
+    Record,
+    RecordArray,
+    SlotTable,
+    count_frames,
+)
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import load_vector, prefetch_rows
 from polefuse.simd.blocks import clear_record
-from polefuse.simd.vectors import find_lowest_bit, pack_mask
+from polefuse.simd.vectors import Value, find_lowest_bit, pack_mask
 
 # Every use of a link treats this age like an infinite one.
-MAX_LINK_AGE: Final = 100
+MAX_LINK_AGE: Final = 1000
 
 
 @internal_kernel
@@ -28,23 +36,44 @@ def get_link(links: RecordArray, slot_index: int, link_index: int) -> Record:
 
 
 @internal_kernel
+def get_track_row(slot_index: Value, link_index: Value, sensor_index: Value) -> Value:
+    """Return the row of SlotTable.sensor_tracks for one sensor of one link."""
+    return (slot_index * MAX_LINKS + link_index) * SENSORS_PER_POLE + sensor_index
+
+
+@internal_kernel
 def prefetch_links(links: RecordArray, slot_index: int) -> None:
     """Start loading a slot's links into the cache."""
     prefetch_rows(links, slot_index * MAX_LINKS, MAX_LINKS)
 
 
 @internal_kernel
-def add_link(slot: Record, slot_index: int, links: RecordArray, token: Record, frame: int) -> int:
-    """Link slot to the token's pole, replacing the oldest link if all are in use."""
+def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
+    """Link a slot to a pole, replacing the oldest link if all are in use. Return its index."""
+    slot, frame = table.slots[slot_index], table.counters[0].frame
     link_index, largest_age = min(slot.link_count, MAX_LINKS - 1), -1
     for index in range(MAX_LINKS if slot.link_count == MAX_LINKS else 0):
-        age = count_frames(get_link(links, slot_index, index).frame, frame)
+        age = count_frames(get_link(table.links, slot_index, index).frame, frame)
         if age > largest_age:
             link_index, largest_age = index, age
+    if largest_age == 0:
+        return NO_LINK  # every link has a token in this frame
     slot.link_count = min(slot.link_count + 1, MAX_LINKS)
-    slot.link_pole_rows[link_index] = token.pole_row
-    link = get_link(links, slot_index, link_index)
-    clear_record(link)
-    link.token_index = token.index
-    link.frame = link.heading_frame = link.speed_frame = frame - MAX_LINK_AGE
+    slot.link_pole_rows[link_index] = pole_row
+    for sensor_index in range(SENSORS_PER_POLE):
+        track: Record = table.sensor_tracks[get_track_row(slot_index, link_index, sensor_index)]
+        clear_record(track)
+        track.frame = frame - MAX_LINK_AGE
     return int(link_index)
+
+
+@internal_kernel
+def remove_link(table: SlotTable, slot_index: int, link_index: int) -> None:
+    """Replace one link of a slot with its last link."""
+    slot, tracks = table.slots[slot_index], table.sensor_tracks
+    last_index = slot.link_count = slot.link_count - 1
+    slot.link_pole_rows[link_index] = slot.link_pole_rows[last_index]
+    table.links[slot_index * MAX_LINKS + link_index] = get_link(table.links, slot_index, last_index)
+    for sensor_index in range(SENSORS_PER_POLE):
+        last_track = tracks[get_track_row(slot_index, last_index, sensor_index)]
+        tracks[get_track_row(slot_index, link_index, sensor_index)] = last_track

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE
 from polefuse.fusion.links import find_link, get_link, prefetch_links
-from polefuse.fusion.poles import read_coverage
+from polefuse.fusion.poles import get_visibility, read_coverage
 from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y, count_frames
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import prefetch_rows
@@ -27,16 +27,26 @@ _CLUTTER_LIFETIME_FRAMES: Final = 20
 _NEAR_CAMERA_RANGE_M: Final = 45.0
 _FAR_CAMERA_RANGE_M: Final = 70.0
 _RADAR_FIELD_COSINE: Final = 0.5
+_MIN_RADAR_SHARE: Final = 0.003
+
+
+@internal_kernel
+def _compute_radar_exposure(slot: Record, pole: Record) -> float:
+    """Return 0.5 if the pole has a radar and the slot is in its nominal field, and otherwise 0."""
+    offset_x, offset_y = slot.state[X] - pole.x_m, slot.state[Y] - pole.y_m
+    ahead_m = offset_x * pole.cosine + offset_y * pole.sine
+    is_in_field = ahead_m * abs(ahead_m) > _RADAR_FIELD_COSINE**2 * (offset_x**2 + offset_y**2)
+    return float((is_in_field & (pole.radar_share > _MIN_RADAR_SHARE)) / 2)
 
 
 @internal_kernel
 def _add_miss(context: Record, slot: Record, pole: Record, probability: float) -> None:
     offset_x, offset_y = slot.state[X] - pole.x_m, slot.state[Y] - pole.y_m
     range_m2 = offset_x**2 + offset_y**2
-    context.missed_near_camera += probability * max(0.0, 1 - range_m2 / _NEAR_CAMERA_RANGE_M**2)
-    context.missed_far_camera += probability * max(0.0, 1 - range_m2 / _FAR_CAMERA_RANGE_M**2)
-    ahead_m = offset_x * pole.cosine + offset_y * pole.sine
-    context.missed_radar += probability * (ahead_m > _RADAR_FIELD_COSINE * math.sqrt(range_m2)) / 2
+    camera_share = probability * get_visibility(pole, offset_x, offset_y)
+    context.missed_near_camera += camera_share * max(0.0, 1 - range_m2 / _NEAR_CAMERA_RANGE_M**2)
+    context.missed_far_camera += camera_share * max(0.0, 1 - range_m2 / _FAR_CAMERA_RANGE_M**2)
+    context.missed_radar += probability * _compute_radar_exposure(slot, pole)
 
 
 @internal_kernel
@@ -132,7 +142,11 @@ def describe_misses(
         _describe_links(context, table, index, poles, coverage)
         for column in range(own_pole_rows.shape[1]):
             row = own_pole_rows[slot.intersection_row, column]
-            if row != NO_POLE and find_link(slot, row) == NO_LINK:
+            if row == NO_POLE:
+                break
+            is_sending = poles[row].weight * (poles[row].sent_mask != 0)
+            context.radar_exposure += is_sending * _compute_radar_exposure(slot, poles[row]) / 2
+            if find_link(slot, row) == NO_LINK:
                 miss = poles[row].weight * coverage.new_candidates[row]
                 _add_miss(context, slot, poles[row], 1.0 * miss)
     return count

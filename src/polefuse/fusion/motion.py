@@ -1,228 +1,318 @@
-"""The Kalman filter of one slot: smooth acceleration and yaw rate, and no sideslip."""
+"""The motion filter of a slot: five interacting Kalman filters, one per kind of motion.
+
+docs/fusion.md has the equations, and tests/fusion/reference_filter.py has them in plain NumPy.
+"""
 
 import math
 from typing import Final
 
-from polefuse.codec.measurements import XX, XY, YY
+import numpy as np
+from numpy.typing import NDArray
+
 from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
-from polefuse.fusion.geometry import (
-    invert_covariance,
-    project_covariance,
-    rotate_covariance,
-    rotate_vector,
-    wrap_angle,
+from polefuse.fusion.gaussians import (
+    COVARIANCE,
+    add_component,
+    apply_information,
+    factor_information,
+    merge_gaussians,
+    reset_component,
+    rotate_components,
+    scale_component,
 )
-from polefuse.fusion.slots import AX, AY, ENTRY, HEADING, STATE_SIZE, VX, VY, YAW_RATE, Record, X
+from polefuse.fusion.geometry import clip_magnitude, project_covariance, rotate_vector, wrap_angle
+from polefuse.fusion.parameters import MotionParameters
+from polefuse.fusion.slots import (
+    AX,
+    AY,
+    ENTRY,
+    FREE_MODE,
+    GAUSSIAN_WIDTH,
+    HEADING,
+    KINEMATIC_ENTRY_COUNT,
+    MODE_COUNT,
+    MODE_ROW_WIDTH,
+    PROBABILITY_COLUMN,
+    REST_MODE,
+    STATE_SIZE,
+    VX,
+    VY,
+    YAW_RATE,
+    Record,
+    SlotTable,
+    X,
+    count_frames,
+)
 from polefuse.jit import internal_kernel
-from polefuse.simd.blocks import Block, allocate_rows
-from polefuse.simd.functions import compute_angle, compute_direction
+from polefuse.simd.blocks import Block, allocate_records, allocate_rows, slice_columns, view_columns
+from polefuse.simd.functions import compute_angle, compute_direction, compute_exp
 from polefuse.simd.vectors import Mask, Value, Vector, convert_to_floats, select_lanes
 
 UNKNOWN_HEADING_VARIANCE: Final = 3.0
 # Above this variance the heading says too little about the direction of travel to linearize.
-_MAX_USABLE_HEADING_VARIANCE: Final = 0.6
+MAX_USABLE_HEADING_VARIANCE: Final = 0.9
+# A heading is unknown after this many frames of tokens without one.
+_MAX_HEADING_AGE_FRAMES: Final = 30
 # A vehicle's yaw rate varies most near this speed: it cannot turn at rest, nor sharply at speed.
-_TURNING_SPEED_M_S: Final = 5.0
-_MIN_YAW_NOISE_SHARE: Final = 0.002
+TURNING_SPEED_M_S: Final = 5.0
+MIN_YAW_NOISE_SHARE: Final = 0.01
+# An object comes to rest within one frame only from about this speed, as a variance.
+STOPPING_VARIANCE: Final = 0.15
+MIN_MODE_PROBABILITY: Final = 1e-7
+# Added to the variance of an acceleration that cancels a velocity, relative to that variance.
+ROUNDING_MARGIN: Final = 1e-5
+# The limit of direction_evidence for vehicles, and for pedestrians, who turn on the spot.
+_MAX_DIRECTION_EVIDENCE: Final = (3.0, 0.5)
+# Per frame and m/s. Objects mostly move forwards, but one camera's headings outweigh this.
+_FORWARD_EVIDENCE: Final = 0.02
+_MAX_FORWARD_SPEED_M_S: Final = 2.0
 
-# A measurement is a weighted sum of four state components.
-Indices = tuple[int, int, int, int]
-Weights = tuple[Vector, Vector, Vector, Vector]
-# An update removes at most this share of a variance, which exceeds the rounding error of float32
-# and so keeps the covariance positive definite.
-_MAX_VARIANCE_REDUCTION: Final = 0.99998
+_INITIAL_PROBABILITIES: Final = np.array([0.35, 0.35, 0.2, 0.07, 0.03])
+_INITIAL_ACCELERATION_VARIANCES: Final = np.array([0.01, 0.05, 6.0, 2.0, 10.0])
+_INITIAL_YAW_RATE_VARIANCES: Final = np.array([1e-4, 1e-4, 1e-4, 0.1, 0.1])
+
+# One mode's MotionParameters for the class of each lane.
+_MODEL_DTYPE: Final = np.dtype([(name, np.float32) for name in MotionParameters.__struct_fields__])
 
 
 @internal_kernel
 def project_variance(slot: Record | Block, first: int, x: Value, y: Value) -> Value:
-    """Return the variance of x * state[first] + y * state[first + 1]."""
+    """Return the variance of x * state[first] + y * state[first + 1], for X or VX."""
     covariance, second = slot.covariance, first + 1
     xx, yy = covariance[ENTRY[first, first]], covariance[ENTRY[second, second]]
     return abs(project_covariance(xx, covariance[ENTRY[first, second]], yy, x, y))
 
 
 @internal_kernel
-def _multiply_column(covariance: Block, column: int, indices: Indices, weights: Weights) -> Vector:
-    return (
-        weights[0] * covariance[ENTRY[indices[0], column]]
-        + weights[1] * covariance[ENTRY[indices[1], column]]
-        + weights[2] * covariance[ENTRY[indices[2], column]]
-        + weights[3] * covariance[ENTRY[indices[3], column]]
-    )
+def initialize_modes(table: SlotTable, slot_index: int, speed_scales: NDArray[np.float64]) -> None:
+    """Start every mode from the slot's moments. speed_scales multiply the velocity variance."""
+    slot, row = table.slots[slot_index], table.modes[slot_index]
+    for column in range(MODE_ROW_WIDTH):
+        row[column] = 0.0
+    for mode in range(MODE_COUNT):
+        gaussian = row[mode * GAUSSIAN_WIDTH :]
+        for index in range(STATE_SIZE):
+            gaussian[index] = slot.state[index]
+        for entry in range(KINEMATIC_ENTRY_COUNT):
+            gaussian[STATE_SIZE + entry] = slot.covariance[entry]
+        for axis in range(2):
+            gaussian[COVARIANCE[VX + axis, VX + axis]] *= speed_scales[mode]
+            gaussian[COVARIANCE[AX + axis, AX + axis]] = _INITIAL_ACCELERATION_VARIANCES[mode]
+        gaussian[COVARIANCE[YAW_RATE, YAW_RATE]] = _INITIAL_YAW_RATE_VARIANCES[mode]
+        row[PROBABILITY_COLUMN + mode] = _INITIAL_PROBABILITIES[mode]
+    if slot.state[VX] ** 2 + slot.state[VY] ** 2 > STOPPING_VARIANCE:
+        row[PROBABILITY_COLUMN + REST_MODE] = MIN_MODE_PROBABILITY
 
 
 @internal_kernel
-def compute_predicted_variance(covariance: Block, indices: Indices, weights: Weights) -> Vector:
-    """Return the variance of the sum of weights * state[indices]."""
-    return abs(
-        weights[0] * _multiply_column(covariance, indices[0], indices, weights)
-        + weights[1] * _multiply_column(covariance, indices[1], indices, weights)
-        + weights[2] * _multiply_column(covariance, indices[2], indices, weights)
-        + weights[3] * _multiply_column(covariance, indices[3], indices, weights)
-    )
+def _get_mode(modes: Block, mode: int) -> Block:
+    return slice_columns(modes, mode * GAUSSIAN_WIDTH)
 
 
 @internal_kernel
-def apply_measurement(
-    state: Block,
-    covariance: Block,
-    indices: Indices,
-    weights: Weights,
-    innovation: Vector,
-    noise_variance: Vector,
+def _interpolate(first: Value, second: Value, share: Vector) -> Vector:
+    return first + share * (second - first)
+
+
+@internal_kernel
+def _collapse_modes(modes: Block, weights: Block, out: Block) -> Vector:
+    """Write the moments of the modes' mixture to the Gaussian out. Return the sum of weights."""
+    for column in range(GAUSSIAN_WIDTH):
+        out[column] = modes[column]
+    total = weights[0]
+    for mode in range(1, MODE_COUNT):
+        total += weights[mode]
+        merge_gaussians(out, _get_mode(modes, mode), weights[mode] / (total + 1e-30))
+    return total
+
+
+@internal_kernel
+def _mix_modes(modes: Block, pedestrian_share: Vector, parameters: Record) -> None:
+    """Apply one frame of mode changes.
+
+    The next mode does not depend on the one that is left, so all changes pass through one Gaussian.
+    """
+    vehicle, pedestrian = parameters.vehicle, parameters.pedestrian
+    probabilities = slice_columns(modes, PROBABILITY_COLUMN)
+    weights = view_columns(allocate_rows(MODE_COUNT))
+    for mode in range(MODE_COUNT):
+        weights[mode] = probabilities[mode] * _interpolate(
+            vehicle.exit_probability[mode], pedestrian.exit_probability[mode], pedestrian_share
+        )
+        probabilities[mode] -= weights[mode]
+    changing = view_columns(allocate_rows(GAUSSIAN_WIDTH))
+    change_probability = _collapse_modes(modes, weights, changing)
+    variance = STOPPING_VARIANCE + changing[COVARIANCE[VX, VX]] + changing[COVARIANCE[VY, VY]]
+    squared_speed = changing[VX] ** 2 + changing[VY] ** 2
+    slowness = math.sqrt(STOPPING_VARIANCE / variance) * compute_exp(-squared_speed / variance / 2)
+    total = 0.0
+    for mode in range(MODE_COUNT):
+        weights[mode] = select_lanes(mode == REST_MODE, slowness, 1.0) * _interpolate(
+            vehicle.entry_weight[mode], pedestrian.entry_weight[mode], pedestrian_share
+        )
+        total += weights[mode]
+    for mode in range(MODE_COUNT):
+        entering = change_probability * weights[mode] / total
+        probabilities[mode] += entering
+        merge_gaussians(_get_mode(modes, mode), changing, entering / (probabilities[mode] + 1e-30))
+
+
+@internal_kernel
+def _select_model(
+    model: Block, mode: int, share: Vector, speed: Vector, parameters: Record
 ) -> None:
-    """Update the filter with one scalar measurement of the sum of weights * state[indices].
+    """Fill model for objects that are pedestrians with probability share."""
+    vehicle, pedestrian = parameters.vehicle, parameters.pedestrian
+    model.acceleration_retention = _interpolate(
+        vehicle.acceleration_retention[mode], pedestrian.acceleration_retention[mode], share
+    )
+    model.along_noise = _interpolate(vehicle.along_noise[mode], pedestrian.along_noise[mode], share)
+    model.across_noise = _interpolate(
+        vehicle.across_noise[mode], pedestrian.across_noise[mode], share
+    )
+    model.position_noise = _interpolate(
+        vehicle.position_noise[mode], pedestrian.position_noise[mode], share
+    )
+    model.yaw_rate_retention = _interpolate(
+        vehicle.yaw_rate_retention[mode], pedestrian.yaw_rate_retention[mode], share
+    )
+    ratio = (speed / TURNING_SPEED_M_S) ** 2
+    agility = MIN_YAW_NOISE_SHARE + 2 * ratio / (1 + ratio * ratio)
+    # A pedestrian's yaw noise is thousands of times a vehicle's, so a small share must not count.
+    model.yaw_rate_noise = _interpolate(
+        agility * vehicle.yaw_rate_noise[mode],
+        pedestrian.yaw_rate_noise[mode] / (1 + 4 * ratio),
+        share * share * share,
+    )
 
-    A lane whose noise_variance is infinite stays unchanged.
+
+@internal_kernel
+def _predict_mode(gaussian: Block, mode: int, model: Block, has_heading: Mask) -> None:
+    """Advance one mode by one frame.
+
+    The acceleration and the yaw rate change first, and are then integrated. The previous frame's
+    state is then a function of the new one, which measurement differencing relies on.
     """
-    cross_covariance = allocate_rows(STATE_SIZE)
-    for row in range(STATE_SIZE):
-        cross_covariance[row] = _multiply_column(covariance, row, indices, weights)
-    variance = compute_predicted_variance(covariance, indices, weights)
-    precision = 1 / (variance / _MAX_VARIANCE_REDUCTION + noise_variance)
-    for row in range(STATE_SIZE):
-        gain = cross_covariance[row] * precision
-        state[row] += gain * innovation
-        for column in range(row + 1):
-            covariance[ENTRY[row, column]] -= gain * cross_covariance[column]
+    period_s = convert_to_floats(FRAME_PERIOD_S)
+    scale_component(gaussian, YAW_RATE, model.yaw_rate_retention * has_heading)
+    gaussian[COVARIANCE[YAW_RATE, YAW_RATE]] += model.yaw_rate_noise
+    add_component(gaussian, HEADING, YAW_RATE, period_s)
 
+    # Until they are rotated back, VX and AX are along the heading, and VY and AY across it.
+    cosine, sine = compute_direction(gaussian[HEADING])
+    for first in (VX, AX):
+        rotate_components(gaussian, first, cosine, -sine)
+    # At rest the acceleration cancels the velocity. With grip it cancels the sideways velocity.
+    rest = convert_to_floats(mode == REST_MODE)
+    grip = convert_to_floats(has_heading & (mode != REST_MODE) & (mode != FREE_MODE))
+    speed, speed_variance = gaussian[VX], gaussian[COVARIANCE[VX, VX]]
+    along_noise, across_noise = model.along_noise, model.across_noise
+    across_noise += grip * gaussian[COVARIANCE[HEADING, HEADING]] * speed_variance / period_s**2
+    # Without a heading, turning is a sideways acceleration, and a start may be in any direction.
+    turning_noise = model.yaw_rate_noise * speed**2 + along_noise / (1 + speed**2)
+    across_noise += select_lanes(has_heading, 0.0, turning_noise)
+    for axis, cancelled, noise in ((0, rest, along_noise), (1, rest + grip, across_noise)):
+        scale_component(gaussian, AX + axis, (1 - cancelled) * model.acceleration_retention)
+        add_component(gaussian, AX + axis, VX + axis, -cancelled / period_s)
+        gaussian[COVARIANCE[AX + axis, AX + axis]] *= 1 + ROUNDING_MARGIN
+        gaussian[COVARIANCE[AX + axis, AX + axis]] += noise
+    # An error of the heading turns the velocity, but leaves its mean unchanged.
+    mean = gaussian[AY]
+    add_component(gaussian, AY, HEADING, grip * speed / period_s)
+    gaussian[AY] = mean
+    for first in (VX, AX):
+        rotate_components(gaussian, first, cosine, sine)
 
-@internal_kernel
-def reset_heading(slot: Block, is_reset: Mask, heading_rad: Vector, variance: Vector) -> None:
-    """Where is_reset, replace the heading with one that is independent of the other states."""
-    for index in range(STATE_SIZE):
-        entry = ENTRY[HEADING, index]
-        replacement = variance * (index == HEADING)
-        slot.covariance[entry] = select_lanes(is_reset, replacement, slot.covariance[entry])
-    slot.state[HEADING] = select_lanes(is_reset, heading_rad, slot.state[HEADING])
-    cosine, sine = compute_direction(heading_rad)
-    slot.cosine = select_lanes(is_reset, cosine, slot.cosine)
-    slot.sine = select_lanes(is_reset, sine, slot.sine)
-    slot.has_heading = select_lanes(is_reset, variance < UNKNOWN_HEADING_VARIANCE, slot.has_heading)
-
-
-@internal_kernel
-def add_impulse_noise(covariance: Block, index: int, rate_index: int, variance: Vector) -> None:
-    """Allow for a jump of state[index] during the previous frame period."""
-    covariance[ENTRY[index, index]] += variance
-    covariance[ENTRY[index, rate_index]] += variance / FRAME_PERIOD_S
-    covariance[ENTRY[rate_index, rate_index]] += variance / FRAME_PERIOD_S**2
-
-
-@internal_kernel
-def _add_component(slot: Block, target: int, source: int, factor: float) -> None:
-    """Apply state[target] += factor * state[source] to the mean and the covariance."""
-    covariance = slot.covariance
-    slot.state[target] += factor * slot.state[source]
-    variance = covariance[ENTRY[target, target]] + factor * covariance[ENTRY[target, source]]
-    for index in range(STATE_SIZE):
-        covariance[ENTRY[target, index]] += factor * covariance[ENTRY[source, index]]
-    covariance[ENTRY[target, target]] = variance + factor * covariance[ENTRY[target, source]]
-
-
-@internal_kernel
-def _scale_component(slot: Block, target: int, factor: Vector) -> None:
-    """Apply state[target] *= factor to the mean and the covariance."""
-    slot.state[target] *= factor
-    slot.covariance[ENTRY[target, target]] *= factor
-    for index in range(STATE_SIZE):
-        slot.covariance[ENTRY[target, index]] *= factor
-
-
-@internal_kernel
-def _mix_by_class(slot: Block, vehicle_value: Value, pedestrian_value: float) -> Vector:
-    share = slot.estimate.class_probabilities[PEDESTRIAN]
-    return vehicle_value + share * (pedestrian_value - vehicle_value)
-
-
-@internal_kernel
-def _diffuse_acceleration(slot: Block, parameters: Record) -> None:
-    retention = _mix_by_class(
-        slot,
-        parameters.vehicle_acceleration_retention,
-        parameters.pedestrian_acceleration_retention,
-    )
-    for index in range(AX, AY + 1):
-        _scale_component(slot, index, retention)
-    along = _mix_by_class(
-        slot, parameters.vehicle_acceleration_noise, parameters.pedestrian_acceleration_noise
-    )
-    across = _mix_by_class(
-        slot, parameters.vehicle_lateral_noise, parameters.pedestrian_lateral_noise
-    )
-    across = select_lanes(slot.has_heading > 0, across, along)
-    xx, xy, yy = rotate_covariance(along, 0.0, across, slot.cosine, slot.sine)
-    slot.covariance[ENTRY[AX, AX]] += xx
-    slot.covariance[ENTRY[AX, AY]] += xy
-    slot.covariance[ENTRY[AY, AY]] += yy
-
-
-@internal_kernel
-def _diffuse_yaw_rate(slot: Block, parameters: Record) -> None:
-    retention = _mix_by_class(
-        slot, parameters.vehicle_yaw_rate_retention, parameters.pedestrian_yaw_rate_retention
-    )
-    _scale_component(slot, YAW_RATE, retention)
-    ratio = (slot.state[VX] ** 2 + slot.state[VY] ** 2) / _TURNING_SPEED_M_S**2
-    share = _MIN_YAW_NOISE_SHARE + 2 * ratio / (1 + ratio * ratio)
-    slot.covariance[ENTRY[YAW_RATE, YAW_RATE]] += _mix_by_class(
-        slot, share * parameters.vehicle_yaw_rate_noise, parameters.pedestrian_yaw_rate_noise
-    )
-
-
-@internal_kernel
-def constrain_sideslip(slot: Block, is_selected: Mask, parameters: Record) -> None:
-    """Where is_selected, apply the pseudo-measurement that the velocity across the heading is 0."""
-    state, covariance = slot.state, slot.covariance
-    vx, vy, heading_variance = state[VX], state[VY], covariance[ENTRY[HEADING, HEADING]]
-    is_usable = is_selected & (heading_variance <= _MAX_USABLE_HEADING_VARIANCE)
-    velocity_variance = covariance[ENTRY[VX, VX]] + covariance[ENTRY[VY, VY]]
-    is_moving = velocity_variance < (vx * vx + vy * vy) * _MAX_USABLE_HEADING_VARIANCE / 2
-    reset_heading(
-        slot,
-        is_selected & ~is_usable & (is_moving | (heading_variance > UNKNOWN_HEADING_VARIANCE)),
-        select_lanes(is_moving, compute_angle(vx, vy), state[HEADING]),
-        select_lanes(is_moving, _MAX_USABLE_HEADING_VARIANCE / 2, UNKNOWN_HEADING_VARIANCE),
-    )
-    cosine, sine = compute_direction(state[HEADING])
-    slot.cosine = select_lanes(is_usable, cosine, slot.cosine)
-    slot.sine = select_lanes(is_usable, sine, slot.sine)
-    along, across = rotate_vector(vx, vy, cosine, -sine)
-    linearization_variance = heading_variance * project_variance(slot, VX, cosine, sine)
-    noise = select_lanes(is_usable, parameters.sideslip_variance + linearization_variance, math.inf)
-    indices, weights = (VX, VY, HEADING, YAW_RATE), (-sine, cosine, -along, convert_to_floats(0.0))
-    apply_measurement(state, covariance, indices, weights, -across, noise)
-
-
-@internal_kernel
-def predict_motion(slot: Block, parameters: Record) -> None:
-    """Advance the filter by one frame.
-
-    Noise enters only the acceleration and the yaw rate, before they are integrated. The previous
-    frame's state is then a function of the new one, which measurement differencing relies on.
-    """
-    _diffuse_acceleration(slot, parameters)
-    _diffuse_yaw_rate(slot, parameters)
     for axis in range(2):
-        _add_component(slot, X + axis, VX + axis, FRAME_PERIOD_S / 2)
-        _add_component(slot, VX + axis, AX + axis, FRAME_PERIOD_S)
-        _add_component(slot, X + axis, VX + axis, FRAME_PERIOD_S / 2)
-    _add_component(slot, HEADING, YAW_RATE, FRAME_PERIOD_S)
-    slot.state[HEADING] = wrap_angle(slot.state[HEADING])
+        add_component(gaussian, X + axis, VX + axis, period_s / 2)
+        add_component(gaussian, VX + axis, AX + axis, period_s)
+        add_component(gaussian, X + axis, VX + axis, period_s / 2)
+        gaussian[COVARIANCE[X + axis, X + axis]] += model.position_noise
 
 
 @internal_kernel
-def update_rest_position(slot: Block, parameters: Record) -> None:
-    """Fold this frame's tokens into the position that the object has if it is stationary."""
-    frame_count = slot.update_frame - slot.rest_frame
-    slot.rest_frame = slot.update_frame
-    squared_speed = slot.state[VX] ** 2 + slot.state[VY] ** 2
-    velocity_variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
-    travel_m2 = max(0.0, squared_speed - 2 * velocity_variance) * FRAME_PERIOD_S**2
-    noise = frame_count * (parameters.rest_noise + parameters.rest_travel_noise * travel_m2)
-    covariance, precision = slot.rest_covariance_m2, slot.sums.precision
-    xx, xy, yy = invert_covariance(covariance[XX] + noise, covariance[XY], covariance[YY] + noise)
-    xx, xy, yy = invert_covariance(xx + precision[XX], xy + precision[XY], yy + precision[YY])
-    covariance[XX], covariance[XY], covariance[YY] = xx, xy, yy
-    slot.rest_xy_m[0] += xx * slot.sums.information[0] + xy * slot.sums.information[1]
-    slot.rest_xy_m[1] += xy * slot.sums.information[0] + yy * slot.sums.information[1]
+def predict_modes(modes: Block, share: Vector, has_heading: Mask, parameters: Record) -> None:
+    """Advance all modes by one frame. share is the probability of being a pedestrian."""
+    _mix_modes(modes, share, parameters)
+    model = allocate_records(_MODEL_DTYPE)
+    for mode in range(MODE_COUNT):
+        gaussian = _get_mode(modes, mode)
+        speed = math.sqrt(gaussian[VX] ** 2 + gaussian[VY] ** 2)
+        _select_model(model, mode, share, speed, parameters)
+        _predict_mode(gaussian, mode, model, has_heading)
+
+
+@internal_kernel
+def update_modes(modes: Block, sums: Block, reference: Block, parameters: Record) -> None:
+    """Apply the measurements in sums, which are linearized at reference, to all modes."""
+    matrix, vector = sums.information_matrix, sums.information_vector
+    factor_information(matrix, vector)
+    log_likelihoods, largest, total = allocate_rows(MODE_COUNT), -math.inf, 0.0
+    for mode in range(MODE_COUNT):
+        log_likelihoods[mode] = apply_information(_get_mode(modes, mode), matrix, vector, reference)
+        largest = max(largest, log_likelihoods[mode])
+    probabilities = slice_columns(modes, PROBABILITY_COLUMN)
+    for mode in range(MODE_COUNT):
+        log_ratio = parameters.mode_likelihood_weight * (log_likelihoods[mode] - largest)
+        probabilities[mode] *= compute_exp(log_ratio)
+        total += probabilities[mode]
+    for mode in range(MODE_COUNT):
+        probabilities[mode] = max(probabilities[mode] / total, MIN_MODE_PROBABILITY)
+
+
+@internal_kernel
+def _prepare_headings(slot: Block, modes: Block) -> None:
+    """Keep the headings near 0, and copy the slot's heading to modes that have none."""
+    shift_rad = wrap_angle(slot.state[HEADING]) - slot.state[HEADING]
+    slot.state[HEADING] += shift_rad
+    for mode in range(MODE_COUNT):
+        gaussian, is_reset = _get_mode(modes, mode), slot.has_heading == 0
+        gaussian[HEADING] += shift_rad
+        reset_component(gaussian, HEADING, is_reset, slot.state[HEADING], slot.heading_variance)
+    slot.has_heading = slot.heading_variance <= MAX_USABLE_HEADING_VARIANCE
+
+
+@internal_kernel
+def _update_direction(slot: Block, sums: Block, frame: int) -> None:
+    """Decide which way the object faces. Without measured headings, it faces where it moves."""
+    state, covariance = slot.state, slot.covariance
+    slot.heading_frame = select_lanes(sums.heading_count > 0, frame, slot.heading_frame)
+    is_recent = count_frames(slot.heading_frame, slot.update_frame) <= _MAX_HEADING_AGE_FRAMES
+    has_heading = is_recent & (slot.heading_variance <= MAX_USABLE_HEADING_VARIANCE)
+    velocity_variance = covariance[ENTRY[VX, VX]] + covariance[ENTRY[VY, VY]]
+    is_moving = state[VX] ** 2 + state[VY] ** 2 > STOPPING_VARIANCE + 2 * velocity_variance
+    is_derived = ~has_heading & is_moving
+    state[HEADING] = select_lanes(is_derived, compute_angle(state[VX], state[VY]), state[HEADING])
+    slot.heading_variance = select_lanes(
+        has_heading, slot.heading_variance, UNKNOWN_HEADING_VARIANCE
+    )
+    slot.has_heading = has_heading
+    cosine, sine = compute_direction(state[HEADING])
+    speed = rotate_vector(state[VX], state[VY], cosine, -sine)[0]
+    evidence = slot.direction_evidence + sums.direction_evidence
+    is_seen = slot.update_frame == frame
+    evidence += is_seen * _FORWARD_EVIDENCE * clip_magnitude(speed, _MAX_FORWARD_SPEED_M_S)
+    limit = _interpolate(*_MAX_DIRECTION_EVIDENCE, slot.estimate.class_probabilities[PEDESTRIAN])
+    slot.direction_evidence = select_lanes(is_derived, 0.0, clip_magnitude(evidence, limit))
+    sign = select_lanes(slot.direction_evidence < 0, -1.0, 1.0)
+    slot.cosine, slot.sine = sign * cosine, sign * sine
+
+
+@internal_kernel
+def filter_motion(
+    slot: Block, modes: Block, sums: Block, frame: int, frame_count: int, parameters: Record
+) -> None:
+    """Advance the modes by frame_count frames, apply sums, and set the slot's moments."""
+    _prepare_headings(slot, modes)
+    share = slot.estimate.class_probabilities[PEDESTRIAN]
+    for _ in range(frame_count):
+        predict_modes(modes, share, slot.has_heading > 0, parameters)
+    update_modes(modes, sums, slot.state, parameters)
+    mixture = view_columns(allocate_rows(GAUSSIAN_WIDTH))
+    _collapse_modes(modes, slice_columns(modes, PROBABILITY_COLUMN), mixture)
+    for index in range(STATE_SIZE):
+        slot.state[index] = mixture[index]
+    for entry in range(KINEMATIC_ENTRY_COUNT):
+        slot.covariance[entry] = mixture[STATE_SIZE + entry]
+    slot.heading_variance = abs(mixture[COVARIANCE[HEADING, HEADING]])
+    _update_direction(slot, sums, frame)

@@ -11,7 +11,7 @@ from polefuse.fusion.geometry import rotate_vector
 from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.links import find_link, get_link
 from polefuse.fusion.pair_features import get_motor_probability
-from polefuse.fusion.slots import ENTRY, HEADING, NO_LINK, Record, RecordArray, SlotTable, X, Y
+from polefuse.fusion.slots import ENTRY, NO_LINK, Record, RecordArray, SlotTable, X, Y
 from polefuse.jit import internal_kernel, kernel
 
 _NEIGHBOUR_RADIUS_M: Final = 8.0
@@ -74,10 +74,12 @@ def _describe_neighbour(context: Record, slot: Record, other: Record, distance_m
     cosine, sine = rotate_vector(other.cosine, other.sine, slot.cosine, -slot.sine)
     if abs(sine) < _PARALLEL_SINE:
         weight = existence * (1 - other.estimate.class_probabilities[PEDESTRIAN])
-        weight /= 1 + other.covariance[ENTRY[HEADING, HEADING]] / 0.003
+        weight /= 1 + other.heading_variance / 0.003
         context.flow_weight += weight / 2
         context.flow_heading += 10 * weight * sine * math.copysign(1.0, cosine)
-    spread_m2 = 1 + slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]
+    spread_m2 = (
+        1 + 2 * slot.bias_variance_m2 + slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]
+    )
     return float(existence * (1 + 3 * similarity) / 4 / (1 + distance_m2 / spread_m2))
 
 

@@ -11,9 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.errors import InputError
+from polefuse.fusion.geometry import saturate_value
 from polefuse.fusion.pair_features import (
     FORECAST_OUTPUT,
     HAZARD_OUTPUT,
+    IMMINENT_OUTPUT,
     PAIR_FEATURE_DTYPE,
     PAIR_OUTPUT_COUNT,
 )
@@ -107,12 +109,6 @@ def _apply_layer(layer: Matrix, inputs: Block, floor: float, out: Block) -> None
 
 
 @internal_kernel
-def _apply_sigmoid(value: Vector) -> Vector:
-    """Return a sigmoid in (-1, 1) that is cheaper than tanh."""
-    return value / math.sqrt(1 + value * value)
-
-
-@internal_kernel
 def apply_slot_network(networks: Networks, features: Block, memory: Block, outputs: Block) -> None:
     """Fill outputs and update memory. networks is tiled, and blocks are from view_columns."""
     joined = view_columns(allocate_rows(_JOINED_WIDTH))
@@ -122,8 +118,8 @@ def apply_slot_network(networks: Networks, features: Block, memory: Block, outpu
         joined[HIDDEN_WIDTH + column] = memory[column]
     _apply_layer(networks.slot_memory, joined, -math.inf, activations)
     for column in range(MEMORY_WIDTH):
-        gate = 0.5 + 0.5 * _apply_sigmoid(activations[column])
-        candidate = _apply_sigmoid(activations[MEMORY_WIDTH + column])
+        gate = 0.5 + 0.5 * saturate_value(activations[column], 1.0)
+        candidate = saturate_value(activations[MEMORY_WIDTH + column], 1.0)
         memory[column] += gate * (candidate - memory[column])
         joined[HIDDEN_WIDTH + column] = memory[column]
     _apply_layer(networks.slot_hidden, joined, 0.0, activations)
@@ -133,11 +129,11 @@ def apply_slot_network(networks: Networks, features: Block, memory: Block, outpu
 
 
 @internal_kernel
-def apply_pair_network(networks: Networks, features: Block) -> tuple[Vector, Vector]:
-    """Return the corrections to the baseline log-odds of a hazard and of a forecast."""
+def apply_pair_network(networks: Networks, features: Block) -> tuple[Vector, Vector, Vector]:
+    """Return the corrections to the baseline log-odds in the order of the output columns."""
     first = view_columns(allocate_rows(HIDDEN_WIDTH))
     second = view_columns(allocate_rows(HIDDEN_WIDTH))
     _apply_layer(networks.pair_input, features, 0.0, first)
     _apply_layer(networks.pair_hidden, first, 0.0, second)
     _apply_layer(networks.pair_output, second, -math.inf, first)
-    return first[HAZARD_OUTPUT], first[FORECAST_OUTPUT]
+    return first[HAZARD_OUTPUT], first[FORECAST_OUTPUT], first[IMMINENT_OUTPUT]

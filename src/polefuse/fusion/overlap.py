@@ -19,7 +19,6 @@ from polefuse.simd.blocks import Block
 from polefuse.simd.functions import compute_log
 from polefuse.simd.vectors import Vector, convert_to_floats
 
-_SIZE_SIGMA: Final = 0.058  # relative to the nominal size
 _GAP_SMOOTHING_M: Final = 0.08
 _SAMPLE_COUNT: Final = 32
 _SAMPLE_FIELDS: Final = ("along", "across", "speed_along", "turn", "size")
@@ -60,7 +59,7 @@ def _perturb_box(estimate: Block, sample: Record) -> Box:
     tangent = sample.turn * estimate.heading_sigma_rad
     norm = 1 / math.sqrt(1 + tangent * tangent)
     cosine, sine = rotate_vector(norm, norm * tangent, cosine, sine)
-    scale = (1 + _SIZE_SIGMA * sample.size) / 2
+    size_error = estimate.length_sigma * sample.size
     return Box(
         estimate.x_m + x_m,
         estimate.y_m + y_m,
@@ -68,8 +67,8 @@ def _perturb_box(estimate: Block, sample: Record) -> Box:
         estimate.vy_m_s + vy,
         cosine,
         sine,
-        scale * estimate.length_m,
-        scale * estimate.width_m,
+        (1 + size_error) * estimate.length_m / 2,
+        (1 + size_error) * estimate.width_m / 2,
     )
 
 

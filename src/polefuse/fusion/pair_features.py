@@ -11,6 +11,7 @@ from polefuse.fusion.geometry import (
     compress_value,
     compute_log_odds,
     compute_probability,
+    normalize_vector,
     rotate_vector,
 )
 from polefuse.fusion.overlap import build_box
@@ -22,21 +23,31 @@ from polefuse.simd.vectors import Value, Vector, select_lanes
 
 HAZARD_MIN_SPEED_M_S: Final = 2.0
 
-# Columns of the pair network's output: a hazard in this frame, and in one of FORECAST_FRAMES.
-PAIR_OUTPUT_COUNT: Final = 2
-HAZARD_OUTPUT, FORECAST_OUTPUT = range(PAIR_OUTPUT_COUNT)
+# Columns of the pair network's output: a hazard in this frame, in one of FORECAST_FRAMES later,
+# and in one of IMMINENT_FRAMES later.
+PAIR_OUTPUT_COUNT: Final = 3
+HAZARD_OUTPUT, FORECAST_OUTPUT, IMMINENT_OUTPUT = range(PAIR_OUTPUT_COUNT)
 FORECAST_FRAMES: Final = range(3, 8)
+IMMINENT_FRAMES: Final = range(3)
 
 _MEMBER_FEATURE_NAMES: Final = (
-    *("existence", "score", "speed", "speed_margin", "rest_weight", "acceleration", "yaw_rate"),
+    *(
+        "existence",
+        "score",
+        "speed",
+        "speed_margin",
+        "rest_probability",
+        "acceleration",
+        "yaw_rate",
+    ),
     *("along_sigma", "across_sigma", "speed_along_sigma", "speed_across_sigma", "staleness"),
-    *("heading_sigma", "age"),
+    *("heading_sigma", "age", "length_sigma"),
 )
 _MEMBER_FEATURE_DTYPE: Final = np.dtype(
     [*((name, np.float32) for name in _MEMBER_FEATURE_NAMES), ("classes", np.float32, CLASS_COUNT)]
 )
-# The vehicle is the faster motor vehicle. Offsets are in its frame, mirrored to put the other
-# member on its left, so the inputs are the same for left-hand and right-hand traffic.
+# The vehicle is the faster motor vehicle. Offsets are along and across its velocity, mirrored to
+# put the other member on its left, so left-hand and right-hand traffic give the same inputs.
 _PAIR_FEATURE_NAMES: Final = (
     *("baseline_log_odds", "overlap_log_odds", "gap_mean", "gap_sigma", "gap_ratio"),
     *("gap_along", "gap_across", "gap_passing", "later_gap", "steered_gap", "time_to_collision"),
@@ -72,8 +83,9 @@ def _describe_member(features: Block, slot: Block, mirror: Vector, frame: int) -
     features.score = compute_log_odds(estimate.score) / 4
     features.speed = min(speed_m_s, 16.0) / 6
     features.speed_margin = 2 * compute_probability(speed_margin / 1.5) - 1
-    features.rest_weight = estimate.rest_weight
-    acceleration = slot.state[AX] * estimate.cosine + slot.state[AY] * estimate.sine
+    features.rest_probability = estimate.rest_probability
+    acceleration = slot.state[AX] * estimate.vx_m_s + slot.state[AY] * estimate.vy_m_s
+    acceleration /= speed_m_s + 0.1
     features.acceleration = compress_value(acceleration)
     features.yaw_rate = compress_value(6 * mirror * slot.state[YAW_RATE])
     features.along_sigma = compute_log(estimate.along_sigma_m + 0.01) + 1.5
@@ -81,6 +93,7 @@ def _describe_member(features: Block, slot: Block, mirror: Vector, frame: int) -
     features.speed_along_sigma = compute_log(estimate.along_sigma_m_s + 0.01) + 2
     features.speed_across_sigma = compute_log(estimate.across_sigma_m_s + 0.01) + 2
     features.heading_sigma = compute_log(estimate.heading_sigma_rad + 0.005) + 3
+    features.length_sigma = 3 * estimate.length_sigma * estimate.length_m
     features.age = math.sqrt(min(count_frames(slot.birth_frame, frame), 16)) / 2 - 2
     features.staleness = math.sqrt(count_frames(slot.update_frame, frame)) / 2
     for index in range(CLASS_COUNT):
@@ -99,7 +112,7 @@ def describe_pairs(
     features.gap_along, features.gap_across = compress_value(along_m), compress_value(2 * across_m)
     features.gap_passing = compress_value(2 * passing_m)
     features.time_to_collision = estimate_time_to_collision(*boxes)
-    axis = vehicle.cosine, -vehicle.sine
+    axis = normalize_vector(vehicle.vx_m_s, -vehicle.vy_m_s)
     along_m, across_m = rotate_vector(other.x_m - vehicle.x_m, other.y_m - vehicle.y_m, *axis)
     cosine, sine = rotate_vector(other.cosine, other.sine, *axis)
     mirror = select_lanes(across_m < 0, -1.0, 1.0)

@@ -1,61 +1,123 @@
-"""The tunable numbers of the tracking filter. A model bundle may override any of them."""
+"""The numbers of the tracking filter and its networks, as a model bundle stores them."""
 
+import functools
 from collections.abc import Mapping
-from typing import Annotated, Any
+from typing import Annotated, Any, Final
 
 import msgspec
 import numpy as np
 
+from polefuse.codec.bundle import SHIPPED_DIRECTORY, ModelBundle, read_parameters
 from polefuse.errors import InputError
 from polefuse.fusion.slots import RecordArray
 
+# The meaning of fusion.json. Release 0.1 wrote no version.
+FORMAT_VERSION: Final = 2
+
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e6)]
 Fraction = Annotated[float, msgspec.Meta(ge=0, lt=1)]
+# One value per motion mode: rest, steady, accelerating, turning, free.
+PositivePerMode = tuple[Positive, Positive, Positive, Positive, Positive]
+FractionPerMode = tuple[Fraction, Fraction, Fraction, Fraction, Fraction]
+
+
+class MotionParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Noise values are variances added per frame, in SI units. Retentions are per frame too."""
+
+    exit_probability: FractionPerMode
+    entry_weight: PositivePerMode
+    acceleration_retention: FractionPerMode
+    along_noise: PositivePerMode
+    across_noise: PositivePerMode
+    yaw_rate_retention: FractionPerMode
+    yaw_rate_noise: PositivePerMode
+    position_noise: PositivePerMode
 
 
 class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Process noise values are variances added per frame, in SI units."""
+    """A bundle may override any of these."""
 
-    # Correlation of one pole's errors for one object between consecutive frames.
-    position_correlation: Fraction = 0.75
-    motion_correlation: Fraction = 0.8
-    evidence_correlation: Fraction = 0.82
-    # Share of a token's position variance that remains without outliers and calibration error.
-    position_variance_scale: Positive = 0.8
-    # Squared Mahalanobis distances above which an innovation is an outlier or a manoeuvre.
-    outlier_threshold: Positive = 5.0
-    manoeuvre_threshold: Positive = 7.0
-    manoeuvre_gain: Positive = 0.5
+    vehicle: MotionParameters = MotionParameters(
+        exit_probability=(0.02, 0.03, 0.08, 0.08, 0.12),
+        entry_weight=(2.0, 1.0, 1.0, 0.5, 0.02),
+        acceleration_retention=(0.1, 0.7, 0.92, 0.9, 0.7),
+        along_noise=(0.003, 0.02, 1.2, 0.3, 12.0),
+        across_noise=(0.003, 0.02, 0.05, 0.3, 10.0),
+        yaw_rate_retention=(0.1, 0.5, 0.5, 0.92, 0.9),
+        yaw_rate_noise=(0.001, 0.0002, 0.0003, 0.015, 0.05),
+        position_noise=(0.0002, 0.001, 0.001, 0.002, 0.01),
+    )
+    pedestrian: MotionParameters = MotionParameters(
+        exit_probability=(0.02, 0.03, 0.25, 0.2, 0.3),
+        entry_weight=(2.0, 1.0, 0.5, 0.5, 0.1),
+        acceleration_retention=(0.1, 0.3, 0.5, 0.3, 0.3),
+        along_noise=(0.003, 0.03, 6.0, 1.0, 20.0),
+        across_noise=(0.003, 0.03, 0.3, 1.0, 20.0),
+        yaw_rate_retention=(0.1, 0.3, 0.1, 0.3, 0.1),
+        yaw_rate_noise=(0.03, 0.01, 0.5, 3.0, 30.0),
+        position_noise=(0.0002, 0.0005, 0.001, 0.001, 0.005),
+    )
+    # Below 1, this discounts the evidence for a motion mode.
+    mode_likelihood_weight: Positive = 0.9
 
-    vehicle_acceleration_retention: Fraction = 0.92
-    vehicle_acceleration_noise: Positive = 0.4
-    vehicle_lateral_noise: Positive = 0.5
-    vehicle_yaw_rate_retention: Fraction = 0.92
-    vehicle_yaw_rate_noise: Positive = 0.004
-    pedestrian_acceleration_retention: Fraction = 0.4
-    pedestrian_acceleration_noise: Positive = 0.3
-    pedestrian_lateral_noise: Positive = 1.0
-    pedestrian_yaw_rate_retention: Fraction = 0.4
-    pedestrian_yaw_rate_noise: Positive = 0.6
-    sideslip_variance: Positive = 0.003
+    # Correlation times of one sensor's errors for one object.
+    position_correlation_s: Positive = 0.45
+    motion_correlation_s: Positive = 0.4
+    evidence_correlation_s: Positive = 0.4
+    # The factor of a token's position variance in the filter.
+    position_variance_scale: Positive = 1.0
+    # The measured change of that error between two tokens, relative to the modelled one.
+    step_variance_scale: Positive = 1.0
+    # The share of a sensor's mean residual that counts as its bias for the object, and how fast
+    # that bias is learned, per independent token.
+    bias_share: Fraction = 0.5
+    bias_gain: Fraction = 0.3
+    # Squared Mahalanobis distances above which an innovation is weighted down.
+    position_outlier_threshold: Positive = 7.0
+    motion_outlier_threshold: Positive = 9.0
+    # The change of speed in one frame that never counts as an outlier, as a variance.
+    speed_jump_variance: Positive = 0.15
+    # The unmodelled growth of the velocity variance per frame, for association.
+    association_velocity_noise: Positive = 0.1
 
-    # Association odds against a birth, per unit of position density (1 / m2).
-    same_index_odds: Positive = 30000.0
-    changed_index_odds: Positive = 500.0
-    new_pole_odds: Positive = 500.0
-    repeated_view_odds: Positive = 1000.0
-    repeat_share: Positive = 2.0
-    existence_floor: Positive = 0.05
+    # Association odds against a birth, per unit of position density (1 / m2): for a token that
+    # continues the sensor's previous token of the slot, and for any token.
+    continued_view_odds: Positive = 3000.0
+    continued_view_time_s: Positive = 1.5
+    new_view_odds: Positive = 500.0
+    # These are added to a slot's existence in the two odds.
+    continued_existence_floor: Positive = 0.2
+    new_existence_floor: Positive = 0.07
+    # Odds of a second token of one sensor for a slot, relative to the first.
+    long_vehicle_repeat_share: Positive = 1.0
+    car_repeat_share: Positive = 0.005
     heading_mismatch_ratio: Positive = 0.03
     speed_mismatch_ratio: Positive = 0.01
-    class_mismatch_ratio: Positive = 0.01
+    class_mismatch_ratio: Positive = 0.02
 
-    # Growth of the rest position's variance: per frame, and per squared metre travelled.
-    rest_noise: Positive = 0.0001
-    rest_travel_noise: Positive = 10.0
+    # These change only the position covariance in results. The floor is added per axis.
+    published_covariance_scale: Positive = 1.0
+    published_variance_floor_m2: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
 
 
-PARAMETER_DTYPE = np.dtype([(name, np.float32) for name in FilterParameters.__struct_fields__])
+def _build_dtype(values: msgspec.Struct) -> np.dtype[Any]:
+    return np.dtype(
+        [
+            (name, _build_dtype(value))
+            if isinstance(value, msgspec.Struct)
+            else (name, np.float32, np.shape(value))
+            for name, value in msgspec.structs.asdict(values).items()
+        ]
+    )
+
+
+def _convert_to_tuple(value: Any) -> Any:
+    if isinstance(value, msgspec.Struct):
+        return tuple(map(_convert_to_tuple, msgspec.structs.astuple(value)))
+    return value
+
+
+PARAMETER_DTYPE: Final = _build_dtype(FilterParameters())
 
 
 def read_filter_parameters(values: Mapping[str, Any]) -> RecordArray:
@@ -64,4 +126,34 @@ def read_filter_parameters(values: Mapping[str, Any]) -> RecordArray:
         parameters = msgspec.convert(values, FilterParameters)
     except msgspec.ValidationError as error:
         raise InputError(f"the bundle's fusion parameter 'filter' is invalid: {error}") from error
-    return np.array([msgspec.structs.astuple(parameters)], PARAMETER_DTYPE)
+    return np.array([_convert_to_tuple(parameters)], PARAMETER_DTYPE)
+
+
+def _merge_sections(defaults: Mapping[str, Any], overrides: Mapping[str, Any]) -> dict[str, Any]:
+    merged = {**defaults, **overrides}
+    for name, value in overrides.items():
+        if name != "networks" and isinstance(value, dict) and isinstance(defaults.get(name), dict):
+            merged[name] = _merge_sections(defaults[name], value)
+    return merged
+
+
+@functools.cache
+def _read_shipped_parameters() -> Mapping[str, Any]:
+    return read_parameters(SHIPPED_DIRECTORY / "compact", "fusion")
+
+
+def select_fusion_parameters(bundle: ModelBundle) -> Mapping[str, Any]:
+    """Return the shipped fusion parameters, overridden key by key by those of bundle.
+
+    A filter or networks without a format_version describe an earlier design, and are ignored.
+    Fusion works on calibrated measurements, so the shipped parameters suit every token head.
+    """
+    overrides = dict(bundle.fusion_parameters)
+    version = overrides.get("format_version")
+    if version is None:
+        overrides = {name: overrides[name] for name in overrides.keys() - {"filter", "networks"}}
+    elif version != FORMAT_VERSION:
+        raise InputError(
+            f"the bundle's fusion.json has format_version {version!r}, expected {FORMAT_VERSION}"
+        )
+    return _merge_sections(_read_shipped_parameters(), overrides)

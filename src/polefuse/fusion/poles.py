@@ -24,8 +24,11 @@ POLE_DTYPE: Final = np.dtype(
         ("variance_scale", np.float32),  # of the sensor's part of the position covariance
         # Tokens lie this fraction of the way from an object's centre to its nearest surface.
         ("surface_share", np.float32),
+        # The logarithm of how much faster than usual its position errors change.
+        ("log_error_rate", np.float32),
         ("view_age_s", np.float32),  # the reported age of this frame's view, plus latency_s
         ("latency_s", np.float32),  # that the pole does not report
+        ("radar_share", np.float32),  # of its recent tokens
         ("configured_heading_rad", np.float32),
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # see get_visibility
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set

@@ -7,10 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CYCLIST, PEDESTRIAN
+from polefuse.fusion.alarms import decide_alarm, find_previous_hazard
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
-from polefuse.fusion.slots import Record, RecordArray
+from polefuse.fusion.slots import Record, RecordArray, SlotTable
 from polefuse.jit import internal_kernel, kernel
-from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD, HazardKind, HazardTable, ObjectTable
+from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
 from polefuse.simd.vectors import find_lowest_bit
 
 # A result covers 40 m around the centre, plus a margin for position error.
@@ -47,11 +48,13 @@ def select_objects(
 
 @kernel
 def _fill_objects(
-    slots: RecordArray,
+    table: SlotTable,
     slot_indices: NDArray[np.int32],
     centres_xy_m: NDArray[np.float32],
     objects: ObjectTable,
 ) -> None:
+    slots, parameters = table.slots, table.parameters[0]
+    scale, floor_m2 = parameters.published_covariance_scale, parameters.published_variance_floor_m2
     for intersection_row in range(len(centres_xy_m)):
         for row in range(objects.offsets[intersection_row], objects.offsets[intersection_row + 1]):
             slot = slots[slot_indices[row]]
@@ -64,14 +67,15 @@ def _fill_objects(
             objects.velocity_xy_m_s[row, 1] = estimate.vy_m_s
             objects.heading_rad[row] = estimate.heading_rad
             objects.size_m[row, 0], objects.size_m[row, 1] = estimate.length_m, estimate.width_m
-            along_m2, across_m2 = estimate.along_sigma_m**2, estimate.across_sigma_m**2
+            along_m2 = scale * estimate.along_sigma_m**2 + floor_m2
+            across_m2 = scale * estimate.across_sigma_m**2 + floor_m2
             covariance = rotate_covariance(along_m2, 0.0, across_m2, estimate.cosine, estimate.sine)
             for entry in range(3):
                 objects.position_covariance_m2[row, entry] = covariance[entry]
 
 
 def build_object_table(
-    slots: RecordArray,
+    table: SlotTable,
     offsets: NDArray[np.int64],
     slot_indices: NDArray[np.int32],
     centres_xy_m: NDArray[np.float32],
@@ -89,7 +93,7 @@ def build_object_table(
         size_m=np.empty((count, 2), np.float32),
         position_covariance_m2=np.empty((count, 3), np.float32),
     )
-    _fill_objects(slots, slot_indices, centres_xy_m, objects)
+    _fill_objects(table, slot_indices, centres_xy_m, objects)
     return objects
 
 
@@ -111,7 +115,9 @@ def _classify_hazard(vehicle: Record, other: Record) -> int:
 
 
 @kernel
-def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) -> None:
+def _fill_hazards(
+    slots: RecordArray, pairs: RecordArray, previous: HazardTable, hazards: HazardTable
+) -> None:
     row = 0
     for pair in pairs:
         if pair.score >= MIN_HAZARD_SCORE:
@@ -120,7 +126,8 @@ def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) 
             hazards.object_ids[row, 1] = other.object_id
             hazards.kinds[row] = _classify_hazard(vehicle.estimate, other.estimate)
             hazards.scores[row] = pair.score
-            hazards.is_alarm[row] = pair.score >= DEFAULT_ALARM_THRESHOLD
+            key = pair.intersection_row, vehicle.object_id, other.object_id
+            hazards.is_alarm[row] = decide_alarm(pair, *find_previous_hazard(previous, *key))
             hazards.time_to_collision_s[row] = pair.time_to_collision_s
             hazards.offsets[pair.intersection_row + 1] += 1
             row += 1
@@ -128,11 +135,9 @@ def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) 
         hazards.offsets[row] += hazards.offsets[row - 1]
 
 
-def build_hazard_table(
-    slots: RecordArray, pairs: RecordArray, count: int, intersection_count: int
-) -> HazardTable:
-    """Return the count pairs whose score is at least MIN_HAZARD_SCORE."""
-    hazards = HazardTable(
+def allocate_hazard_table(count: int, intersection_count: int) -> HazardTable:
+    """Return count undefined hazards, with zero offsets."""
+    return HazardTable(
         offsets=np.zeros(intersection_count + 1, np.int64),
         object_ids=np.empty((count, 2), np.uint32),
         kinds=np.empty(count, np.uint8),
@@ -140,7 +145,14 @@ def build_hazard_table(
         time_to_collision_s=np.empty(count, np.float32),
         is_alarm=np.empty(count, np.bool_),
     )
-    _fill_hazards(slots, pairs, hazards)
+
+
+def build_hazard_table(
+    slots: RecordArray, pairs: RecordArray, count: int, previous: HazardTable
+) -> HazardTable:
+    """Return the count pairs whose score is at least MIN_HAZARD_SCORE, after previous."""
+    hazards = allocate_hazard_table(count, len(previous.offsets) - 1)
+    _fill_hazards(slots, pairs, previous, hazards)
     return hazards
 
 

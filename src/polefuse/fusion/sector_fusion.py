@@ -10,23 +10,25 @@ from polefuse.codec.decoding import require_array
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.alarms import MAX_ALARM_GAP_FRAMES
 from polefuse.fusion.assignment import CANDIDATE_DTYPE
-from polefuse.fusion.association import fuse_tokens
+from polefuse.fusion.association import associate_tokens
 from polefuse.fusion.calibration.sector_calibration import SectorCalibration
 from polefuse.fusion.estimates import SlotRecording, estimate_slots
 from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.grid import MAX_NEIGHBOURS, allocate_grid
 from polefuse.fusion.hazards import PAIR_DTYPE, list_pairs, score_pairs
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
-from polefuse.fusion.lifecycle import advance_slots
+from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES, advance_slots
 from polefuse.fusion.misses import NO_POLE, describe_misses
 from polefuse.fusion.neighbours import relate_slots
 from polefuse.fusion.networks import MEMORY_WIDTH, decode_networks, tile_networks
 from polefuse.fusion.overlap import ERROR_SAMPLES
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
-from polefuse.fusion.parameters import read_filter_parameters
+from polefuse.fusion.parameters import read_filter_parameters, select_fusion_parameters
 from polefuse.fusion.poles import create_poles
 from polefuse.fusion.publication import (
+    allocate_hazard_table,
     build_hazard_table,
     build_object_table,
     list_result_tokens,
@@ -34,11 +36,21 @@ from polefuse.fusion.publication import (
     select_objects,
 )
 from polefuse.fusion.seeding import seed_objects
-from polefuse.fusion.slots import BASELINE_DTYPE, CONTEXT_DTYPE, FEATURE_DTYPE, allocate_slot_table
+from polefuse.fusion.slots import (
+    BASELINE_DTYPE,
+    CONTEXT_DTYPE,
+    FEATURE_DTYPE,
+    SENSORS_PER_POLE,
+    SUM_DTYPE,
+    RecordArray,
+    allocate_slot_table,
+)
 from polefuse.fusion.tokens import TOKEN_DTYPE, convert_tokens
+from polefuse.fusion.update import sum_tokens
 from polefuse.fusion.view import allocate_view, fill_slot_view
 from polefuse.results.tables import HazardTable, ObjectTable
 from polefuse.simd.arrays import allocate_aligned
+from polefuse.simd.vectors import LANE_COUNT
 
 # Intersections share one pool. This covers 90 objects each, their surroundings and clutter.
 SLOTS_PER_INTERSECTION: Final = 192
@@ -87,21 +99,23 @@ class SectorFusion:
         self.slot_count = SLOTS_PER_INTERSECTION * intersection_count + _SPARE_SLOT_COUNT
         self.newest_frame = -1
         self.pole_weights = np.ones(layout.pole_count, np.float32)
-        parameters = read_filter_parameters(bundle.fusion_parameters.get("filter", {}))
-        self.table = allocate_slot_table(self.slot_count, parameters)
+        sections = select_fusion_parameters(bundle)
+        parameters = read_filter_parameters(sections.get("filter", {}))
+        self.table = allocate_slot_table(self.slot_count, intersection_count, parameters)
         self._counters = self.table.counters[0]
         self._counters["ids_per_frame"] = _IDS_PER_INTERSECTION_FRAME * intersection_count
         self._view, self._is_view_current = allocate_view(self.slot_count), True
-        self._networks = tile_networks(decode_networks(bundle.fusion_parameters.get("networks")))
+        self._networks = tile_networks(decode_networks(sections.get("networks")))
         self._memories = allocate_aligned(self.slot_count, np.dtype((np.float32, MEMORY_WIDTH)))
         self.origin_xy_m = np.asarray(layout.intersection_xy_m.mean(axis=0), np.float64)
         centres_xy_m = layout.intersection_xy_m - self.origin_xy_m
         self._centres_xy_m = np.ascontiguousarray(centres_xy_m, np.float32)
         self._poles = create_poles(layout)
-        priors = bundle.fusion_parameters.get("calibration", {})
+        priors = sections.get("calibration", {})
         self.calibration = SectorCalibration(layout, priors, self._poles, self.origin_xy_m)
         self._pole_order = np.argsort(layout.pole_ids)
         self._own_pole_rows = _tabulate_own_poles(layout)
+        self._hazards, self._hazard_frame = allocate_hazard_table(0, intersection_count), -1
 
         # Scratch space, which each frame overwrites.
         self._grid = allocate_grid(self._centres_xy_m, self.slot_count)
@@ -110,7 +124,8 @@ class SectorFusion:
         candidate_count = max(token_count, TOKENS_PER_POLE * MAX_NEIGHBOURS) + 1
         self._candidates = np.zeros(candidate_count, CANDIDATE_DTYPE)
         self._indices = np.empty(max(token_count, self.slot_count), np.int32)
-        self._values = np.empty(TOKENS_PER_POLE + self.slot_count)
+        self._values = np.empty(TOKENS_PER_POLE + SENSORS_PER_POLE * self.slot_count)
+        self._terms = allocate_aligned(LANE_COUNT, SUM_DTYPE)
         self._is_recorded, recorded_count = is_recorded, self.slot_count * is_recorded
         self.recording = SlotRecording(
             np.zeros(recorded_count, FEATURE_DTYPE), np.zeros(recorded_count, BASELINE_DTYPE)
@@ -132,7 +147,7 @@ class SectorFusion:
     @property
     def refused_birth_count(self) -> int:
         """The number of unexplained tokens so far that found every slot in use."""
-        return int(self._counters["refused_birth_count"])
+        return int(self.table.refused_birth_counts.sum())
 
     def fuse_frame(
         self,
@@ -141,11 +156,12 @@ class SectorFusion:
         token_indices: NDArray[np.int64],
         measurements: Measurements,
         coverage: Coverage | None = None,
+        view_ages_s: NDArray[np.float32] | None = None,
     ) -> FusedFrame:
         """Advance the slots to frame and fuse its tokens, in any order and with any duplicates.
 
         Frames may be skipped. Without coverage, each pole in the batch is assumed to have sent
-        all of its candidates.
+        all of its candidates. view_ages_s [pole] is the age that each pole reports for its view.
         """
         pole_rows = require_array(pole_rows, np.int64)
         token_indices = require_array(token_indices, np.int64)
@@ -153,26 +169,33 @@ class SectorFusion:
         slots, poles = self.table.slots, self._poles
         for pole_row in self.calibration.take_jumped_rows():
             forget_pole(self.table, pole_row)
-        poles["view_age_s"] = poles["latency_s"]
-        convert_tokens(poles, pole_rows, token_indices, measurements, self._indices, self._tokens)
-        self._advance_slots(frame)
-        awake_indices = self._update_slots(
-            frame, coverage or _assume_complete_uploads(len(poles), pole_rows)
+        poles["view_age_s"] = poles["latency_s"] + (0 if view_ages_s is None else view_ages_s)
+        refused_counts = self.table.refused_birth_counts.copy()
+        scratch = self._indices, self._values
+        count = convert_tokens(
+            poles, pole_rows, token_indices, measurements, *scratch, self._tokens
         )
+        coverage = coverage or _assume_complete_uploads(len(poles), pole_rows)
+        frame_count = self._advance_slots(frame)
+        awake_indices = self._update_slots(frame_count, self._tokens[:count], coverage)
         offsets, members = select_objects(slots, awake_indices, self._centres_xy_m)
         return FusedFrame(
-            build_object_table(slots, offsets, members, self._centres_xy_m),
+            build_object_table(self.table, offsets, members, self._centres_xy_m),
             self._find_hazards(offsets, members),
             list_token_slots(poles, pole_rows, token_indices),
             *list_result_tokens(
                 int(self._counters["slot_limit"]), poles, self._pole_order, offsets, members
             ),
+            self.table.refused_birth_counts > refused_counts,
         )
 
-    def seed_slots(self, frame: int, objects: ObjectTable) -> None:
+    def seed_slots(
+        self, frame: int, objects: ObjectTable, hazards: HazardTable | None = None
+    ) -> None:
         """Continue from the objects that another replica published for frame, with their IDs.
 
-        An outcome without objects, such as an abstain, leaves the slots unchanged.
+        The alarms among hazards continue too. An outcome without objects, such as an abstain,
+        changes nothing.
         """
         if frame < self.newest_frame:
             raise ValueError(f"frame {frame} is before newest_frame {self.newest_frame}")
@@ -183,12 +206,18 @@ class SectorFusion:
             )
         if not len(objects.object_ids):
             return
+        if hazards is not None:
+            self._hazards = allocate_hazard_table(len(hazards.scores), len(self._centres_xy_m))
+            for name in HazardTable._fields:
+                getattr(self._hazards, name)[:] = getattr(hazards, name)
+            self._hazard_frame = frame
         slots = self.table.slots
         is_recent = 0 < frame - self.newest_frame <= _MAX_RETAINED_AGE_FRAMES
         used_slots = slots[: self._counters["slot_limit"]]
         used_slots["is_active"] &= is_recent & np.isin(used_slots["object_id"], objects.object_ids)
-        self._advance_slots(frame)
-        retained = np.flatnonzero(used_slots["is_active"])
+        frame_count = self._advance_slots(frame)
+        retained = np.flatnonzero(used_slots["is_active"]).astype(np.int32)
+        self._estimate_slots(retained, frame_count)
         # New slots take the lowest free indices.
         limit = len(used_slots) + len(objects.object_ids)
         self._memories[:limit][~slots["is_active"][:limit]] = 0
@@ -217,21 +246,31 @@ class SectorFusion:
         if coverage and [array.shape for array in coverage] != [shape[:1], shape, shape]:
             raise ValueError(f"coverage does not match {shape[0]} poles of {shape[1]} tokens")
 
-    def _advance_slots(self, frame: int) -> None:
-        advance_slots(self.table, self._grid, frame, frame - self.newest_frame, self._indices)
+    def _advance_slots(self, frame: int) -> int:
+        """Return the number of frames by which the remaining slots were advanced."""
+        frame_count = min(frame - self.newest_frame, MAX_SILENT_FRAMES + 1)
+        advance_slots(self.table, self._grid, frame, frame_count, self._indices)
         self.newest_frame, self._is_view_current = frame, False
+        return frame_count if self._counters["slot_limit"] else 1
 
-    def _update_slots(self, frame: int, coverage: Coverage) -> NDArray[np.int32]:
+    def _update_slots(
+        self, frame_count: int, tokens: RecordArray, coverage: Coverage
+    ) -> NDArray[np.int32]:
         """Fuse the converted tokens. Return the slots that have a new estimate."""
         table, grid, contexts = self.table, self._grid, self._contexts
-        poles, tokens, indices = self._poles, self._tokens, self._indices
-        fuse_tokens(table, grid, poles, tokens, self.pole_weights, self._candidates, self._values)
+        poles, indices, scratch = self._poles, self._indices, (self._candidates, self._values)
+        associate_tokens(table, grid, poles, tokens, self.pole_weights, *scratch)
+        sum_tokens(table, poles, tokens, indices, self._terms)
         count = describe_misses(table, contexts, poles, self._own_pole_rows, coverage, indices)
         indices = indices[:count]
         relate_slots(table, contexts, grid, indices)
-        estimate_slots(table, contexts, indices, self._networks, self._memories, self.recording)
-        self.calibration.observe_frame(frame, table.slots, tokens, coverage)
+        self._estimate_slots(indices, frame_count)
+        self.calibration.observe_frame(self.newest_frame, table.slots, tokens, coverage)
         return indices
+
+    def _estimate_slots(self, indices: NDArray[np.int32], frame_count: int) -> None:
+        network_state = self._networks, self._memories, self.recording
+        estimate_slots(self.table, self._contexts, indices, frame_count, *network_state)
 
     def _allocate_pairs(self, count: int) -> None:
         self._pair_buffer = np.zeros(count, PAIR_DTYPE)
@@ -246,4 +285,8 @@ class SectorFusion:
             return self._find_hazards(offsets, members)
         pairs = self.pairs = self._pair_buffer[:count]
         count = score_pairs(table, pairs, ERROR_SAMPLES, self._networks, self.pair_features)
-        return build_hazard_table(slots, pairs, count, len(self._centres_xy_m))
+        if self.newest_frame - self._hazard_frame > MAX_ALARM_GAP_FRAMES:
+            self._hazards = allocate_hazard_table(0, len(self._centres_xy_m))
+        self._hazards = build_hazard_table(slots, pairs, count, self._hazards)
+        self._hazard_frame = self.newest_frame
+        return self._hazards

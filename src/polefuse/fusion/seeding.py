@@ -8,36 +8,36 @@ from numpy.typing import NDArray
 
 from polefuse.codec.measurements import XY
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
-from polefuse.fusion.geometry import CLASS_LENGTHS_M, CLASS_WIDTHS_M
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot
-from polefuse.fusion.motion import project_variance
-from polefuse.fusion.slots import AX, AY, ENTRY, HEADING, VX, VY, Record, SlotTable, X, Y
+from polefuse.fusion.motion import initialize_modes, project_variance
+from polefuse.fusion.sizes import seed_size
+from polefuse.fusion.slots import ENTRY, HEADING, MODE_COUNT, VX, VY, Record, SlotTable, X, Y
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import ObjectTable
 
 # A result does not store these, so typical values of a confirmed slot are used.
 _VELOCITY_VARIANCE: Final = 0.02
-_ACCELERATION_VARIANCE: Final = 4.0  # of a moving vehicle
+_SPEED_SCALES: Final = np.ones(MODE_COUNT)
 _VEHICLE_HEADING_VARIANCE: Final = 0.0008
 _PEDESTRIAN_HEADING_VARIANCE: Final = 0.1
 _CLASS_EVIDENCE: Final = 16.0
-_MAX_WALKING_SPEED_M_S: Final = 2.0
 _CAMERA_WEIGHT: Final = 3.0
+_MAX_CORRELATION: Final = 0.95  # a stored one may be rounded to 1
 
 
 @internal_kernel
 def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: float) -> None:
     slot.seed_score = slot.estimate.existence = score
-    slot.class_evidence[class_index] = _CLASS_EVIDENCE * score
+    slot.evidence.classes[class_index] = _CLASS_EVIDENCE * score
     slot.estimate.class_index = class_index
-    slot.camera_weight = _CAMERA_WEIGHT * score
+    slot.evidence.camera_weight = _CAMERA_WEIGHT * score
     for index in range(CLASS_COUNT):
         slot.estimate.class_probabilities[index] = index == class_index
     is_pedestrian = class_index == PEDESTRIAN
     variance = _PEDESTRIAN_HEADING_VARIANCE if is_pedestrian else _VEHICLE_HEADING_VARIANCE
-    slot.covariance[ENTRY[HEADING, HEADING]] = variance + (1 - score) ** 2
-    slot.state[HEADING], slot.has_heading = heading_rad, True
+    slot.heading_variance = variance + (1 - score) ** 2
+    slot.state[HEADING], slot.direction_evidence = heading_rad, score
     slot.cosine, slot.sine = math.cos(heading_rad), math.sin(heading_rad)
 
 
@@ -46,8 +46,6 @@ def _seed_estimate(slot: Record) -> None:
     """Set the part of the estimate that the planner reads before the next frame is fused."""
     estimate = slot.estimate
     estimate.vx_m_s, estimate.vy_m_s = slot.state[VX], slot.state[VY]
-    estimate.length_m = CLASS_LENGTHS_M[estimate.class_index]
-    estimate.width_m = CLASS_WIDTHS_M[estimate.class_index]
     estimate.cosine, estimate.sine = slot.cosine, slot.sine
     estimate.along_sigma_m = math.sqrt(project_variance(slot, X, slot.cosine, slot.sine))
     estimate.across_sigma_m = math.sqrt(project_variance(slot, X, -slot.sine, slot.cosine))
@@ -68,22 +66,20 @@ def seed_objects(
                 continue
             x_m = centres_xy_m[0, intersection_row] + objects.position_xy_m[row, 0]
             y_m = centres_xy_m[1, intersection_row] + objects.position_xy_m[row, 1]
-            slot_index = create_slot(table.slots, table.counters[0], centres_xy_m, x_m, y_m)
+            slot_index = create_slot(table, centres_xy_m, x_m, y_m, 0.0)
             if slot_index == NO_SLOT:
                 continue
             slot = table.slots[slot_index]
             slot.object_id = objects.object_ids[row]
-            for entry in range(3):
-                slot.rest_covariance_m2[entry] = objects.position_covariance_m2[row, entry]
-            slot.covariance[ENTRY[X, Y]] = slot.rest_covariance_m2[XY]
+            covariance_m2 = objects.position_covariance_m2[row]
+            slot.covariance[ENTRY[X, Y]] = _MAX_CORRELATION * covariance_m2[XY]
             for axis in range(2):
-                slot.covariance[ENTRY[X + axis, X + axis]] = slot.rest_covariance_m2[2 * axis]
+                slot.covariance[ENTRY[X + axis, X + axis]] = covariance_m2[2 * axis]
                 slot.state[VX + axis] = objects.velocity_xy_m_s[row, axis]
                 slot.covariance[ENTRY[VX + axis, VX + axis]] = _VELOCITY_VARIANCE
             score = np.float64(objects.scores[row]).item()
             heading_rad = np.float64(objects.heading_rad[row]).item()
             _seed_evidence(slot, objects.class_indices[row], score, heading_rad)
-            if slot.state[VX] ** 2 + slot.state[VY] ** 2 > _MAX_WALKING_SPEED_M_S**2:
-                for index in (AX, AY):
-                    slot.covariance[ENTRY[index, index]] = _ACCELERATION_VARIANCE
+            seed_size(slot, objects.size_m[row, 0], objects.size_m[row, 1])
             _seed_estimate(slot)
+            initialize_modes(table, slot_index, _SPEED_SCALES)

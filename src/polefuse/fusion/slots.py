@@ -36,8 +36,22 @@ def _pack_symmetric_indices() -> NDArray[np.int64]:
 ENTRY: Final = _pack_symmetric_indices()
 ENTRY_COUNT: Final = STATE_SIZE * (STATE_SIZE + 1) // 2
 
+# The entries of position and velocity come first.
+KINEMATIC_ENTRY_COUNT: Final = 10
+
+MODE_COUNT: Final = 5
+REST_MODE, STEADY_MODE, ACCELERATING_MODE, TURNING_MODE, FREE_MODE = _list_indices(MODE_COUNT)
+# A row of SlotTable.modes holds each mode's state and covariance, then the mode probabilities.
+GAUSSIAN_WIDTH: Final = STATE_SIZE + ENTRY_COUNT
+PROBABILITY_COLUMN: Final = MODE_COUNT * GAUSSIAN_WIDTH
+MODE_ROW_WIDTH: Final = 15 * LANE_COUNT
+assert PROBABILITY_COLUMN + MODE_COUNT <= MODE_ROW_WIDTH
+
 MAX_LINKS: Final = 8
 NO_LINK: Final = -1
+# A pole may report an object once with its camera, alone or merged with radar, and once with its
+# radar alone.
+SENSORS_PER_POLE: Final = 2
 # The class frequencies that the networks' corrections are relative to.
 CLASS_PRIOR: Final = np.array([0.45, 0.06, 0.04, 0.1, 0.35])
 
@@ -45,15 +59,28 @@ CLASS_PRIOR: Final = np.array([0.45, 0.06, 0.04, 0.1, 0.35])
 # precise, and frames are stored modulo 2 ** 32 (see count_frames). Fields are ordered so that each
 # step loads one contiguous range.
 
-# The newest token that one pole contributed to a slot.
+# One pole's support of a slot.
 LINK_DTYPE: Final = np.dtype(
     [
-        *((name, np.int32) for name in ("frame", "heading_frame", "speed_frame")),
+        ("frame", np.int32),  # of the newest token
         ("alive_frame", np.int32),  # when the pole was last known to have the candidate
-        *((name, np.int32) for name in ("token_index", "modality_mask")),
+        ("token_index", np.int32),  # of the newest token; used only to read a Coverage
         ("missed_frames", np.float32),  # expected count since alive_frame
-        *((name, np.float32) for name in ("x_m", "y_m", "heading_rad", "radial_speed_m_s")),
+    ]
+)
+
+# What one sensor of one pole last measured of a slot, and its persistent errors for that slot.
+SENSOR_TRACK_DTYPE: Final = np.dtype(
+    [
+        *((name, np.int32) for name in ("frame", "modality_mask")),
+        *((name, np.float32) for name in ("age_s", "x_m", "y_m")),
         ("position_variance_m2", np.float32),  # trace
+        *((name, np.float32) for name in ("heading_rad", "radial_speed_m_s")),
+        *((name, np.float32) for name in ("range_bias_m", "bearing_bias_m")),
+        ("size_count", np.float32),  # independent measurements
+        ("log_sizes", np.float32, 2),  # their mean: length, width
+        ("size_precisions", np.float32, 2),
+        ("padding", np.int32),
     ]
 )
 
@@ -65,7 +92,8 @@ ESTIMATE_DTYPE: Final = np.dtype(
         # Standard deviations along and across the heading.
         *((name, np.float32) for name in ("along_sigma_m", "across_sigma_m", "heading_sigma_rad")),
         *((name, np.float32) for name in ("along_sigma_m_s", "across_sigma_m_s")),
-        ("rest_weight", np.float32),  # near 1 for a stationary object
+        ("rest_probability", np.float32),
+        ("length_sigma", np.float32),  # relative to length_m
         *((name, np.float32) for name in ("score", "existence", "length_m", "width_m")),
         ("class_probabilities", np.float32, CLASS_COUNT),
         ("class_index", np.int32),
@@ -76,7 +104,7 @@ ESTIMATE_DTYPE: Final = np.dtype(
 # slot's heading, so no input depends on the direction or shape of a road.
 _TOKEN_FEATURE_NAMES: Final = (
     *("camera_count", "radar_count", "dual_count", "repeated_view_count", "new_link_count"),
-    *("changed_index_count", "ambiguity", "objectness", "novelty", "position_surprise"),
+    *("ambiguity", "objectness", "novelty", "position_surprise"),
     *("speed_surprise", "heading_surprise", "radial_speed", "heading_residual"),
     *("speed_residual_along", "speed_residual_across", "speed_weight_along"),
 )
@@ -89,23 +117,31 @@ _TOKEN_FEATURE_DTYPE: Final = np.dtype(
 _CONTEXT_NAMES: Final = (
     # Poles without a token for the slot.
     *("alive_count", "absent_count", "unknown_count"),
-    *("missed_near_camera", "missed_far_camera", "missed_radar"),
+    *("missed_near_camera", "missed_far_camera", "missed_radar", "radar_exposure"),
     # The slot's strength and its surroundings.
     *("recent_pole_count", "age", "stronger_proximity", "weaker_proximity", "body_overlap"),
     *("crowding", "shared_pole_count", "flow_heading", "flow_weight", "pole_count"),
 )
 CONTEXT_DTYPE: Final = np.dtype([(name, np.float32) for name in _CONTEXT_NAMES])
 _OWN_FEATURE_NAMES: Final = (
-    *("residual_along", "residual_across", "token_precision"),
+    *("residual_along", "residual_across", "token_precision", "bias_sigma"),
     # The slot's history.
     *("is_new", "staleness", "silence", "skipped_frames", "seed_log_odds", "is_seeded"),
-    *("total_objectness", "total_camera", "total_radar", "total_dual"),
+    *(
+        "lifetime",
+        "missed_detections",
+        "travel",
+        "total_motion",
+        "total_objectness",
+        "mean_objectness",
+    ),
+    *("objectness_prior", "total_camera", "total_radar", "total_dual"),
+    *("size_weight", "length", "width"),
     # The filter.
     *("has_heading", "speed", "slow_speed", "velocity_along", "velocity_across", "yaw_rate"),
     *("acceleration_along", "acceleration_across"),
     *("sigma_along", "sigma_across", "speed_sigma_along", "speed_sigma_across", "heading_sigma"),
     *("shift_along", "shift_across", "speed_shift_along", "speed_shift_across", "heading_shift"),
-    *("rest_along", "rest_across", "rest_sigma"),
 )
 FEATURE_DTYPE: Final = np.dtype(
     [
@@ -113,19 +149,43 @@ FEATURE_DTYPE: Final = np.dtype(
         ("context", CONTEXT_DTYPE),
         *((name, np.float32) for name in _OWN_FEATURE_NAMES),
         ("total_classes", np.float32, CLASS_COUNT),
+        ("modes", np.float32, MODE_COUNT),
     ]
 )
+TOKEN_FEATURE_COUNT: Final = _TOKEN_FEATURE_DTYPE.itemsize // 4
 
-# Sums over this frame's tokens. Matrices are stored as xx, xy, yy.
-_SUM_DTYPE: Final = np.dtype(
+# Sums over tokens, each weighted by its worth in independent measurements.
+_EVIDENCE_DTYPE: Final = np.dtype(
     [
-        ("features", _TOKEN_FEATURE_DTYPE),
-        ("precision", np.float32, 3),
-        ("information", np.float32, 2),  # precision times offset from rest_xy_m
+        ("classes", np.float32, CLASS_COUNT),
+        *((name, np.float32) for name in ("objectness", "objectness_prior")),
+        *((name, np.float32) for name in ("camera_weight", "radar_weight")),
+        ("dual_weight", np.float32),  # tokens with both camera and radar
     ]
 )
+EVIDENCE_COUNT: Final = _EVIDENCE_DTYPE.itemsize // 4
 
-# Nine cache lines.
+# Sums over the tokens since the slot's last estimate. They do not depend on the tokens' order.
+SUM_DTYPE: Final = np.dtype(
+    [
+        # The information matrix H' R^-1 H, and the vector H' R^-1 (z - H x) at the predicted state.
+        ("information_matrix", np.float32, ENTRY_COUNT),
+        ("information_vector", np.float32, STATE_SIZE),
+        ("features", _TOKEN_FEATURE_DTYPE),
+        ("evidence", _EVIDENCE_DTYPE),
+        ("position_precision", np.float32, 3),  # xx, xy, yy
+        ("weighted_residual", np.float32, 2),  # precision times offset from the predicted position
+        ("direction_evidence", np.float32),
+        *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
+        ("heading_count", np.float32),
+        ("step_excess", np.float32),  # how much more than expected the sensor's error changed
+        ("padding", np.float32, 9),
+    ]
+)
+SUM_WIDTH: Final = SUM_DTYPE.itemsize // 4
+assert SUM_WIDTH % LANE_COUNT == 0
+
+# Six cache lines.
 SLOT_DTYPE: Final = np.dtype(
     [
         ("is_active", np.bool_),
@@ -137,34 +197,35 @@ SLOT_DTYPE: Final = np.dtype(
         *((name, np.int32) for name in ("intersection_row", "birth_frame", "estimate_frame")),
         ("update_frame", np.int32),  # the newest frame with a token
         ("alive_frame", np.int32),  # the newest frame with a token or a summary entry
+        ("heading_frame", np.int32),  # the newest frame with a measured heading
         ("missed_detections", np.float32),  # expected camera detections since alive_frame
         ("seed_score", np.float32),  # 0 unless the slot was seeded from a decided outcome
         *((name, np.float32) for name in ("hazard_proximity", "hazard_forecast")),
-        ("estimate", ESTIMATE_DTYPE),
         ("centre_distance_m", np.float32),
-        ("has_heading", np.int32),
-        *((name, np.float32) for name in ("cosine", "sine")),  # of the heading before the tokens
+        ("estimate", ESTIMATE_DTYPE),
+        # The filter's heading is an axis. The object faces the opposite way if this is negative.
+        ("direction_evidence", np.float32),
+        *((name, np.float32) for name in ("cosine", "sine")),  # of the direction that it faces
+        # The moments of the mixture of motion modes: predicted, until the tokens are applied.
         ("state", np.float32, STATE_SIZE),
-        ("covariance", np.float32, ENTRY_COUNT),
-        # Sums over the slot's life, discounted for correlation in time.
-        ("class_evidence", np.float32, CLASS_COUNT),
-        *((name, np.float32) for name in ("objectness_evidence", "camera_weight", "radar_weight")),
-        ("dual_weight", np.float32),  # tokens with both camera and radar
-        ("sums", _SUM_DTYPE),
-        # A second filter that assumes a stationary object.
-        ("rest_xy_m", np.float32, 2),
-        ("rest_covariance_m2", np.float32, 3),
-        ("rest_frame", np.int32),
-        ("predicted_state", np.float32, STATE_SIZE),  # before this frame's tokens
-        ("padding", np.int32, 4),
+        ("heading_variance", np.float32),
+        ("bias_variance_m2", np.float32),  # per axis: the error that averaging cannot remove
+        ("covariance", np.float32, KINEMATIC_ENTRY_COUNT),
+        ("has_heading", np.int32),  # whether the motion modes hold a measured heading
+        ("evidence", _EVIDENCE_DTYPE),  # over the slot's life, with decay
+        *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
+        ("birth_xy_m", np.float32, 2),
+        ("travel_m", np.float32),  # the largest distance from birth_xy_m
+        ("moving_frames", np.float32),  # expected count
+        ("padding", np.int32, 9),
     ]
 )
+assert SLOT_DTYPE.itemsize == 6 * 64
 
 # What the filter alone concludes. The slot network's outputs are corrections to it.
 BASELINE_DTYPE: Final = np.dtype(
     [
-        *((name, np.float32) for name in ("existence_log_odds", "rest_along_m", "rest_across_m")),
-        *((name, np.float32) for name in ("along_m_s", "across_m_s")),
+        ("existence_log_odds", np.float32),
         ("sigmas", np.float32, 5),  # indexed by the *_ERROR constants
         ("class_logits", np.float32, CLASS_COUNT),
     ]
@@ -178,7 +239,6 @@ OUTPUT_DTYPE: Final = np.dtype(
     [
         ("existence_log_odds", np.float32),
         ("precise_log_odds", np.float32),  # that the position error is under 1 m
-        ("rest_log_odds", np.float32),
         ("corrections", np.float32, ERROR_COUNT),  # in units of the baseline's sigmas
         ("log_sigma_ratios", np.float32, ERROR_COUNT),
         ("class_logits", np.float32, CLASS_COUNT),
@@ -191,7 +251,6 @@ COUNTER_DTYPE: Final = np.dtype(
         ("first_free_slot", np.int64),  # every slot with a lower index is active
         ("next_object_id", np.int64),
         ("ids_per_frame", np.int64),  # next_object_id is at least this times the frame
-        ("refused_birth_count", np.int64),
         ("frame", np.int32),
     ]
 )
@@ -202,15 +261,25 @@ class SlotTable(NamedTuple):
 
     slots: RecordArray  # [slot] of SLOT_DTYPE
     links: RecordArray  # [slot * MAX_LINKS + link] of LINK_DTYPE
+    sensor_tracks: RecordArray  # [(slot * MAX_LINKS + link) * SENSORS_PER_POLE + sensor]
+    modes: NDArray[np.float32]  # [slot, MODE_ROW_WIDTH]
+    sums: RecordArray  # [slot] of SUM_DTYPE
+    refused_birth_counts: NDArray[np.int64]  # [intersection], tokens that found no free slot
     counters: RecordArray  # [1] of COUNTER_DTYPE
     parameters: RecordArray  # [1] of PARAMETER_DTYPE
 
 
-def allocate_slot_table(slot_count: int, parameters: RecordArray) -> SlotTable:
+def allocate_slot_table(
+    slot_count: int, intersection_count: int, parameters: RecordArray
+) -> SlotTable:
     """Return slot_count inactive slots."""
     return SlotTable(
         allocate_aligned(slot_count, SLOT_DTYPE),
         allocate_aligned(slot_count * MAX_LINKS, LINK_DTYPE),
+        allocate_aligned(slot_count * MAX_LINKS * SENSORS_PER_POLE, SENSOR_TRACK_DTYPE),
+        allocate_aligned(slot_count, np.dtype((np.float32, MODE_ROW_WIDTH))),
+        allocate_aligned(slot_count, SUM_DTYPE),
+        np.zeros(intersection_count, np.int64),
         np.zeros(1, COUNTER_DTYPE),
         parameters,
     )

@@ -1,4 +1,4 @@
-"""Puts a batch of measurements into canonical order and sector coordinates."""
+"""Puts a batch of measurements into sector coordinates, in an order that their values decide."""
 
 import math
 from typing import Final
@@ -22,7 +22,7 @@ from polefuse.fusion.slots import CLASS_PRIOR, RecordArray
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
 from polefuse.simd.blocks import Block, allocate_records, load_fields, load_rows, store_block
-from polefuse.simd.functions import compute_exp
+from polefuse.simd.functions import compute_exp, compute_log
 from polefuse.simd.vectors import (
     LANE_COUNT,
     Vector,
@@ -40,14 +40,20 @@ MAX_VARIANCE: Final = 400.0
 _MIN_VARIANCE: Final = 1e-3
 _MAX_CORRELATION: Final = 0.99
 
+_SIZE_RANGE_M: Final = (0.1, 60.0)
+
+NO_TRACK: Final = -1
+
 TOKEN_DTYPE: Final = np.dtype(
     [
         *((name, np.int32) for name in ("pole_row", "index", "slot_index")),
-        ("is_repeat", np.int32),  # a further view of a long vehicle from the same pole
+        ("sensor_index", np.int32),  # 1 if only the radar sees the candidate, and otherwise 0
+        ("track_row", np.int32),  # of SlotTable.sensor_tracks, or NO_TRACK if it is not fused
+        ("is_repeat", np.int32),  # a further view of a long vehicle from the same sensor
         ("probability", np.float32),  # that the token belongs to slot_index
-        ("shortcut_odds", np.float32),  # of the slot that last fused this index, or 0
         *((name, np.float32) for name in ("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2")),
         *((name, np.float32) for name in ("range_m", "unit_x", "unit_y")),  # from the pole
+        *((name, np.float32) for name in ("age_s", "surface_share", "error_rate")),  # of the pole
         # A heading or a speed that is not measured is 0, with MAX_VARIANCE.
         *((name, np.float32) for name in ("heading_rad", "heading_variance")),
         *((name, np.float32) for name in ("radial_speed_m_s", "speed_variance")),
@@ -56,8 +62,10 @@ TOKEN_DTYPE: Final = np.dtype(
         *((name, np.float32) for name in ("position_share", "heading_share", "speed_share")),
         ("modality_mask", np.int32),
         ("objectness", np.float32),
-        ("class_evidence", np.float32, CLASS_COUNT),  # log-likelihood minus its mean
         ("class_ratios", np.float32, CLASS_COUNT),  # likelihood over its mean under CLASS_PRIOR
+        ("class_evidence", np.float32, CLASS_COUNT),  # log-likelihood minus its mean
+        ("objectness_evidence", np.float32),
+        *((name, np.float32, 2) for name in ("log_sizes", "log_size_variances")),  # length, width
     ]
 )
 
@@ -95,22 +103,44 @@ def _index_batch(
 
 
 @internal_kernel
-def _sort_batch(poles: RecordArray, measurements: Measurements, rows: NDArray[np.int32]) -> int:
+def _compute_sort_key(measurements: Measurements, row: int) -> float:
+    """Return a number that differs between tokens with different values."""
+    key = 1e3 * measurements.position_xy_m[row, 0] + 137.1 * measurements.position_xy_m[row, 1]
+    key += 1.31 * measurements.heading_rad[row] + 0.73 * measurements.radial_speed_m_s[row]
+    key += 0.57 * measurements.objectness_log_ratio[row] + 0.41 * measurements.size_m[row, 0]
+    for index in range(CLASS_COUNT):
+        key += 0.0137 * (index + 1) * measurements.class_log_likelihood[row, index]
+    return float(key + measurements.position_covariance_m2[row, XX])
+
+
+@internal_kernel
+def _sort_batch(
+    poles: RecordArray,
+    measurements: Measurements,
+    rows: NDArray[np.int32],
+    scratch: NDArray[np.float64],
+) -> int:
     """Write the batch rows of the tokens that have a position to rows, and return their count."""
     position, covariance = measurements.position_xy_m, measurements.position_covariance_m2
-    count = 0
+    keys, unsorted_rows, end = scratch[:TOKENS_PER_POLE], scratch[TOKENS_PER_POLE:], 0
     for pole in poles:
-        pole.token_start, remaining_mask = count, pole.sent_mask
+        count, remaining_mask = 0, pole.sent_mask
         while remaining_mask:
             index = find_lowest_bit(remaining_mask)
             remaining_mask &= remaining_mask - 1
-            row = rows[count] = pole.batch_rows[index]
+            row = unsorted_rows[count] = pole.batch_rows[index]
+            key = keys[count] = _compute_sort_key(measurements, row)
             is_near = abs(position[row, 0]) + abs(position[row, 1]) < _MAX_RANGE_M
-            is_usable = is_near & (covariance[row, 0] + covariance[row, 2] < MAX_VARIANCE)
-            pole.slot_indices[index] = select_lanes(is_usable, pole.slot_indices[index], NO_SLOT)
-            count += is_usable
-        pole.token_end = count
-    return count
+            is_usable = is_near & (covariance[row, XX] + covariance[row, YY] < MAX_VARIANCE)
+            pole.slot_indices[index] = NO_SLOT
+            count += is_usable & (abs(key) < math.inf)
+        for index in range(count):
+            key, rank = keys[index], 0
+            for other in range(count):
+                rank += (keys[other] < key) | (keys[other] == key) & (other < index)
+            rows[end + rank] = unsorted_rows[index]
+        pole.token_start, pole.token_end, end = end, end + count, end + count
+    return end
 
 
 @internal_kernel
@@ -119,6 +149,8 @@ def _convert_evidence(token: Block, measurements: Measurements, rows: Vector) ->
     for modality in (CAMERA, RADAR):
         is_used = gather_vector(modalities, rows * modalities.shape[1] + modality)
         token.modality_mask |= is_used << modality
+    token.sensor_index = token.modality_mask == RADAR_MASK
+    token.objectness_evidence = gather_vector(measurements.objectness_evidence, rows)
     token.objectness = gather_vector(measurements.objectness_log_ratio, rows)
     log_likelihoods = load_rows(measurements.class_log_likelihood, rows, CLASS_COUNT)
     mean_likelihood = mean_log_likelihood = 0.0
@@ -164,6 +196,19 @@ def _convert_motion(token: Block, pole: Block, measurements: Measurements, rows:
     token.speed_variance = select_lanes(has_speed, variance, MAX_VARIANCE)
 
 
+@internal_kernel
+def _convert_size(token: Block, measurements: Measurements, rows: Vector) -> None:
+    sizes_m = load_rows(measurements.size_m, rows, 2)
+    variances_m2 = load_rows(measurements.size_variance_m2, rows, 2)
+    for axis in range(2):
+        has_size = variances_m2[axis] < MAX_VARIANCE
+        size_m = min(_SIZE_RANGE_M[1], max(_SIZE_RANGE_M[0], sizes_m[axis]))
+        variance = min(1.0, variances_m2[axis] / size_m**2 + _MIN_VARIANCE)
+        # The logarithm of an unbiased measurement is too small by half its variance.
+        token.log_sizes[axis] = has_size * (compute_log(size_m) + min(variance, 0.05) / 2)
+        token.log_size_variances[axis] = select_lanes(has_size, variance, MAX_VARIANCE)
+
+
 @kernel
 def convert_tokens(
     poles: RecordArray,
@@ -171,15 +216,17 @@ def convert_tokens(
     token_indices: NDArray[np.int64],
     measurements: Measurements,
     sorted_rows: NDArray[np.int32],
+    scratch: NDArray[np.float64],
     out: RecordArray,
-) -> None:
-    """Write the tokens that have a position to out, sorted by pole row and token index.
+) -> int:
+    """Write the tokens that have a position to out, and return their count.
 
-    A pole's tokens are out[pole.token_start:pole.token_end]. sorted_rows is scratch space.
+    A pole's tokens are out[pole.token_start:pole.token_end]. Their order depends on their values
+    only. sorted_rows and scratch are scratch space.
     """
     prefetch_rows(poles, 0, len(poles))
     _index_batch(poles, pole_rows, token_indices, measurements)
-    count = _sort_batch(poles, measurements, sorted_rows)
+    count = _sort_batch(poles, measurements, sorted_rows, scratch)
     for start in range(0, count, LANE_COUNT):
         prefetch_rows(out, start + LANE_COUNT, LANE_COUNT)
         token, token_rows = allocate_records(TOKEN_DTYPE), get_block_rows(start, count)
@@ -187,6 +234,10 @@ def convert_tokens(
         token.pole_row = gather_vector(pole_rows, rows)
         token.index, token.slot_index = gather_vector(token_indices, rows), NO_SLOT
         pole = load_fields(poles, token.pole_row, "x_m", "view_age_s")
+        token.track_row, token.age_s = NO_TRACK, pole.view_age_s
+        token.surface_share = pole.surface_share
+        token.error_rate = compute_exp(pole.log_error_rate)
+        _convert_size(token, measurements, rows)
         _convert_evidence(token, measurements, rows)
         _convert_position(token, pole, measurements, rows)
         _convert_motion(token, pole, measurements, rows)
@@ -194,3 +245,4 @@ def convert_tokens(
         token.heading_share = max(0.0, 1 - quantization[HEADING_COLUMN] / token.heading_variance)
         token.speed_share = max(0.0, 1 - quantization[SPEED_COLUMN] / token.speed_variance)
         store_block(out, token_rows, token)
+    return count

@@ -72,7 +72,7 @@ def fill_slot_view(table: SlotTable, origin_xy_m: NDArray[np.float64], view: Slo
         store_block(view.class_probabilities, rows, estimate.class_probabilities)
         share = estimate.class_probabilities[PEDESTRIAN]
         noise = share * _PEDESTRIAN_VELOCITY_NOISE + (1 - share) * _VEHICLE_VELOCITY_NOISE
-        noise *= 1 - (1 - _REST_NOISE_SHARE) * estimate.rest_weight
+        noise *= 1 - (1 - _REST_NOISE_SHARE) * estimate.rest_probability
         store_vector(view.velocity_noise_m2_s3, start, noise)
         store_vector(view.existence, start, estimate.existence)
         store_vector(view.hazard_proximity, start, block.hazard_proximity)

@@ -10,6 +10,7 @@ import operator
 from typing import Any, Final, TypeAlias
 
 import numba.extending
+from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, infer_global
@@ -205,6 +206,28 @@ def allocate_rows(typing_context: Any, width: Any) -> Any:
 def view_columns(typing_context: Any, block: Any) -> Any:
     """Return the float32 values of block by index, as one type for all blocks."""
     return _build_row_type(1)(block), lambda _, builder, __, values: values[0]
+
+
+@define_intrinsic
+def slice_columns(typing_context: Any, block: Any, start: Any) -> Any:
+    """Return view_columns(block) from the column start onwards."""
+    signature = _build_row_type(1)(block, types.int64)
+    return signature, lambda _, builder, __, values: builder.gep(values[0], [values[1]])
+
+
+@define_intrinsic
+def add_record(typing_context: Any, total: Any, record: Any) -> Any:
+    """Add every field of record to that of total. All fields are float32."""
+    if total != record:
+        return None
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        pointer_type = ir.VectorType(ir.FloatType(), total.size // WORD_BYTES).as_pointer()
+        target, source = (builder.bitcast(value, pointer_type) for value in values)
+        result = builder.fadd(builder.load(target, align=1), builder.load(source, align=1))
+        builder.store(result, target, align=1)
+
+    return types.none(total, record), generate_code
 
 
 @define_intrinsic

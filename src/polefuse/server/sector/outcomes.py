@@ -17,6 +17,7 @@ from polefuse.results.rows import decode_results_and_hazards, has_any_result
 from polefuse.results.tables import (
     UNKNOWN_EVIDENCE_AGE_MS,
     AbstainReason,
+    HazardTable,
     ObjectTable,
 )
 from polefuse.server.sector.layout_changes import transfer_objects
@@ -87,6 +88,12 @@ class DecidedOutcomes:
         if outcome.intersection_ids.tolist() != [item.id for item in old]:
             return None
         return outcome.objects if old == new else transfer_objects(outcome.objects, old, new)
+
+    def extract_hazards(self, intersection_ids: NDArray[np.int64]) -> HazardTable | None:
+        """Return the hazards of result_frame, if its intersections are intersection_ids."""
+        outcome = unpack_outcome(self._result_outcome)
+        is_same_layout = np.array_equal(outcome.intersection_ids, intersection_ids)
+        return outcome.hazards if is_same_layout else None
 
     def list_intersections(self) -> tuple[IntersectionStatus, ...]:
         """Return the status of the intersections of the newest outcome."""

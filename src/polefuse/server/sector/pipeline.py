@@ -113,7 +113,12 @@ class SectorPipeline:
         )
         coverage = self._planner.compute_coverage(plan, batch)
         fused = self.fusion.fuse_frame(
-            frame, batch.pole_rows, batch.token_indices, batch.measurements, coverage
+            frame,
+            batch.pole_rows,
+            batch.token_indices,
+            batch.measurements,
+            coverage,
+            self.views.ages_s,
         )
         self._planner.observe_frame(plan, batch, fused.token_slots)
         self._fused_frame = frame
@@ -158,7 +163,8 @@ class SectorPipeline:
         ):
             objects = outcomes.extract_objects(frame)
             if objects is not None:
-                self.fusion.seed_slots(outcomes.result_frame, objects)
+                hazards = outcomes.extract_hazards(self.layout.intersection_ids)
+                self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
             self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)
             self._closed.clear()
@@ -190,7 +196,7 @@ class SectorPipeline:
             intersection_ids=layout.intersection_ids,
             abstain_reasons=evidence.is_missing * np.uint8(reason),
             evidence_age_ms=evidence.ages_ms,
-            is_incomplete=evidence.is_truncated,
+            is_incomplete=evidence.is_truncated | fused.is_incomplete,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(
