@@ -9,7 +9,7 @@ import typer
 from polefuse.codec.bundle import ModelBundle, load_bundle
 from polefuse.codec.decoding import decode_measurements, read_measurements
 from polefuse.codec.encoding import encode_into, encode_tokens
-from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.scenario_file import load_scenario
 from polefuse.simulation.world.labelled_tokens import record_labelled_tokens
 from polefuse.training.quality import measure_rate_quality
 
@@ -48,14 +48,20 @@ def measure_cpu_us(bundle: ModelBundle, tokens: np.ndarray, rate: int) -> tuple[
     return encode_us, decode_us
 
 
-def print_benchmark(bundle_name: str = typer.Argument("compact"), seed: int = 7) -> None:
+def print_benchmark(
+    bundle_name: str = typer.Argument("compact"),
+    seed: int = 7,
+    scenario_name: str = typer.Option("field", "--scenario"),
+) -> None:
     """Print one Markdown row per rate. In parentheses: squared error over reported variance."""
     bundle = load_bundle(bundle_name)
-    scenario = parse_scenario({"seed": seed, "duration_s": 20, "site": {"intersections": 50}})
+    scenario = load_scenario(
+        scenario_name, [f"seed={seed}", "duration_s=20", "site.intersections=50"]
+    )
     labels = record_labelled_tokens(scenario, frame_stride=20)
     tokens = labels.tokens[labels.modalities.any(axis=1)]
     print(
-        "| Bytes | Added error, m | Position, m | Heading, rad | Speed, m/s | Class loss "
+        "| Bytes | Added error, m | Position, m | Heading, rad | Speed, m/s | Size, m | Class loss "
         f"| Objectness loss | Encode {POLE_TOKEN_COUNT}, µs | Decode {SECTOR_TOKEN_COUNT:,}, ms |"
     )
     print("|--:" * 9 + "|")
@@ -67,6 +73,7 @@ def print_benchmark(bundle_name: str = typer.Argument("compact"), seed: int = 7)
             f"| {quality.position_error_m:.2f} ({quality.position_variance_ratio:.2f}) "
             f"| {quality.heading_error_rad:.2f} ({quality.heading_variance_ratio:.2f}) "
             f"| {quality.speed_error_m_s:.2f} ({quality.speed_variance_ratio:.2f}) "
+            f"| {quality.size_error_m:.2f} ({quality.size_variance_ratio:.2f}) "
             f"| {quality.class_log_loss:.3f} | {quality.objectness_log_loss:.3f} "
             f"| {encode_us:.0f} | {decode_us / 1000:.2f} |"
         )

@@ -30,7 +30,7 @@ def measure_quality(model, is_nonlinear=False):
 
 @pytest.mark.parametrize("objective", ["compact", "dense"])
 def test_fitted_model_matches_the_shipped_bundle(objective):
-    batches = [record_tokens(FITTING_SEED, False, 20, name) for name in ("standard", "field")]
+    batches = [record_tokens(FITTING_SEED, False, 10, name) for name in ("standard", "field")]
     model = fit_model(
         concatenate_labelled_tokens(batches), objective, None if objective == "compact" else 0
     )
@@ -135,7 +135,7 @@ def test_labels_without_false_candidates_need_confirmation(tmp_path, is_dropped)
 
 
 def test_overfitted_head_is_refused(tmp_path):
-    labels = record_tokens(FITTING_SEED).select_rows(slice(6000))
+    labels = record_tokens(FITTING_SEED).select_rows(slice(8000))
     write_label_file(tmp_path / "labels.parquet", labels)
     arguments = tmp_path / "labels.parquet", "--output", tmp_path / "bundle"
     with pytest.raises(InputError, match=r"overfitted.*times the reported variance"):

@@ -1,4 +1,4 @@
-"""`polefuse fit`: fit a model bundle from tokens and labels."""
+"""`polefuse fit`: fit a model bundle to a recording, or to tokens and labels."""
 
 import math
 from pathlib import Path
@@ -78,8 +78,12 @@ def _build_quality_table(qualities: list[RateQuality], token_count: int) -> Tabl
 
 
 def run_command(
-    label_paths: Annotated[
-        list[Path], typer.Argument(metavar="LABELS...", help="Parquet files of tokens and labels.")
+    paths: Annotated[
+        list[Path],
+        typer.Argument(
+            metavar="RECORDING | LABELS...",
+            help="A recording directory, or Parquet files of tokens and labels.",
+        ),
     ],
     output_directory: Annotated[Path, typer.Option("--output", help="Bundle directory to write.")],
     objective: Annotated[
@@ -108,20 +112,31 @@ def run_command(
         bool, typer.Option("--overwrite", help="Replace a bundle in the output directory.")
     ] = False,
 ) -> None:
-    """Fit a model bundle from tokens and labels, and print its errors on held-out tokens."""
-    labels = _read_label_files(label_paths)
-    _prepare_output_directory(output_directory, overwrite)
-    fitted, held_out = labels.split_held_out()
-    if not no_false_candidates:
-        check_false_candidates(fitted)
-    with Console(stderr=True).status(f"Fitting on {len(fitted.tokens):,} tokens"):
-        model = fit_model(fitted, objective, hidden_width, training_steps)
-        qualities = validate_model(model, fitted, held_out)
-    save_model(model, output_directory)
+    """Fit a model bundle to a recording or to labelled tokens, and print its held-out errors."""
+    if any(path.is_dir() for path in paths):
+        options = objective, hidden_width, training_steps, no_false_candidates
+        if len(paths) > 1 or options != ("compact", None, DEFAULT_TRAINING_STEPS, False):
+            raise InputError(
+                "a recording directory must be the only input, and takes only --output and "
+                "--overwrite; the other options apply to label files"
+            )
+        # Label files need none of the simulator's modules.
+        from polefuse.cli.fit_recording import fit_recording
+
+        _prepare_output_directory(output_directory, overwrite)
+        fit_recording(paths[0], output_directory)
+    else:
+        fitted, held_out = _read_label_files(paths).split_held_out()
+        _prepare_output_directory(output_directory, overwrite)
+        if not no_false_candidates:
+            check_false_candidates(fitted)
+        with Console(stderr=True).status(f"Fitting on {len(fitted.tokens):,} tokens"):
+            model = fit_model(fitted, objective, hidden_width, training_steps)
+            qualities = validate_model(model, fitted, held_out)
+        save_model(model, output_directory)
+        Console().print(_build_quality_table(qualities, len(held_out.tokens)))
     bundle = load_bundle(output_directory)
-    Console().print(_build_quality_table(qualities, len(held_out.tokens)))
-    unit_count = len(model.tables.head.readout.hidden.bias)
     print(
         f"Wrote {output_directory}: {objective}, token width {bundle.token_width}, "
-        f"{unit_count} hidden units, hash {bundle.hash}"
+        f"{len(bundle.tables.head.readout.hidden.bias)} hidden units, hash {bundle.hash}"
     )

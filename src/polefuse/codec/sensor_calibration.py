@@ -19,11 +19,12 @@ BIAS_GRID_SIZE: Final = 6
 BIAS_POSE_FEATURE_COUNT: Final = 4
 BIAS_FEATURE_COUNT: Final = BIAS_POSE_FEATURE_COUNT + CLASS_COUNT + BIAS_GRID_SIZE**2
 QUALITY_FEATURE_COUNT: Final = 5 + CLASS_COUNT
+VISITED_CELL_SHARE: Final = 0.4
 _RANGE_UNIT_M: Final = 30.0
 _LOGIT_UNIT: Final = 4.0
 _SCORE_MARGIN: Final = 1e-4
-# The border of an image cuts the box of an object within about this angle of it.
-_EDGE_WIDTH_RAD: Final = 0.03
+# The border of an image cuts the box of an object within about this share of the field.
+_EDGE_SHARE: Final = 0.03
 
 BiasWeights = Annotated[
     tuple[float, ...], msgspec.Meta(min_length=BIAS_FEATURE_COUNT, max_length=BIAS_FEATURE_COUNT)
@@ -46,13 +47,16 @@ class SensorCalibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     sensor: str
     # The surveyed x_m, y_m and heading_rad that it was fitted for, from the intersection's centre.
     pose: tuple[float, float, float] | None = None
+    is_excluded: bool = False  # it disagreed with the truth, so its detections are ignored
     latency_s: Annotated[float, msgspec.Meta(ge=-0.5, le=0.5)] = 0.0
     field_centre_rad: float = 0.0
-    field_width_rad: float = math.tau
+    field_width_rad: Positive = math.tau
     range_limits_m: tuple[Positive, Positive] = (1.0, MAX_DETECTION_RANGE_M)
     # The bias field's square grid of Gaussian basis functions, in pole-local coordinates.
     grid_centre_xy_m: tuple[float, float] = (0.0, 0.0)
     grid_spacing_m: Positive = 10.0
+    # The cells, of VISITED_CELL_SHARE times the spacing, in which the bias field was measured.
+    visited_cells: tuple[tuple[int, int], ...] = ()
     # Pairs are along and across the line of sight.
     bias_weights: tuple[BiasWeights, BiasWeights] = ((0.0,) * BIAS_FEATURE_COUNT,) * 2
     noise_weights: tuple[QualityWeights, QualityWeights] = (_DEFAULT_NOISE_WEIGHTS,) * 2
@@ -77,6 +81,13 @@ class SensorSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         matches = (item for item in self.calibrations if (item.pole, item.sensor) == (pole, sensor))
         return next(matches, SensorCalibration(pole, sensor))
 
+    def get_lead_s(self, pole: int) -> float:
+        """Return the most by which a sensor of pole shows a later time than it reports.
+
+        A view cannot have a negative age, so the server applies this part of the latency.
+        """
+        return max([0.0, *(-item.latency_s for item in self.calibrations if item.pole == pole)])
+
 
 def read_sensor_settings(bundle: ModelBundle) -> SensorSettings:
     """Return the sensors.json of a bundle for detections."""
@@ -91,6 +102,25 @@ def read_sensor_settings(bundle: ModelBundle) -> SensorSettings:
         raise InputError(f"sensors.json of bundle {bundle.name!r}: {error}") from error
 
 
+def compute_grid_offsets(
+    calibration: SensorCalibration, positions_m: NDArray[np.complex128]
+) -> NDArray[np.complex128]:
+    """Return positions relative to the grid's centre, in units of its spacing."""
+    return (positions_m - complex(*calibration.grid_centre_xy_m)) / calibration.grid_spacing_m
+
+
+def _compute_extrapolation(
+    calibration: SensorCalibration, positions_m: NDArray[np.complex128]
+) -> NDArray[np.float64]:
+    """Return how unknown the bias is at each position: 0 in a visited cell, 1 far from all."""
+    if not calibration.visited_cells:
+        return np.zeros(len(positions_m))
+    cells = np.array(calibration.visited_cells) @ [1, 1j]
+    offsets = compute_grid_offsets(calibration, positions_m) / VISITED_CELL_SHARE
+    distances = np.maximum(np.abs(offsets[:, None] - cells).min(axis=1) - 0.7, 0)
+    return np.asarray(1 - np.exp(-(distances**2) / 4))
+
+
 def compute_bias_features(
     calibration: SensorCalibration, detections: Detections
 ) -> NDArray[np.float64]:
@@ -98,7 +128,7 @@ def compute_bias_features(
     positions_m = detections["position_m"]
     bearings_rad = np.angle(positions_m)
     steps = np.arange(BIAS_GRID_SIZE) - (BIAS_GRID_SIZE - 1) / 2
-    offsets = (positions_m - complex(*calibration.grid_centre_xy_m)) / calibration.grid_spacing_m
+    offsets = compute_grid_offsets(calibration, positions_m)
     distances = np.abs(offsets[:, None] - (steps[:, None] + 1j * steps).ravel())
     pose_terms = np.abs(positions_m) / _RANGE_UNIT_M, np.cos(bearings_rad), np.sin(bearings_rad)
     classes = np.eye(CLASS_COUNT)[detections["class_index"]]
@@ -115,8 +145,8 @@ def compute_quality_features(
     nearest_m, furthest_m = calibration.range_limits_m
     ranges = np.abs(positions_m).clip(nearest_m, furthest_m) / math.sqrt(nearest_m * furthest_m)
     bearings_rad = np.angle(positions_m * np.exp(-1j * calibration.field_centre_rad))
-    margins_rad = np.maximum(calibration.field_width_rad / 2 - np.abs(bearings_rad), 0)
-    edge_terms = np.exp(-margins_rad / _EDGE_WIDTH_RAD) * (calibration.field_width_rad < math.tau)
+    margins = np.maximum(0.5 - np.abs(bearings_rad) / calibration.field_width_rad, 0)
+    edge_terms = np.exp(-margins / _EDGE_SHARE) * (calibration.field_width_rad < math.tau)
     terms = np.log(scores / (1 - scores)) / _LOGIT_UNIT, 1 - scores, np.log(ranges), edge_terms
     classes = np.eye(CLASS_COUNT)[detections["class_index"]]
     return np.column_stack([np.ones(len(detections)), *terms, classes])
@@ -131,6 +161,7 @@ def calibrate_detections(calibration: SensorCalibration, detections: Detections)
     features = compute_quality_features(calibration, detections)
     log_factors = features @ np.transpose(calibration.noise_weights)
     factors = np.exp(log_factors.clip(MIN_LOG_NOISE_FACTOR, MAX_LOG_NOISE_FACTOR))
+    factors += _compute_extrapolation(calibration, positions_m)[:, None]
     calibrated["variances_m2"] = factors * compute_default_variances(positions_m)
     calibrated["log_odds"] = features @ calibration.log_odds_weights
     class_table = np.array(calibration.class_log_likelihoods)

@@ -1,6 +1,6 @@
 """Operations on tables held as one NumPy array per column."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -24,6 +24,11 @@ class ListColumn(NamedTuple):
 def select_rows(columns: Columns, rows: Integers | Mask) -> Columns:
     """Return the given rows of every column."""
     return {name: values[rows] for name, values in columns.items()}
+
+
+def concatenate_columns(tables: Sequence[Columns]) -> Columns:
+    """Return the rows of tables that have the same columns, in order."""
+    return {name: np.concatenate([table[name] for table in tables]) for name in tables[0]}
 
 
 def compute_earliest_ns(groups: Integers, times_ns: Integers, group_count: int) -> Integers:

@@ -15,10 +15,13 @@ POINT_DTYPE: Final = np.dtype(
         ("position_m", np.complex128),
         ("direction", np.complex128),  # unit vector of the line of sight
         ("variances_m2", np.float64, 2),  # along and across the line of sight
+        ("radial_speed_m_s", np.float64),
+        ("speed_precision_s2_m2", np.float64),  # 0 if not measured
+        ("heading", np.complex128),  # unit vector times precision; 0 if not measured
         ("probability", np.float64),
         ("age_s", np.float64),
         ("class_votes", np.float64, CLASS_COUNT),
-        ("source", np.int64),  # a cluster has at most one point of each source
+        ("source", np.int64),  # the sensor
     ],
     align=True,
 )
@@ -28,6 +31,7 @@ TRACK_DTYPE: Final = np.dtype(
         ("frame", np.int64),
         ("state", np.float64, 4),  # x, y, vx, vy
         ("covariance", np.float64, (4, 4)),
+        ("heading", np.complex128),  # moving sum of its points' headings
         ("support", np.float64),  # moving average of the summed probability of its clusters
         ("missed_count", np.int64),
         ("class_votes", np.float64, CLASS_COUNT),
@@ -35,6 +39,9 @@ TRACK_DTYPE: Final = np.dtype(
     align=True,
 )
 _NONE: Final = -1
+_OUTLIER_GATE: Final = 9.0  # squared standard deviations
+_MAX_OFFSET_M: Final = 12.0
+_HEADING_RETENTION: Final = 0.7
 
 
 class TrackerParameters(NamedTuple):
@@ -42,9 +49,12 @@ class TrackerParameters(NamedTuple):
     # Two points agree within cluster_distance_m plus cluster_sigmas of their standard deviation.
     cluster_distance_m: float = 0.5
     cluster_sigmas: float = 1.5
+    # This share of that distance applies to a further point of a source, such as a part of a bus.
+    repeat_share: float = 0.0
     gate_m: float = 1.0  # likewise for a cluster and a track, with 2 standard deviations
     variance_scale: float = 1.0
     variance_floor_m2: float = 0.01
+    speed_variance_scale: float = 3.0
     acceleration_noise_m2_s3: float = 1.0
     initial_speed_m_s: float = 4.0
     support_gain: float = 0.25
@@ -55,10 +65,12 @@ TRACKER_CHOICES: Final[Mapping[str, Sequence[float]]] = {
     "min_probability": (0.1, 0.3, 0.5, 0.7, 0.85, 0.95),
     "cluster_distance_m": (0.1, 0.25, 0.5, 1.0, 1.5, 2.5, 4.0),
     "cluster_sigmas": (0.0, 0.7, 1.5, 2.5, 3.5),
+    "repeat_share": (0.0, 0.3, 0.6, 1.0),
     "gate_m": (0.25, 0.5, 1.0, 1.5, 2.5),
     "variance_scale": (0.03, 0.1, 0.3, 1.0, 3.0),
     "variance_floor_m2": (0.001, 0.01, 0.05, 0.3),
-    "acceleration_noise_m2_s3": (0.1, 0.3, 1.0, 3.0, 10.0),
+    "speed_variance_scale": (0.3, 1.0, 3.0, 10.0, 100.0),
+    "acceleration_noise_m2_s3": (0.1, 0.3, 1.0, 3.0, 10.0, 30.0),
     "initial_speed_m_s": (1.0, 2.0, 4.0, 10.0),
     "support_gain": (0.03, 0.06, 0.12, 0.25, 0.5),
     "max_missed_count": (2.0, 4.0, 6.0, 10.0, 20.0),
@@ -105,25 +117,34 @@ def _compute_track_variance(track: Any, offset_m: complex) -> float:
 
 
 @kernel
-def _update_track(track: Any, point: Any, parameters: TrackerParameters) -> None:
-    """Apply the Kalman update for each axis of a point that is age_s old."""
+def _apply_measurement(track: Any, model: tuple[float, ...], value: float, variance: float) -> None:
+    """Apply the Kalman update for value = model @ state + noise. An outlier gets less weight."""
     state, covariance, cross = track.state, track.covariance, np.zeros(4)
+    for row in range(4):
+        for column in range(4):
+            cross[row] += covariance[row, column] * model[column]
+        value -= model[row] * state[row]
+        variance += model[row] * cross[row]
+    variance = max(variance, value**2 / _OUTLIER_GATE)
+    for row in range(4):
+        state[row] += cross[row] * value / variance
+        for column in range(4):
+            covariance[row, column] -= cross[row] * cross[column] / variance
+
+
+@kernel
+def _update_track(track: Any, point: Any, parameters: TrackerParameters) -> None:
     for axis in range(2):
         unit = point.direction * (1j if axis else 1 + 0j)
         model = unit.real, unit.imag, -point.age_s * unit.real, -point.age_s * unit.imag
-        residual_m = (point.position_m * unit.conjugate()).real
         variance_m2 = parameters.variance_scale * point.variances_m2[axis]
-        variance_m2 += parameters.variance_floor_m2
-        for row in range(4):
-            cross[row] = 0
-            for column in range(4):
-                cross[row] += covariance[row, column] * model[column]
-            residual_m -= model[row] * state[row]
-            variance_m2 += model[row] * cross[row]
-        for row in range(4):
-            state[row] += cross[row] * residual_m / variance_m2
-            for column in range(4):
-                covariance[row, column] -= cross[row] * cross[column] / variance_m2
+        value_m = (point.position_m * unit.conjugate()).real
+        _apply_measurement(track, model, value_m, variance_m2 + parameters.variance_floor_m2)
+    if point.speed_precision_s2_m2:
+        model = 0.0, 0.0, point.direction.real, point.direction.imag
+        variance_m2_s2 = parameters.speed_variance_scale / point.speed_precision_s2_m2
+        _apply_measurement(track, model, point.radial_speed_m_s, variance_m2_s2)
+    track.heading += point.heading
     for index in range(CLASS_COUNT):
         track.class_votes[index] += point.class_votes[index]
     track.support += parameters.support_gain * point.probability
@@ -135,11 +156,10 @@ def _cluster_points(
 ) -> tuple[NDArray[Any], NDArray[np.int64]]:
     """Return the clusters as tracks at rest, and each point's cluster.
 
-    The most precise free point starts a cluster, which repeatedly takes the nearest free point of
-    a source that it lacks.
+    The most precise free point starts a cluster, which repeatedly takes the nearest free point.
     """
     clusters, count = np.zeros(len(points), TRACK_DTYPE), 0
-    labels, is_excluded = np.full(len(points), _NONE), np.zeros(len(points), np.bool_)
+    labels, is_repeat = np.full(len(points), _NONE), np.zeros(len(points), np.bool_)
     priorities = np.empty(len(points))
     for row, point in enumerate(points):
         priorities[row] = point.variances_m2[0] / point.probability**4
@@ -152,21 +172,24 @@ def _cluster_points(
             points[seed].position_m.imag,
         )
         cluster.covariance[0, 0] = cluster.covariance[1, 1] = 1e4
-        is_excluded[:] = False
+        is_repeat[:] = False
         while nearest != _NONE:
             _update_track(cluster, points[nearest], parameters)
             labels[nearest], source = count, points[nearest].source
             nearest, nearest_ratio = _NONE, 1.0
             for row, point in enumerate(points):
-                is_excluded[row] |= point.source == source or labels[row] != _NONE
+                is_repeat[row] |= point.source == source
                 offset_m = point.position_m - complex(cluster.state[0], cluster.state[1])
-                if is_excluded[row] or point.probability < parameters.min_probability:
+                if labels[row] != _NONE or point.probability < parameters.min_probability:
+                    continue
+                if max(abs(offset_m.real), abs(offset_m.imag)) > _MAX_OFFSET_M:
                     continue
                 variance_m2 = _compute_variance_along(point, offset_m)
                 variance_m2 += _compute_track_variance(cluster, offset_m)
                 limit_m = (
                     parameters.cluster_distance_m + parameters.cluster_sigmas * variance_m2**0.5
                 )
+                limit_m *= parameters.repeat_share if is_repeat[row] else 1
                 if abs(offset_m) < nearest_ratio * limit_m:
                     nearest, nearest_ratio = row, abs(offset_m) / limit_m
         count += 1
@@ -182,6 +205,8 @@ def _match_clusters(
     for row, cluster in enumerate(clusters):
         for index, track in enumerate(tracks):
             offset_m = complex(cluster.state[0] - track.state[0], cluster.state[1] - track.state[1])
+            if max(abs(offset_m.real), abs(offset_m.imag)) > _MAX_OFFSET_M:
+                continue
             variance_m2 = _compute_track_variance(cluster, offset_m)
             limit_m = gate_m + 2 * (variance_m2 + _compute_track_variance(track, offset_m)) ** 0.5
             if abs(offset_m) < limit_m:
@@ -209,6 +234,7 @@ def _predict_track(track: Any, noise_m2_s3: float) -> None:
         covariance[axis, axis + 2] += noise_m2_s3 * step_s**2 / 2
         covariance[axis + 2, axis] += noise_m2_s3 * step_s**2 / 2
         covariance[axis + 2, axis + 2] += noise_m2_s3 * step_s
+    track.heading *= _HEADING_RETENTION
     track.frame += 1
 
 

@@ -16,6 +16,7 @@ from polefuse.codec.bundle import (
     write_parameters,
 )
 from polefuse.codec.sensor_calibration import SensorSettings
+from polefuse.fusion.parameters import FORMAT_VERSION
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.labelled_tokens import record_labelled_tokens
@@ -28,6 +29,8 @@ from polefuse.training.labels import LabelledTokens, concatenate_labelled_tokens
 
 FIRST_FITTING_SEED: Final = 1_000_000
 
+# The assumed error that all poles share, which comparing them cannot reveal.
+_UNCALIBRATED_BIAS_M: Final = 0.25
 _SITE_COUNT: Final = 24
 _INTERSECTIONS_PER_SITE: Final = 9
 _DURATION_S: Final = 30
@@ -78,6 +81,8 @@ def write_detection_bundle(directory: Path) -> None:
     """Write the bundle for detectors that no recording has calibrated."""
     write_bundle(directory, *fit_detection_model(draw_detections(50_000), FieldVariances()))
     write_parameters(directory, "sensors", msgspec.to_builtins(SensorSettings()))
+    floor = {"published_variance_floor_m2": _UNCALIBRATED_BIAS_M**2}
+    write_parameters(directory, "fusion", {"format_version": FORMAT_VERSION, "filter": floor})
 
 
 def rebuild_bundles(

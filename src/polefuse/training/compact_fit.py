@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import expit, ndtri
+from scipy.special import expit
 
 from polefuse.codec.encoding import select_modes
 from polefuse.codec.head import (
@@ -14,8 +14,6 @@ from polefuse.codec.head import (
     GROUP_COUNT,
     HEADING_FIELD,
     LENGTH_FIELD,
-    MAX_LOG_SIZE,
-    MIN_LOG_SIZE,
     OBJECTNESS_FIELD,
     RADIAL_NOISE_FIELD,
     RANGE_FIELD,
@@ -51,10 +49,9 @@ _RANGE_HEADROOM: Final = 1.5
 _POOLED_TOKEN_COUNT: Final = 200
 # Errors of successive frames are correlated, so fusion scales log-likelihoods down.
 _EVIDENCE_SCALE: Final = 0.5
-# The assumed spread of log-size within a class. It exceeds that of most sites, so that an
-# unusually long vehicle keeps its length.
+# Within a class: the usual spread of log-size, and the range of its quantizer around the median.
 _LOG_SIZE_SIGMA: Final = 0.35
-_SYNTHETIC_SAMPLE_COUNT: Final = 64 * CELL_COUNT
+_LOG_SIZE_HALF_WIDTH: Final = 1.15
 
 
 class FieldImportance(NamedTuple):
@@ -70,7 +67,7 @@ class FieldImportance(NamedTuple):
     speed: float = 1.0
     objectness: float = 0.5
     classes: float = 0.1
-    size_per_m2: float = 0.1
+    size_per_m2: float = 0.3
     log_variance: float = 0.1
 
 
@@ -109,21 +106,27 @@ def compute_error_weights(
     return weights
 
 
+def _fit_uniform_field(centre: float, half_width: float, weight: float) -> ComponentQuantizer:
+    edges = centre + np.linspace(-half_width, half_width, CELL_COUNT + 1)
+    samples = np.linspace(edges[0], edges[-1], 64 * CELL_COUNT)
+    return fit_component(edges, samples, np.full(len(samples), weight))
+
+
 def _fit_geometry_field(field: int, samples: FloatArray, weights: FloatArray) -> ComponentQuantizer:
     if field == HEADING_FIELD:
         # Lane directions differ between sites, so no heading is assumed to be more frequent.
-        edges = np.linspace(-np.pi, np.pi, CELL_COUNT + 1)
-        uniform_samples = np.linspace(-np.pi, np.pi, _SYNTHETIC_SAMPLE_COUNT)
-        return fit_component(edges, uniform_samples, np.full(len(uniform_samples), weights.mean()))
+        return _fit_uniform_field(0, np.pi, float(weights.mean()))
     if field in (RADIAL_NOISE_FIELD, TANGENTIAL_NOISE_FIELD):
         return fit_component(design_lloyd_edges(samples, weights), samples, weights)
     if field in (LENGTH_FIELD, WIDTH_FIELD):
-        quantiles = ndtri((np.arange(_SYNTHETIC_SAMPLE_COUNT) + 0.5) / _SYNTHETIC_SAMPLE_COUNT)
-        samples = np.median(samples) + _LOG_SIZE_SIGMA * quantiles
-        weights = np.full(len(samples), np.median(weights))
+        # Uniform cells let an unusually long vehicle keep its length. The first bits are worth
+        # only the usual spread of sizes.
+        centre, weight = float(np.median(samples)), float(np.median(weights))
+        quantizer = _fit_uniform_field(centre, _LOG_SIZE_HALF_WIDTH, weight)
+        return quantizer._replace(
+            distortions=quantizer.distortions.clip(max=weight * _LOG_SIZE_SIGMA**2)
+        )
     limits = {
-        LENGTH_FIELD: (MIN_LOG_SIZE, MAX_LOG_SIZE),
-        WIDTH_FIELD: (MIN_LOG_SIZE, MAX_LOG_SIZE),
         RANGE_FIELD: (0.0, _RANGE_HEADROOM * float(samples.max())),
         BEARING_FIELD: (-np.pi, np.pi),
         SPEED_FIELD: (-_MAX_SPEED_M_S, _MAX_SPEED_M_S),

@@ -135,6 +135,8 @@ def save_model(model: FittedModel, directory: Path) -> None:
     Fusion and planner parameters describe calibrated measurements, not tokens. Those already in
     directory are kept; missing ones are copied from the shipped bundle of the same objective.
     """
+    if read_parameters(directory, "sensors"):
+        raise InputError(f"{directory} holds a bundle for detections; choose another directory")
     write_bundle(directory, *model)
     for section in PARAMETER_SECTIONS:
         defaults = read_parameters(SHIPPED_DIRECTORY / model.objective, section)

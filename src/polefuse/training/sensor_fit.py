@@ -17,9 +17,11 @@ from polefuse.codec.sensor_calibration import (
     BIAS_GRID_SIZE,
     BIAS_POSE_FEATURE_COUNT,
     QUALITY_FEATURE_COUNT,
+    VISITED_CELL_SHARE,
     SensorCalibration,
     calibrate_detections,
     compute_bias_features,
+    compute_grid_offsets,
     compute_quality_features,
 )
 from polefuse.constants import CLASS_COUNT
@@ -34,6 +36,7 @@ MIN_MATCH_COUNT: Final = 30
 _GATE_MARGINS_M: Final = (2.0, 1.0, 0.6, 0.3, 0.2, 0.2)
 _GATE: Final = 12.0  # squared Mahalanobis distance
 _DEGREES_OF_FREEDOM: Final = 6.0  # of the Student's t distribution that models the errors
+_MIXTURE_STEP_COUNT: Final = 30
 _MAX_LATENCY_S: Final = 0.5
 # Errors persist from image to image, so the labels of one object in this time count as one.
 _ERROR_DURATION_S: Final = 1.0
@@ -100,6 +103,33 @@ def match_detections(
     return matches
 
 
+def _mark_inliers(
+    calibration: SensorCalibration,
+    samples: SensorSamples,
+    rows: Integers,
+    truth_rows: Integers,
+    margin_m: float,
+) -> NDArray[np.bool_]:
+    """Return the matches that are not clutter near an object, which would widen the gate further.
+
+    Expectation maximization fits a mixture of Student's t errors and a uniform density in the gate.
+    """
+    detections = calibrate_detections(calibration, samples.detections[rows])
+    errors_m = compute_residuals(
+        samples, detections["position_m"], truth_rows, calibration.latency_s
+    )
+    variances_m2, degrees = detections["variances_m2"], _DEGREES_OF_FREEDOM
+    squares = np.column_stack([errors_m.real, errors_m.imag]) ** 2 / variances_m2
+    clutter_densities = 2 / _GATE * np.sqrt(np.prod(variances_m2 / (variances_m2 + margin_m**2), 1))
+    scales, posteriors = np.ones(2), np.full(len(rows), 0.5)
+    for _ in range(_MIXTURE_STEP_COUNT):
+        spreads, share = 1 + squares @ (1 / scales) / degrees, posteriors.mean()
+        densities = share * spreads ** (-degrees / 2 - 1) / np.sqrt(scales.prod())
+        posteriors = densities / (densities + (1 - share) * clutter_densities)
+        scales = (1 + 2 / degrees) * (posteriors / spreads) @ squares / posteriors.sum() + 1e-3
+    return posteriors > 0.5
+
+
 def _fit_extent(
     calibration: SensorCalibration, samples: SensorSamples, rows: Integers
 ) -> SensorCalibration:
@@ -115,7 +145,7 @@ def _fit_extent(
     return replace(
         calibration,
         field_centre_rad=math.remainder(gap_start_rad + gap_rad / 2 + math.pi, math.tau),
-        field_width_rad=math.tau - gap_rad * (gap_rad >= _MIN_BLIND_ANGLE_RAD),
+        field_width_rad=max(math.tau - gap_rad * (gap_rad >= _MIN_BLIND_ANGLE_RAD), 0.01),
         range_limits_m=(nearest, 1.5 * furthest),
         grid_centre_xy_m=((left + right) / 2, (lower + upper) / 2),
         grid_spacing_m=max(right - left, upper - lower, 10) / (BIAS_GRID_SIZE - 1),
@@ -242,6 +272,8 @@ def fit_sensor(calibration: SensorCalibration, samples: SensorSamples) -> Sensor
     for margin_m in _GATE_MARGINS_M:
         matches = match_detections(calibration, samples, margin_m)
         rows = np.flatnonzero(matches != UNMATCHED)
+        if len(rows) and margin_m < 1:
+            rows = rows[_mark_inliers(calibration, samples, rows, matches[rows], margin_m)]
         if len(rows) < MIN_MATCH_COUNT or len(samples.image_times_s) < _FOLD_COUNT:
             return None
         # The labels of a wide gate are good enough for the pose only.
@@ -249,4 +281,9 @@ def fit_sensor(calibration: SensorCalibration, samples: SensorSamples) -> Sensor
         calibration = _fit_extent(calibration, samples, rows) if margin_m > 0.5 else calibration
         calibration = _fit_bias(calibration, samples, rows, matches[rows], grid_sigmas_m)
         calibration = _fit_noise(calibration, samples, rows, matches[rows])
+    offsets = compute_grid_offsets(calibration, samples.detections["position_m"][rows])
+    cells, counts = np.unique(np.round(offsets / VISITED_CELL_SHARE), return_counts=True)
+    cells = cells[counts * _compute_label_weight(samples) >= 1]
+    visited_cells = tuple((int(cell.real), int(cell.imag)) for cell in cells)
+    calibration = replace(calibration, visited_cells=visited_cells)
     return _fit_evidence(calibration, samples, match_detections(calibration, samples))

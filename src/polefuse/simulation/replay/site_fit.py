@@ -1,0 +1,233 @@
+"""Fits a bundle to a recording: each sensor's calibration, the codec, and the filter."""
+
+import math
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Final, NamedTuple
+
+import msgspec
+import numpy as np
+
+from polefuse.codec.bundle import (
+    DETECTION_BUNDLE_NAME,
+    ModelBundle,
+    load_bundle,
+    write_bundle,
+    write_parameters,
+)
+from polefuse.codec.sensor_calibration import (
+    SensorCalibration,
+    SensorSettings,
+    calibrate_detections,
+)
+from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND
+from polefuse.errors import InputError
+from polefuse.evaluation.baselines import PLAIN_TRACKER
+from polefuse.evaluation.scoring import Accuracy, compute_accuracy
+from polefuse.planner.parameters import SensorPrior
+from polefuse.simulation.replay.files import Recording
+from polefuse.simulation.replay.samples import iterate_samples
+from polefuse.simulation.replay.tuning import (
+    Excerpt,
+    apply_values,
+    build_fusion_parameters,
+    score_baseline,
+    score_fusion,
+    tune_baselines,
+    tune_fusion,
+)
+from polefuse.simulation.scenario import WARM_UP_FRAMES
+from polefuse.training.detection_model import fit_detection_model
+from polefuse.training.fitting import FittedModel
+from polefuse.training.sensor_fit import SensorSamples, fit_sensor
+from polefuse.training.sensor_quality import (
+    SensorQuality,
+    check_poles,
+    describe_disagreement,
+    measure_field_variances,
+    measure_sensor_quality,
+)
+
+MIN_DURATION_S: Final = 12
+_HELD_OUT_FRACTION: Final = 0.25
+# These bound the time of tuning, which uses the intersections with the most truth.
+_MAX_EXCERPT_DETECTIONS: Final = 40_000
+_MIN_FRAME_COST: Final = 30  # in detections
+_MIN_EXCERPT_FRAMES: Final = 100
+# On the held-out time, in points of mAP.
+_MIN_MEAN_AP: Final = 20.0
+_MAX_DEFICIT: Final = 5.0
+
+FittedSensors = list[tuple[SensorCalibration, SensorSamples]]
+Qualities = dict[tuple[int, str], SensorQuality]  # by pole and sensor
+
+
+class SiteFit(NamedTuple):
+    """A bundle's content, and its figures on the held-out time."""
+
+    model: FittedModel
+    parameters: dict[str, Any]  # by section
+    calibrations: tuple[SensorCalibration, ...]
+    held_out_steps: range
+    qualities: Qualities
+    accuracy: Accuracy
+    baselines: dict[str, Accuracy]
+
+
+def _find_annotated_steps(recording: Recording) -> range:
+    if recording.truth is None:
+        raise InputError(
+            f"{recording.directory} has no truth.csv, so its detections cannot be labelled; "
+            f"without truth, use the shipped bundle {DETECTION_BUNDLE_NAME!r}"
+        )
+    start_s = max(recording.truth.samples["time_s"].min(), 0)
+    steps = range(math.ceil(start_s * FRAMES_PER_SECOND), recording.frame_count)
+    if len(steps) < MIN_DURATION_S * FRAMES_PER_SECOND:
+        raise InputError(
+            f"{recording.directory}: time_s of the detections and of truth.csv overlap for "
+            f"{len(steps) / FRAMES_PER_SECOND:g} s, and a fit needs at least {MIN_DURATION_S} s"
+        )
+    return steps
+
+
+def _convert_to_times(steps: range) -> range:
+    return range(steps.start * FRAME_PERIOD_NS, (steps.stop - 1) * FRAME_PERIOD_NS + 1)
+
+
+def _fit_sensors(recording: Recording, steps: range) -> tuple[FittedSensors, Qualities]:
+    """Return the sensors that match enough of the truth or are excluded, and all qualities."""
+    sensors, qualities = [], {}
+    for default, samples in iterate_samples(recording, _convert_to_times(steps)):
+        calibration = fit_sensor(default, samples)
+        quality = measure_sensor_quality(calibration or default, samples)
+        qualities[default.pole, default.sensor] = quality
+        if describe_disagreement(quality):
+            calibration = msgspec.structs.replace(default, is_excluded=True)
+        if calibration:
+            sensors.append((calibration, samples))
+    return sensors, qualities
+
+
+def _build_settings(sensors: FittedSensors) -> SensorSettings:
+    return SensorSettings(calibrations=tuple(calibration for calibration, _ in sensors))
+
+
+def _fit_checked_sensors(recording: Recording, steps: range) -> FittedSensors:
+    sensors, qualities = _fit_sensors(recording, steps)
+    check_poles(qualities, "fitted")
+    if not sensors:
+        raise InputError(
+            f"{recording.directory}: too few detections match truth.csv; check that they are "
+            "pole-local and in metres, and that both files use the same time_s"
+        )
+    return sensors
+
+
+def _build_excerpts(
+    recording: Recording, bundle: ModelBundle, settings: SensorSettings, steps: range
+) -> list[Excerpt]:
+    assert recording.truth is not None
+    intersections, counts = np.unique(recording.truth.samples["intersection"], return_counts=True)
+    excerpts, remaining_count = [], _MAX_EXCERPT_DETECTIONS
+    for intersection in intersections[np.argsort(-counts, kind="stable")].tolist():
+        poles = recording.poles["pole"][recording.poles["intersection"] == intersection].tolist()
+        count = sum(len(image.detections) + 1 for pole in poles for image in recording.images[pole])
+        count_per_frame = max(count // recording.frame_count, _MIN_FRAME_COST)
+        frame_count = max(remaining_count // count_per_frame, _MIN_EXCERPT_FRAMES)
+        scored = range(max(steps.start, WARM_UP_FRAMES), steps.stop)[-frame_count:]
+        played = range(scored.start - WARM_UP_FRAMES, scored.stop)
+        excerpts.append(Excerpt(recording, bundle, settings, intersection, played, scored))
+        remaining_count -= len(played) * count_per_frame
+        if remaining_count <= 0:
+            break
+    return excerpts
+
+
+def _build_tuning_excerpts(
+    recording: Recording, bundle: ModelBundle, steps: range
+) -> list[Excerpt]:
+    """Return each half of steps with the calibration of the other, so its errors are realistic."""
+    halves, excerpts = (steps[: len(steps) // 2], steps[len(steps) // 2 :]), []
+    for fitted, played in halves, halves[::-1]:
+        settings = _build_settings(_fit_sensors(recording, fitted)[0])
+        excerpts += _build_excerpts(recording, bundle, settings, played)
+    return excerpts
+
+
+def _check_accuracy(accuracy: Accuracy, baseline: Accuracy) -> None:
+    if accuracy.mean_ap is None or baseline.mean_ap is None:
+        raise InputError(
+            f"truth.csv has no object in the scored area during the last {_HELD_OUT_FRACTION:.0%} "
+            "of the time, which is held out to check the fit"
+        )
+    if accuracy.mean_ap < max(_MIN_MEAN_AP, baseline.mean_ap - _MAX_DEFICIT):
+        raise InputError(
+            f"the fit is refused: on the held-out time, fusion has mAP {accuracy.mean_ap:.1f} and "
+            f"the plain tracker {baseline.mean_ap:.1f}; expected at least {_MIN_MEAN_AP:g}, and at "
+            f"most {_MAX_DEFICIT:g} below the tracker. Check the classes, and that truth.csv is "
+            "complete within area.csv"
+        )
+
+
+def _fit_codec(sensors: FittedSensors, settings: SensorSettings) -> FittedModel:
+    detections = np.concatenate(
+        [
+            calibrate_detections(item, samples.detections[:: len(sensors) // 8 + 1])
+            for item, samples in sensors
+        ]
+    )
+    min_log_odds = math.log(settings.min_probability / (1 - settings.min_probability))
+    detections = detections[detections["log_odds"] >= min_log_odds]
+    detections["log_odds"] *= settings.log_odds_scale
+    return fit_detection_model(detections, measure_field_variances(sensors))
+
+
+def fit_site(recording: Recording, show_stage: Callable[[str], None]) -> SiteFit:
+    """Fit on the start of recording and check on its end, then calibrate on all of it."""
+    steps, bundle = _find_annotated_steps(recording), load_bundle(DETECTION_BUNDLE_NAME)
+    split = round(len(steps) * (1 - _HELD_OUT_FRACTION))
+    fitted_steps, held_out_steps = steps[:split], steps[split:]
+    show_stage("Calibrating the sensors")
+    settings, qualities = _build_settings(_fit_checked_sensors(recording, fitted_steps)), {}
+    for default, samples in iterate_samples(recording, _convert_to_times(held_out_steps)):
+        key = default.pole, default.sensor
+        qualities[key] = measure_sensor_quality(settings.get_calibration(*key), samples)
+    check_poles(qualities, "held-out")
+
+    show_stage("Tuning the filter and the baselines")
+    excerpts = _build_tuning_excerpts(recording, bundle, fitted_steps)
+    values, baseline_values = dict(tune_fusion(excerpts)), tune_baselines(excerpts)
+    excerpts = _build_excerpts(recording, bundle, settings, held_out_steps)
+    accuracy, covariance_scale = score_fusion(excerpts, values)
+    baselines = {
+        name: compute_accuracy(score_baseline(excerpts, name, item))
+        for name, item in baseline_values.items()
+    }
+    _check_accuracy(accuracy, baselines[PLAIN_TRACKER])
+    if math.isfinite(covariance_scale):
+        values["published_covariance_scale"] = covariance_scale
+
+    show_stage("Fitting the bundle")
+    sensors = _fit_checked_sensors(recording, steps)
+    calibrations = tuple(item for item, _ in sensors)
+    settings = apply_values(
+        SensorSettings(calibrations=calibrations, baselines=baseline_values), values
+    )
+    range_m = max(
+        SensorPrior().camera_range_m,
+        *(item.range_limits_m[1] for item in calibrations if not item.is_excluded),
+    )
+    parameters = {
+        "sensors": msgspec.to_builtins(settings),
+        "fusion": build_fusion_parameters(bundle, settings, values),
+        "planner": {"camera_range_m": range_m},
+    }
+    model = _fit_codec(sensors, settings)
+    return SiteFit(model, parameters, calibrations, held_out_steps, qualities, accuracy, baselines)
+
+
+def save_site_fit(fit: SiteFit, directory: Path) -> None:
+    """Write fit as a bundle, replacing every file of a bundle that is already there."""
+    for section, parameters in fit.parameters.items():
+        write_parameters(directory, section, parameters)
+    write_bundle(directory, *fit.model)

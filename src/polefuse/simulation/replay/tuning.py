@@ -1,0 +1,268 @@
+"""Tunes fusion and the baselines on excerpts of a recording, without radio or quantization."""
+
+import dataclasses
+import functools
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.decoding import read_measurements
+from polefuse.codec.sensor_calibration import SensorSettings
+from polefuse.constants import FRAME_PERIOD_NS, FRAME_PERIOD_S, SECOND_NS, TOKENS_PER_POLE
+from polefuse.evaluation.baselines import BASELINE_NAMES, compute_object_score, count_objects
+from polefuse.evaluation.columns import Columns, concatenate_columns, select_rows
+from polefuse.evaluation.matching import UNMATCHED
+from polefuse.evaluation.plain_tracker import TRACKER_CHOICES, TrackerParameters, search_parameters
+from polefuse.evaluation.scoring import (
+    HAZARD_CURVE,
+    HAZARD_WEIGHT,
+    Accuracy,
+    ScoreCounts,
+    allocate_counts,
+    compute_accuracy,
+    count_matches,
+    sum_counts,
+)
+from polefuse.evaluation.tracks import ELLIPSE_LIMIT, MIN_TRACK_SCORE, compute_squared_distances
+from polefuse.fusion.interface import Coverage, FusedFrame
+from polefuse.fusion.parameters import FORMAT_VERSION, FilterParameters, select_fusion_parameters
+from polefuse.fusion.sector_fusion import SectorFusion
+from polefuse.pole.detections import calibrate_image, encode_images
+from polefuse.pole.views import ViewMonitor, take_view
+from polefuse.simulation.replay.baselines import list_baseline_streams, track_stream
+from polefuse.simulation.replay.files import Recording
+from polefuse.simulation.replay.samples import build_intersection_layout
+from polefuse.simulation.replay.world import create_true_traffic, group_images_by_step
+from polefuse.simulation.world.truth import build_truth
+from polefuse.training.regression import FloatArray
+from polefuse.wire.view_code import decode_view_code
+
+Values = Mapping[str, float]
+
+# Factors on the shipped filter parameters of these names.
+_FILTER_FACTORS: Final = {
+    "position_variance_scale": (0.25, 0.5, 1.0, 2.0, 4.0),
+    "position_correlation_s": (0.1, 0.3, 1.0, 2.5),
+    "position_outlier_threshold": (0.4, 1.0, 2.5),
+    "new_view_odds": (0.01, 0.1, 1.0, 10.0),
+    "continued_view_odds": (0.01, 0.1, 1.0, 10.0),
+}
+_MOTION_NOISE_NAMES: Final = ("along_noise", "across_noise", "yaw_rate_noise", "position_noise")
+_MOTION_MODELS: Final = ("pedestrian", "vehicle")
+_CHOICES: Final[Mapping[str, Sequence[float]]] = {
+    "has_networks": (0.0, 1.0),
+    "min_probability": (0.05, 0.2, 0.5, 0.75, 0.9),
+    "variance_scale": (1.0, 2.5, 6.0),
+    "log_odds_scale": (0.3, 0.6, 1.0),
+    **dict.fromkeys(_MOTION_MODELS, (0.1, 0.3, 1.0, 3.0, 10.0, 30.0)),
+    **_FILTER_FACTORS,
+}
+_MAX_PARAMETER_VALUE: Final = 1e6
+# Of the 95% ellipse. The margin is for errors that grow as a calibration ages.
+_ELLIPSE_COVERAGE: Final = 0.965
+_MIN_GAIN: Final = 0.03  # points of accuracy; a smaller gain leaves the shipped value in place
+_MIN_HAZARD_COUNT: Final = 100  # true pair-frames; with fewer, hazard AP is too noisy to tune on
+
+
+def _label_rows(table: Columns, intersection: int, step: int) -> Columns:
+    count = len(next(iter(table.values())))
+    return {**table, "intersection": np.full(count, intersection), "frame": np.full(count, step)}
+
+
+def _tabulate_frame(fused: FusedFrame) -> tuple[Columns, Columns]:
+    table = fused.objects
+    objects = {"class": table.class_indices, "score": table.scores}
+    names = ("x_m", "y_m", "covariance_xx_m2", "covariance_xy_m2", "covariance_yy_m2")
+    values = (*table.position_xy_m.T, *table.position_covariance_m2.T)
+    hazards, order = {"score": fused.hazards.scores}, table.object_ids.argsort()
+    for prefix, ids in zip("ab", fused.hazards.object_ids.T, strict=True):
+        rows = order[np.searchsorted(table.object_ids, ids, sorter=order)]
+        hazards[f"{prefix}_x_m"], hazards[f"{prefix}_y_m"] = table.position_xy_m[rows].T
+    return {**objects, **dict(zip(names, values, strict=True))}, hazards
+
+
+class Excerpt:
+    """Some frames of one intersection. Those before scored_steps only warm the trackers up."""
+
+    def __init__(
+        self,
+        recording: Recording,
+        bundle: ModelBundle,
+        settings: SensorSettings,
+        intersection: int,
+        steps: range,
+        scored_steps: range,
+    ) -> None:
+        self._bundle, self._intersection, self._areas = bundle, intersection, recording.areas
+        self._settings, self._steps, self._scored_steps = settings, steps, scored_steps
+        self._layout = layout = build_intersection_layout(recording, intersection)
+        self._streams = list_baseline_streams(recording, settings, intersection, steps)
+        self._images = [
+            {
+                step: [calibrate_image(settings, pole, image) for image in images]
+                for step, images in group_images_by_step(recording.images[pole]).items()
+                if step in steps
+            }
+            for pole in layout.pole_ids.tolist()
+        ]
+        traffic = create_true_traffic(recording, layout)
+        self._true_objects, self._true_hazards = self._join_frames(
+            [
+                build_truth(layout, traffic.interpolate_objects(step * FRAME_PERIOD_S))
+                for step in scored_steps
+            ]
+        )
+        self._get_batches = functools.cache(self._encode_batches)
+
+    def count_baseline(self, name: str, values: Values) -> ScoreCounts:
+        """Score the baseline name with the tracker parameters values."""
+        choices = []
+        for stream in self._streams[name].values():
+            objects = track_stream(stream, values, self._intersection, self._steps.start)
+            objects = select_rows(objects, objects["frame"] >= self._scored_steps.start)
+            choices.append(
+                count_objects(objects, self._true_objects, self._intersection, self._areas)
+            )
+        return max(choices, key=compute_object_score)
+
+    def count_fusion(self, values: Values) -> tuple[ScoreCounts, FloatArray]:
+        """Score fusion with the tuned values. Also return its squared Mahalanobis errors."""
+        parameters = build_fusion_parameters(self._bundle, self._settings, values)
+        bundle = dataclasses.replace(self._bundle, fusion_parameters=parameters)
+        fusion, frames = SectorFusion(self._layout, bundle), []
+        batches = self._get_batches(values["min_probability"], values["log_odds_scale"])
+        for step, batch in zip(self._steps, batches, strict=True):
+            fused = fusion.fuse_frame(step, *batch)
+            if step in self._scored_steps:
+                frames.append(_tabulate_frame(fused))
+        objects, hazards = self._join_frames(frames)
+        counts, ids = allocate_counts(1), np.array([self._intersection])
+        count_matches(counts, ids, hazards, self._true_hazards, self._areas)
+        _, matches, _ = count_matches(counts, ids, objects, self._true_objects, self._areas)
+        is_matched = (matches.truth_rows != UNMATCHED) & (objects["score"] >= MIN_TRACK_SCORE)
+        is_matched &= matches.is_prediction_scored
+        truth = select_rows(self._true_objects, matches.truth_rows[is_matched])
+        return counts, compute_squared_distances(select_rows(objects, is_matched), truth)
+
+    def _join_frames(self, frames: Sequence[Sequence[Columns]]) -> list[Columns]:
+        return [
+            concatenate_columns(
+                [
+                    _label_rows(table, self._intersection, step)
+                    for step, table in zip(self._scored_steps, tables, strict=True)
+                ]
+            )
+            for tables in zip(*frames, strict=True)
+        ]
+
+    def _encode_batches(self, min_probability: float, log_odds_scale: float) -> list[Any]:
+        """Return the arguments of SectorFusion.fuse_frame that follow the frame, for each step."""
+        values = {"min_probability": min_probability, "log_odds_scale": log_odds_scale}
+        settings, bundle = apply_values(self._settings, values), self._bundle
+        monitors, batches = [ViewMonitor(bundle) for _ in self._images], []
+        for step in self._steps:
+            shape, frame_ns = (len(monitors), TOKENS_PER_POLE), step * FRAME_PERIOD_NS
+            tokens, is_used = np.zeros((*shape, bundle.token_width), "f2"), np.zeros(shape, bool)
+            has_image, ages_s = np.zeros(shape, np.float32), np.zeros(len(monitors), np.float32)
+            for row, monitor in enumerate(monitors):
+                pole = int(self._layout.pole_ids[row])
+                if images := self._images[row].get(step):
+                    monitor.add_output(
+                        encode_images(settings, pole, bundle.object_log_odds, images), frame_ns
+                    )
+                code, view = take_view(monitor.newest, frame_ns)
+                if view:
+                    tokens[row], is_used[row] = (
+                        view.token_bits.view(np.float16),
+                        view.tokens["salience"] > 0,
+                    )
+                    ages_s[row] = decode_view_code(code)[1] / SECOND_NS
+                    has_image[row] = 1
+            coverage = Coverage(has_image[:, 0].copy(), has_image, np.zeros(shape, np.bool_))
+            measurements = read_measurements(bundle, tokens[is_used])
+            batches.append((*np.nonzero(is_used), measurements, coverage, ages_s))
+        return batches
+
+
+def apply_values(settings: SensorSettings, values: Values) -> SensorSettings:
+    """Return settings with the tuned values that the encoder applies."""
+    return replace(
+        settings, min_probability=values["min_probability"], log_odds_scale=values["log_odds_scale"]
+    )
+
+
+def build_fusion_parameters(
+    bundle: ModelBundle, settings: SensorSettings, values: Values
+) -> dict[str, Any]:
+    """Return the fusion.json that applies the tuned values to the parameters of bundle."""
+    sections = select_fusion_parameters(bundle)
+    shipped = msgspec.to_builtins(msgspec.convert(sections.get("filter", {}), FilterParameters))
+    changes = {
+        name: min(shipped[name] * values[name], _MAX_PARAMETER_VALUE)
+        for name in (*_FILTER_FACTORS, "published_covariance_scale")
+    }
+    for model in _MOTION_MODELS:
+        changes[model] = shipped[model] | {
+            name: [value * values[model] for value in shipped[model][name]]
+            for name in _MOTION_NOISE_NAMES
+        }
+    # The copy of the networks keeps the bundle's behaviour when a release refits the shipped ones.
+    networks = sections.get("networks") if values["has_networks"] else None
+    priors = {
+        str(item.pole): {"latency_s": -settings.get_lead_s(item.pole)}
+        for item in settings.calibrations
+    }
+    return {
+        "format_version": FORMAT_VERSION,
+        "filter": shipped | changes,
+        "calibration": {"default": {"variance_scale": values["variance_scale"]}, "poles": priors},
+        "networks": networks,
+    }
+
+
+def score_fusion(excerpts: Sequence[Excerpt], values: Values) -> tuple[Accuracy, float]:
+    """Return the accuracy, and the factor on the covariance that gives it _ELLIPSE_COVERAGE."""
+    parts, distances = zip(*(excerpt.count_fusion(values) for excerpt in excerpts), strict=True)
+    squares = np.concatenate(distances)
+    factor = (
+        float(np.quantile(squares, _ELLIPSE_COVERAGE)) / ELLIPSE_LIMIT if len(squares) else math.nan
+    )
+    return compute_accuracy(sum_counts(parts)), factor
+
+
+def tune_fusion(excerpts: Sequence[Excerpt]) -> Values:
+    """Return the values of _CHOICES with the best accuracy, which includes mAP at 0.5 m."""
+
+    def compute_score(values: Values) -> float:
+        counts = sum_counts([excerpt.count_fusion(values)[0] for excerpt in excerpts])
+        weight = HAZARD_WEIGHT * float(counts.truth[0, HAZARD_CURVE] >= _MIN_HAZARD_COUNT)
+        hazard_ap = compute_accuracy(counts).hazard_ap or 0
+        return (1 - weight) * compute_object_score(counts) + weight * hazard_ap
+
+    start = dict.fromkeys((*_CHOICES, "published_covariance_scale"), 1.0)
+    start |= {"min_probability": 0.5, "variance_scale": 2.5}
+    return search_parameters(start, _CHOICES, compute_score, _MIN_GAIN)
+
+
+def score_baseline(excerpts: Sequence[Excerpt], name: str, values: Values) -> ScoreCounts:
+    return sum_counts([excerpt.count_baseline(name, values) for excerpt in excerpts])
+
+
+def tune_baselines(excerpts: Sequence[Excerpt]) -> dict[str, dict[str, float]]:
+    """Return the best tracker parameters of each baseline, by the search that tunes fusion."""
+
+    def compute_score(name: str, values: Values) -> float:
+        return compute_object_score(score_baseline(excerpts, name, values))
+
+    start = TrackerParameters()._asdict()
+    return {
+        name: search_parameters(
+            start, TRACKER_CHOICES, functools.partial(compute_score, name), _MIN_GAIN
+        )
+        for name in BASELINE_NAMES
+    }

@@ -1,0 +1,80 @@
+import json
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from scipy.special import expit
+
+from polefuse.codec.bundle import load_bundle
+from polefuse.constants import PEDESTRIAN, TRUCK
+from polefuse.errors import InputError
+from polefuse.pole import DetectionEncoder, NoView
+from polefuse.training.quality import transcode_tokens
+
+BUNDLE = load_bundle("detections")
+PERSON = {"x_m": 108.03, "y_m": -8.71, "score": np.float32(0.9), "class": "Pedestrian"}
+VEHICLE = {"x_m": -5, "y_m": 12, "score": 0.8, "class": "truck", "heading_rad": 2.0}
+VEHICLE |= {"radial_speed_m_s": -7, "length_m": 16, "width_m": 2.5}
+
+
+@pytest.mark.parametrize(("rate", "tolerance"), [(BUNDLE.rates[-1], 0.01), (8, 0.2)])
+def test_detections_are_decoded_with_exactly_their_fields(rate, tolerance):
+    encoder = DetectionEncoder(BUNDLE, 0)
+    encoder.submit_image([PERSON, PERSON | {"x_m": 7e5}, PERSON | {"score": 0.01}], 1000)
+    encoder.submit_image([VEHICLE], 3000, "Radar north")
+    view = encoder.encode_frame(0)
+    assert np.count_nonzero(view.salience) == 2 and view.capture_ns == 2000
+    decoded = transcode_tokens(BUNDLE.tables, view.tokens[:2], rate)
+    np.testing.assert_allclose(decoded.position_xy_m, [[108.03, -8.71], [-5, 12]], atol=tolerance)
+    assert decoded.modalities.tolist() == [[True, False, False], [False, True, False]]
+    assert decoded.class_log_likelihood.argmax(axis=1).tolist() == [PEDESTRIAN, TRUCK]
+    probabilities = expit(decoded.objectness_log_ratio + BUNDLE.object_log_odds)
+    np.testing.assert_allclose(probabilities, [0.9, 0.8], atol=tolerance / 4)
+    values = np.column_stack([decoded.heading_rad, decoded.radial_speed_m_s, decoded.size_m])
+    np.testing.assert_allclose(values[1], [2, -7, 16, 2.5], rtol=tolerance / 2)
+    for name in "heading_variance_rad2", "radial_speed_variance_m2_s2", "size_variance_m2":
+        absent, present = getattr(decoded, name)
+        assert np.isinf(absent).all() and np.isfinite(present).all()
+
+
+def test_empty_road_missing_image_and_blindness_differ():
+    encoder = DetectionEncoder(BUNDLE, 0)
+    assert encoder.encode_frame(0) is NoView.BLIND
+    encoder.read_lines([b'{"time_s": 1.5, "detections": []}\n', b"\n", b"starting\n"])
+    view = encoder.encode_frame(1)
+    assert not view.salience.any() and view.capture_ns == 1_500_000_000
+    assert encoder.encode_frame(2) is NoView.NO_NEW_IMAGE
+    encoder.read_lines([b'{"detections": null}'])
+    assert encoder.encode_frame(3) is NoView.BLIND
+
+
+@pytest.mark.parametrize(
+    "change", [{"x_m": np.nan}, {"score": 87}, {"class": "person"}, {"heading_rad": 270}, {"z": 1}]
+)
+def test_invalid_detection_is_named_and_makes_the_sensor_blind(change):
+    encoder = DetectionEncoder(BUNDLE, 0)
+    encoder.submit_image([PERSON])
+    encoder.encode_frame(0)
+    with pytest.raises(InputError, match=next(iter(change))):
+        encoder.submit_image([PERSON | change])
+    assert encoder.encode_frame(1) is NoView.BLIND
+
+
+@pytest.mark.parametrize(("score", "expected"), [(0.8, True), (0.3, False)])
+def test_view_is_truncated_if_likely_objects_get_no_token(score, expected):
+    encoder = DetectionEncoder(BUNDLE, 0)
+    encoder.submit_image([PERSON | {"score": score}] + [PERSON] * 64)
+    view = encoder.encode_frame(0)
+    assert view.is_truncated == expected and view.salience.min() > 0.85
+
+
+@settings(derandomize=True, deadline=None, max_examples=100)
+@given(
+    name=st.sampled_from(list(VEHICLE)), value=st.none() | st.floats() | st.integers() | st.text()
+)
+def test_any_line_gives_a_finite_view_or_none(name, value):
+    encoder = DetectionEncoder(BUNDLE, 0)
+    encoder.read_lines([json.dumps({"detections": [VEHICLE | {name: value}]}).encode()])
+    view = encoder.encode_frame(0)
+    assert view is NoView.BLIND or np.isfinite(view.tokens).all()

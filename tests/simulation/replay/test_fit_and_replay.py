@@ -1,0 +1,134 @@
+import json
+import math
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from polefuse.cli.main import build_application
+from polefuse.codec.bundle import load_bundle
+from polefuse.codec.sensor_calibration import read_sensor_settings
+from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.errors import InputError
+from polefuse.pole import EncodedFrame
+from polefuse.simulation.event_targets import select_poles
+from polefuse.simulation.preparation import create_world, load_inputs
+from polefuse.simulation.scenario import CutPoles
+from polefuse.simulation.scenario_file import parse_scenario
+from tests.simulation.commands import run_command
+from tests.simulation.replay.recordings import POLES, SENSORS, edit_rows, write_recording
+
+
+def invoke_command(*arguments):
+    application = build_application(arguments[0])
+    result = CliRunner().invoke(application, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def build_scenario(directory, bundle="detections"):
+    return parse_scenario(
+        {"sensors": {"recording": str(directory)}, "model": {"bundle": str(bundle)}}
+    )
+
+
+def replay_recording(directory, bundle, clock="virtual"):
+    output_directory = directory.with_name("run")
+    overrides = f"--set=sensors.recording={directory}", f"--set=model.bundle={bundle}"
+    process = run_command("run", "--clock", clock, "--output", output_directory, *overrides)
+    assert process.returncode == 0, process.stdout + process.stderr
+    return json.loads((output_directory / "report.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def bundle_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("fit")
+    invoke_command(
+        "fit", write_recording(directory / "recording"), "--output", directory / "bundle"
+    )
+    return directory / "bundle"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return write_recording(tmp_path / "recording", duration_s=16, start_s=100)
+
+
+def test_fit_recovers_each_sensor_and_beats_the_plain_tracker(bundle_directory, directory):
+    settings = read_sensor_settings(load_bundle(bundle_directory))
+    for sensor in SENSORS:
+        calibration = settings.get_calibration(sensor.pole, sensor.name)
+        assert calibration.latency_s == pytest.approx(sensor.latency_s, abs=0.025)
+    field_deg = math.degrees(settings.get_calibration(10, "camera").field_width_rad)
+    assert field_deg == pytest.approx(40, abs=2)
+
+    report = replay_recording(directory, bundle_directory)
+    scores = {name: item["mean_ap_at_half_metre"] for name, item in report["baselines"].items()}
+    assert report["mean_ap_at_half_metre"] > 93 and report["mean_ap_at_one_metre"] > 97
+    assert scores["plain_tracker"] < 80 < scores["best_single_pole"]
+    assert scores["calibrated_plain_tracker"] > 90
+    assert 0.9 <= report["tracks"]["ellipse_coverage"] <= 0.99
+
+    edit_rows(directory / "poles.csv", lambda row: {"x_m": float(row["x_m"]) + 1})
+    with pytest.raises(InputError, match=r"pole 3 .* was fitted for"):
+        load_inputs(build_scenario(directory, bundle_directory))
+
+
+@pytest.mark.processes
+def test_real_clock_replay_scores_like_the_virtual_one(tmp_path):
+    directory = write_recording(tmp_path / "recording", duration_s=7)
+    real, virtual = (
+        replay_recording(directory, "detections", name) for name in ("real", "virtual")
+    )
+    assert real["baselines"] == virtual["baselines"]
+    assert real["mean_ap"] == pytest.approx(virtual["mean_ap"], abs=10)
+
+
+def test_replay_without_truth_delivers_results_and_no_score(directory):
+    (directory / "truth.csv").unlink()
+    report = replay_recording(directory, "detections")
+    assert (report["accuracy"], report["baselines"], report["abstain_counts"]) == (None, {}, {})
+    assert report["delivered_count"] == 131
+    with pytest.raises(InputError, match=r"no truth\.csv"):
+        invoke_command("fit", directory, "--output", directory / "bundle")
+
+
+def test_replay_gives_each_image_once_and_never_before_its_time(directory):
+    world, times_ns = create_world(build_scenario(directory), 0), []
+    for step in range(30):
+        if isinstance(view := world.advance_frame().views[0], EncodedFrame):
+            assert 0 <= step * FRAME_PERIOD_NS - view.capture_ns < FRAME_PERIOD_NS
+            times_ns.append(view.capture_ns)
+    np.testing.assert_allclose(times_ns, np.arange(21) / 7 * 1e9, atol=1e6)
+
+
+def test_events_select_among_the_poles_of_the_recording(directory):
+    mask = select_poles(build_scenario(directory), CutPoles(fraction=0.67))
+    assert mask.sum() == mask[list(POLES)].sum() == 2
+
+
+def test_bundle_for_feature_tokens_is_refused(directory):
+    with pytest.raises(InputError, match="reads feature tokens, not detections"):
+        load_inputs(build_scenario(directory, "dense"))
+
+
+def move_pole_late(row):
+    is_moved = row["pole"] == "3" and float(row["time_s"]) > 12
+    return {"y_m": float(row["y_m"]) + 3} if is_moved else {}
+
+
+@pytest.mark.parametrize(
+    ("name", "change_row", "message"),
+    [
+        ("poles", lambda row: {"heading_rad": -2.3} if row["pole"] == "41" else {}, "pole 41 "),
+        ("detections", lambda row: {"y_m": -float(row["y_m"])}, "disagrees with truth.csv"),
+        ("detections", move_pole_late, "pole 3 .* in the held-out time"),
+        ("detections", lambda row: {"x_m": 100 * float(row["x_m"])}, "in metres"),
+        ("truth", lambda row: {} if float(row["time_s"]) < 5 else None, "at least 12 s"),
+    ],
+)
+def test_bad_fit_is_refused_with_its_cause(directory, name, change_row, message):
+    edit_rows(directory / f"{name}.csv", change_row)
+    with pytest.raises(InputError, match=message):
+        invoke_command("fit", directory, "--output", directory / "bundle")
+    assert not list(directory.glob("bundle/*"))
