@@ -39,7 +39,7 @@ log, so they stay undecided until an administrator accepts the loss. A restore k
 copies accepted at one ballot, since no other value can have been decided. A value on one copy may have
 lost to a takeover, and is not kept.
 
-Two of our first rules were wrong:
+Five of our first rules were wrong:
 
 - A returning volume counted as having lost all votes up to its return. Volumes that came back one by
   one would then never fill the gap before them. Its loss now starts where the replacements began.
@@ -47,6 +47,12 @@ Two of our first rules were wrong:
   schedules, that member crashed before it heard of the confirmation, both original disks returned, and a
   delivered frame was filled as an outage. The member must now hold the confirmation first. That in turn
   stranded three new members whose old ones left too early, so a seal now waits for confirmed members.
+- In 2 of 2,400 new schedules, a replacement disk cast deciding votes in the 1.3 s before its confirmed
+  frame, which the returning original did not count as lost. It is now fenced up to that frame.
+- In 1 of those, a proposer counted the promises of two copies before it had heard their heartbeats. A
+  replica that records a loss now promises only to a proposer that has echoed its heartbeat.
+- In 3 of 3,000 more, a copy that had forgotten its promise accepted a cut-off owner's old proposal, and
+  the restore took that for a majority. Only votes above a fence now count for that rule.
 
 The schedules also showed a case that no rule can catch: service moves to three empty disks in turn, and
 all originals return at once. The generator excludes it, and the manual states it.

@@ -8,5 +8,5 @@ def test_new_data_directory_is_synced_into_its_parents(tmp_path, monkeypatch):
     monkeypatch.setattr(
         os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino)
     )
-    DataDirectory(tmp_path / "parent/data", node=0).acquire_lock()
+    DataDirectory(tmp_path / "parent/data").acquire_lock()
     assert synced_inodes == {path.stat().st_ino for path in (tmp_path, tmp_path / "parent")}

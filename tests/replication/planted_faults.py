@@ -60,6 +60,7 @@ class PlantedFault(NamedTuple):
             monkeypatch.setattr(fail_invariant, "__code__", (lambda _description: None).__code__)
         if not self.detects_losses:
             monkeypatch.setattr(DiskLosses, "is_uncertain", lambda *_: False)
+            monkeypatch.setattr(Fence, "cover_lost_frame", lambda *_: None)
         source = textwrap.dedent(inspect.getsource(self.function))
         assert source.count(self.old_text) == 1
         namespace = {}
@@ -75,6 +76,7 @@ PLANTED_FAULTS = {
         "0",
         "check_agreement",
         QUORUM_WITH_LOST_DISK,
+        detects_losses=False,
     ),
     "two seals are enough": PlantedFault(
         Reconfigurer.request_seal,
@@ -108,6 +110,7 @@ PLANTED_FAULTS = {
         "return None",
         "check_agreement",
         build_split_during_change(isolation_s=2.5),
+        detects_losses=False,
     ),
     "former members do not contact each other": PlantedFault(
         Membership.list_contacts,

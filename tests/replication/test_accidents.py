@@ -55,8 +55,18 @@ def test_random_accidents_keep_the_promises(kind):
         assert check_seed(seed, ScheduleKind.ACCIDENT)[0] == {}, f"seed {seed}"
 
 
-def test_disk_is_confirmed_only_after_its_witness_knows():
-    assert check_seed(288, ScheduleKind.ACCIDENT)[0] == {}
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(288, id="the witness crashes before it holds the confirmation"),
+        pytest.param(50364, id="a replacement votes before its confirmed frame"),
+        pytest.param(52751, id="two restore rounds compete"),
+        pytest.param(53656, id="a copy accepts a proposal that had lost"),
+        pytest.param(50999, id="promises arrive before the heartbeats of two copies"),
+    ],
+)
+def test_regression_accident_keeps_the_promises(seed):
+    assert check_seed(seed, ScheduleKind.ACCIDENT)[0] == {}
 
 
 @pytest.mark.parametrize("name", PLANTED_FAULTS)

@@ -111,7 +111,12 @@ class Acceptor:
     def receive_accept(self, node: int, message: Accept) -> None:
         """Accept a value."""
         ballot, span = message.ballot, message.span
-        vote = span.start, span.stop, ballot, AcceptRecord(ballot, span)
+        vote = (
+            span.start,
+            span.stop,
+            ballot,
+            AcceptRecord(ballot, span, self._find_unfenced_ballot(message)),
+        )
         if self._admit_vote(node, vote, message.revision, EARLIEST_ACCEPT_NS):
             weight = compute_vote_weight(span.start, self._fence.frame)
             self._cast_vote(node, vote, Accepted(ballot, span.start, weight))
@@ -140,6 +145,14 @@ class Acceptor:
             oldest = sorted(promises, key=lambda vote: vote.stop)[: -_MAX_PROMISE_COUNT // 2]
             ballot, start = max(vote.ballot for vote in oldest), min(vote.start for vote in oldest)
             self._add_vote(_build_vote(PromiseRecord(ballot, start, oldest[-1].stop)))
+
+    def _find_unfenced_ballot(self, message: Accept) -> Ballot | None:
+        if message.span.start > self._fence.frame:
+            return message.ballot
+        for *_, record in self._votes:
+            if isinstance(record, AcceptRecord) and record.span == message.span:
+                return record.unfenced_ballot
+        return None
 
     def _admit_vote(self, node: int, vote: _Vote, revision: int, earliest_ns: int) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""

@@ -9,9 +9,11 @@ from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
 from polefuse.replication.membership import Membership
 from polefuse.replication.storage_requests import LossRecord
 from polefuse.replication.timeline import Timeline
+from polefuse.replication.values import Ballot
 from polefuse.replication.vote_writer import VoteWriter
 
 _MAX_CONFIRMATION_COUNT: Final = 16
+_NO_LOSSES: Final = LossRecord([], [])
 
 
 class DiskLosses:
@@ -27,14 +29,13 @@ class DiskLosses:
     """
 
     def __init__(self, timeline: Timeline, membership: Membership, writer: VoteWriter) -> None:
-        self.record = LossRecord([], [])
+        self.record = _NO_LOSSES
         self._timeline = timeline
         self._membership = membership
         self._writer = writer
         self._start_ns = timeline.now.monotonic_ns
         self._accepted_stop = 0
         self._announced_stop: int | None = None  # of this run's own confirmation
-        self._first_missed_frame = MAX_FRAME  # of the confirmations that this run has learned
 
     @property
     def is_confirmed(self) -> bool:
@@ -50,12 +51,10 @@ class DiskLosses:
         merged = _keep_newest([*known, *peer_record.confirmations])
         if not (missed := [item for item in merged if item not in known]):
             return
-        first_frame = missed[0][0] if len(missed) < _MAX_CONFIRMATION_COUNT else 0
-        self._first_missed_frame = min(self._first_missed_frame, first_frame)
         lost = FrameSet(self.record.lost_bounds)
-        if any(node == self._membership.node for _, node in missed):
-            # Before that frame, two replacement disks were both uncertain and decided nothing.
-            lost.add_range(self._first_missed_frame, MAX_FRAME)
+        if frames := [frame for frame, node in missed if node == self._membership.node]:
+            # Before that frame the replacement was fenced, so both other members share its votes.
+            lost.add_range(frames[0] if len(missed) < _MAX_CONFIRMATION_COUNT else 0, MAX_FRAME)
         self._save_record(LossRecord(lost.bounds, merged))
 
     def confirm_disk(self, witness: LossRecord | None) -> None:
@@ -102,6 +101,13 @@ class DiskLosses:
         if any(self.is_uncertain(edge) != is_uncertain for edge in edges if start < edge < stop):
             return False
         return not is_uncertain or stop <= self._accepted_stop
+
+    def is_known_to(self, ballot: Ballot) -> bool:
+        """Return whether the proposer of ballot has heard of the losses that this disk records."""
+        if ballot.node == self._membership.node or self.record == _NO_LOSSES:
+            return True
+        peer = self._membership.peers.get(ballot.node)
+        return peer is not None and peer.is_fresh and peer.summary.incarnation == ballot.incarnation
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
         """Return how many of frames are uncertain."""

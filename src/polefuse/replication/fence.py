@@ -21,7 +21,7 @@ class Fence:
         self._membership = membership
         self.frame = self._restart_frame = MAX_FRAME  # frame is the newest fenced frame
         self.highest_frame = NO_FRAME  # that this replica proposed, voted on or learned
-        self._corrupt_frame = NO_FRAME
+        self._lost_frame = NO_FRAME
         self._is_exact = False
         self._reports: dict[int, Summary] = {}
 
@@ -30,9 +30,9 @@ class Fence:
         if frame > self.highest_frame:
             self.highest_frame = frame
 
-    def cover_corrupt_frame(self, frame: int) -> None:
-        """Raise the fence to frame, whose stored outcome has been lost."""
-        self._corrupt_frame = max(self._corrupt_frame, frame)
+    def cover_lost_frame(self, frame: int) -> None:
+        """Raise the fence to frame, whose votes or stored outcome have been lost."""
+        self._lost_frame = max(self._lost_frame, frame)
         self.frame = max(self.frame, frame)
 
     def add_report(self, node: int, summary: Summary) -> None:
@@ -55,7 +55,7 @@ class Fence:
         else:
             bound = max(bound, self._compute_clock_bound(summary))
         self._restart_frame = min(self._restart_frame, bound)
-        self.frame = max(self._restart_frame, self._corrupt_frame)
+        self.frame = max(self._restart_frame, self._lost_frame)
 
     def _compute_clock_bound(self, summary: Summary) -> int:
         # The maximum is right if either wall clock is.

@@ -75,6 +75,8 @@ class Heartbeats:
                 self._fence.add_report(node, summary)
                 if summary.losses.is_confirmed and self._is_current_member(node, summary):
                     self._losses.confirm_disk(summary.losses)
+                confirmed_frame = self._losses.record.find_confirmed_frame(self._membership.node)
+                self._fence.cover_lost_frame(confirmed_frame - 1)
 
     def _is_current_member(self, node: int, summary: Summary) -> bool:
         epochs = self._membership.epochs

@@ -114,7 +114,7 @@ class HistorySources:
             self.corrupt_record_count += 1
             stored_stop = next(edge for edge in self._learner.stored.bounds if edge > request.start)
             stop = min(max(completion.damage_stop, request.start + 1), stored_stop)
-            self._fence.cover_corrupt_frame(stop - 1)
+            self._fence.cover_lost_frame(stop - 1)
             self._learner.discard_damaged_frames(request.start, stop)
         self._disk_callbacks.pop(request.read_id)(completion.entries)
 

@@ -138,7 +138,9 @@ class Proposer:
         round_ = self._find_round(message.ballot, message.start)
         if round_ is not None and isinstance(round_.request, Accept):
             round_.weights[node] = message.weight
-            if round_.voters.is_quorum(round_.weights):
+            if round_.voters.is_quorum(round_.weights) and self.losses.may_decide(
+                round_.start, round_.stop
+            ):
                 self._announce_decision(round_, round_.request.span)
 
     def receive_reject(self, _node: int, message: Reject) -> None:
@@ -273,6 +275,12 @@ class Proposer:
         self._outbox.send_message(uninformed_nodes, Decided(count, checksum, [span]))
 
 
+def _count_unfenced_votes(record: AcceptRecord | None, accepted: list[AcceptRecord]) -> int:
+    """Return the most acceptors that accepted the span of record unfenced, at one ballot."""
+    ballots = [item.unfenced_ballot for item in accepted if record and item.span == record.span]
+    return max(map(ballots.count, filter(None, ballots)), default=0)
+
+
 def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, Value | None]]:
     """Split the frames of round_ by the value each must get."""
     start, stop, accepted = round_.start, round_.stop, round_.accepted
@@ -284,7 +292,7 @@ def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, V
         highest = max(records, key=lambda record: record.ballot, default=None)
         value = highest.span.value if highest else None
         # Lost votes may have overruled any value short of a majority.
-        if is_uncertain and sum(item == highest for item in accepted) <= REPLICA_COUNT // 2:
+        if is_uncertain and _count_unfenced_votes(highest, accepted) <= REPLICA_COUNT // 2:
             value = Value(LOST_OUTCOME)
         parts.append((part_start, part_stop, value))
     return parts

@@ -386,13 +386,15 @@ class Replica:
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
         if node != self._membership.node:
             self._takeovers.observe_progress(message.start, message.ballot, phase=1)
-        self._acceptor.receive_prepare(node, message)
+        if self._losses.is_known_to(message.ballot):
+            self._acceptor.receive_prepare(node, message)
 
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
         if node != self._membership.node:
             self._commits.observe_accept(message)
             self._takeovers.observe_progress(message.span.start, message.ballot, phase=2)
-        self._acceptor.receive_accept(node, message)
+        if message.span.start > self._fence.frame or self._losses.is_known_to(message.ballot):
+            self._acceptor.receive_accept(node, message)
 
     def _learn_span(self, span: Span) -> None:
         self._learner.learn_span(span)
