@@ -14,9 +14,8 @@ from polefuse.fusion.calibration.matching import (
     measure_speed,
     project_sightings,
 )
-from polefuse.fusion.calibration.priors import Errors
 from polefuse.fusion.calibration.search import copy_errors, measure_row_gain
-from polefuse.fusion.calibration.state import COMMON, LATENCY
+from polefuse.fusion.calibration.state import COMMON
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
@@ -33,28 +32,14 @@ _INITIAL_DECAY: Final = 0.6
 
 
 @internal_kernel
-def _replace_candidate(group: Record, errors: Errors, mask: int, lead: float, frame: int) -> bool:
-    if group.candidate_mask and lead <= group.candidate_lead:
-        return False
-    group.candidate_mask, group.candidate_frame, group.candidate_lead = mask, frame, lead
-    copy_errors(group.candidate.errors, errors, -1)
-    reset_estimate(group.candidate, group)
-    return True
-
-
-@internal_kernel
 def propose_candidate(search: Record, group: Record, frame: int) -> None:
     """Make the best hypothesis of search the group's candidate, unless that has a larger lead."""
     lead = _SEARCH_WEIGHT * search.best_gain - _COST_WEIGHT * search.best_cost
-    if search.best_gain > _MIN_GAIN:
-        _replace_candidate(group, search.best_errors, search.best_mask, lead, frame)
-
-
-@internal_kernel
-def propose_latency(group: Record, member: int, change_s: float, lead: float, frame: int) -> None:
-    """Make a change of member's latency the group's candidate, unless that has a larger lead."""
-    if lead > 0 and _replace_candidate(group, group.current.errors, 1 << member, lead, frame):
-        group.candidate.errors[member, LATENCY] += change_s
+    if search.best_gain > _MIN_GAIN and (not group.candidate_mask or lead > group.candidate_lead):
+        group.candidate_mask, group.candidate_frame = search.best_mask, frame
+        group.candidate_lead = lead
+        copy_errors(group.candidate.errors, search.best_errors, -1)
+        reset_estimate(group.candidate, group)
 
 
 @kernel

@@ -28,7 +28,7 @@ _MARGIN_M: Final = 3.0
 # The poles that see one object are all compared with the same token.
 _POLE_WEIGHT: Final = 0.6
 _MAX_GAIN: Final = 5.0  # per comparison, so that one late image decides nothing
-_FAULT_COST: Final = 3.0  # a return to the prior latency is free
+_RETURN_BONUS: Final = 3.0  # for a return to the prior latency
 
 
 @internal_kernel
@@ -71,7 +71,7 @@ def update_latency_evidence(
         change_s = _STEP_S * (lane - _ZERO_LANE)
         is_negative = deviation_s + change_s < MIN_LATENCY_DEVIATION_S
         log_odds = monitor.latency_evidence[lane] - NEGATIVE_LATENCY_COST / 2 * is_negative
-        log_odds -= _FAULT_COST * (deviation_s + change_s > -MIN_LATENCY_DEVIATION_S)
+        log_odds += _RETURN_BONUS * (abs(deviation_s + change_s) < -MIN_LATENCY_DEVIATION_S)
         if log_odds > best_log_odds and abs(lane - _ZERO_LANE) >= _MIN_LANE_DISTANCE:
             best_change_s, best_log_odds = change_s, log_odds
     return best_change_s, best_log_odds

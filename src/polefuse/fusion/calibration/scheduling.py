@@ -13,7 +13,6 @@ from polefuse.fusion.calibration.candidates import (
     adopt_candidate,
     evaluate_candidate,
     propose_candidate,
-    propose_latency,
 )
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
 from polefuse.fusion.calibration.health import (
@@ -135,17 +134,28 @@ def _score_scene(scene: Record, group: Record) -> None:
         scene.current_scores[row] = score_row(scene, group, row)
 
 
+@internal_kernel
+def _find_latency_change(
+    scene: Record, group: Record, monitors: RecordArray, elapsed_s: float
+) -> tuple[int, float]:
+    """Return a member and the change of its latency, which is 0 without enough evidence."""
+    best_member, best_change_s, best_log_odds = 0, 0.0, ADOPTION_LEAD
+    for member in range(group.member_count):
+        monitor = monitors[group.pole_rows[member]]
+        if monitor.upload_frame > group.compared_frame:
+            change_s, log_odds = update_latency_evidence(scene, group, monitor, member, elapsed_s)
+            if log_odds > best_log_odds:
+                best_member, best_change_s, best_log_odds = member, change_s, log_odds
+    return best_member, best_change_s
+
+
 @kernel
 def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
     trusted_mask = _load_scene(state, group, frame)
     elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, state.sector[0], monitors, trusted_mask, elapsed_s)
-    for member in range(group.member_count):
-        monitor = monitors[group.pole_rows[member]]
-        if monitor.upload_frame > group.compared_frame:
-            change_s, log_odds = update_latency_evidence(scene, group, monitor, member, elapsed_s)
-            propose_latency(group, member, change_s, log_odds, frame)
+    delayed_member, change_s = _find_latency_change(scene, group, monitors, elapsed_s)
     if group.candidate_mask:
         _score_scene(scene, group)
     group.compared_frame, interval = frame, frame - group.updated_frame
@@ -155,14 +165,20 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         update_noise(scene, group, sightings, monitors, state.sector[0], trusted_mask)
         refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
         group.updated_frame = frame
-    if group.candidate_mask and group.candidate_frame < frame:
+    if group.candidate_mask:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
-    if group.candidate_mask and group.candidate_lead > ADOPTION_LEAD:
+    is_adopted = group.candidate_mask and group.candidate_lead > ADOPTION_LEAD
+    if is_adopted:
         for member in range(group.member_count):
-            monitors[group.pole_rows[member]].latency_evidence[:] = 0.0
             if group.candidate_mask >> member & 1:
                 clear_evidence(monitors[group.pole_rows[member]])
         adopt_candidate(group)
+    elif change_s:
+        current.errors[delayed_member, LATENCY] += change_s
+        reset_estimate(current, group)
+    if is_adopted or change_s:
+        for row in group.pole_rows[: group.member_count]:
+            monitors[row].latency_evidence[:] = 0.0
         group.updated_frame = frame
     if group.updated_frame == frame:
         anchor_group(state, group, frame, interval_s)

@@ -203,6 +203,9 @@ def _propose_errors(search: Record, group: Record, member: int, kind: int, count
     for moved in range(group.member_count):
         if mask >> moved & 1:
             move_pole(group, errors, moved, get_origin(group, errors, moved) + shift_m, turn)
+    # While all traffic flows one way, a latency may have been adopted for what is an offset.
+    if _draw_index(search, 2):
+        errors[member, LATENCY] = group.priors[member, LATENCY]
     return mask
 
 
