@@ -8,12 +8,14 @@ import pytest
 
 from benchmarks.pole_calibration import record_health
 from polefuse.errors import InputError
+from polefuse.evaluation.report import build_report
 from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.poles import BEARING_BIN_COUNT
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.virtual.runner import summarize_scenario
 from tests.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
 
 SETTINGS = {"seed": 21, "site": {"intersections": 4}}
@@ -138,10 +140,11 @@ def test_neighbours_show_which_of_four_disagreeing_poles_is_right():
 
 def test_views_that_are_300_ms_old_are_corrected_and_reported():
     layout, batches, _ = simulate_world()
-    fusion, _, exclusions = fuse_batches(layout, delay_faulty_poles(batches, 3))
+    fusion, results, exclusions = fuse_batches(layout, delay_faulty_poles(batches, 3))
     np.testing.assert_equal(fusion.pole_health.is_stale, IS_FAULTY)
     np.testing.assert_allclose(fusion.pole_health.latency_s, 0.3 * IS_FAULTY, atol=0.06)
     assert not exclusions.any()
+    assert_matches_healthy_results(results, 100)
 
 
 def test_views_that_are_a_second_old_are_excluded_and_reported():
@@ -214,6 +217,19 @@ def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
 def test_repeated_views_of_a_slow_camera_are_not_frozen(rate_hz):
     layout, batches, _ = simulate_world(100, sensors={"frame_rate_hz": rate_hz})
     assert not fuse_batches(layout, batches)[2].any()
+
+
+@pytest.mark.parametrize("mode", ["frozen", "noise"])
+@pytest.mark.parametrize("bundle", ["compact", "dense"])
+def test_frozen_and_meaningless_poles_cost_no_more_than_cut_poles(bundle, mode):
+    mean_aps, selections = [], []
+    for event in ({"kind": "degrade_poles", "mode": mode}, {"kind": "cut_poles"}):
+        settings = {"duration_s": 8, "model": {"bundle": bundle}, "events": [event | {"at_s": 0}]}
+        scenario = parse_scenario(SETTINGS | settings)
+        selections.append(select_poles(scenario, scenario.events[0]))
+        mean_aps.append(build_report(summarize_scenario(scenario, process_count=1)).mean_ap)
+    np.testing.assert_equal(*selections)
+    assert mean_aps[0] > mean_aps[1] - 1
 
 
 def list_estimates(fusion, name):

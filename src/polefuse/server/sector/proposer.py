@@ -39,6 +39,7 @@ class FrameProposer:
     ) -> None:
         self.deadline_ns = NEVER_NS
         self.proposed_collection: FrameCollection | None = None
+        self.calibration_snapshot = b""  # to be restored before the next frame is fused
         self.outcomes = DecidedOutcomes(self.get_settings)
         self._replica, self._bundles = replica, bundles
         self._plans, self._ingest, self._counters = plans, ingest, counters
@@ -179,7 +180,12 @@ class FrameProposer:
             get_model = self._bundles.get_model
             has_new_model = get_model(settings).hash != get_model(previous).hash
             if has_new_layout or has_new_model or settings.policy != previous.policy:
+                if not self.calibration_snapshot:
+                    self.calibration_snapshot = self.pipeline.fusion.calibration.pack_snapshot()
                 self.pipeline = self._create_pipeline(settings)
+        if self.calibration_snapshot:
+            self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
+            self.calibration_snapshot = b""
         if collection := self._ingest.collections.get(frame):
             return collection
         node = self._replica.identity.node

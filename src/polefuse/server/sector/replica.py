@@ -23,6 +23,11 @@ from polefuse.server.sector.grant_ledger import GrantLedger
 from polefuse.server.sector.ingest import Ingest, ReceivedDatagram
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.plan_builder import PlanBuilder
+from polefuse.server.sector.pole_calibration import (
+    SNAPSHOT_PREFIX,
+    add_calibration_faults,
+    build_snapshot_messages,
+)
 from polefuse.server.sector.proposer import FrameProposer
 from polefuse.server.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
 from polefuse.server.sector.sessions import SessionTable
@@ -86,7 +91,10 @@ class SectorReplica:
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
-        if payload.startswith(_RELAY_PREFIX):
+        if payload.startswith(SNAPSHOT_PREFIX):
+            if node == self.owner_node:
+                self._proposer.calibration_snapshot = payload.removeprefix(SNAPSHOT_PREFIX)
+        elif payload.startswith(_RELAY_PREFIX):
             self._receive_relay(now.monotonic_ns + self.clock_offset_ns, node, payload)
         else:
             self._replica.receive_message(now, node, payload)
@@ -204,12 +212,10 @@ class SectorReplica:
         """Return a snapshot for health checks, metrics and the dashboard."""
         is_owner = self.owner_node == self.identity.node
         pipeline, outcomes = self._proposer.pipeline, self._proposer.outcomes
-        pole_ids, health = pipeline.layout.pole_ids, pipeline.fusion.pole_health
         newest = next(reversed(self._ingest.collections.values()), None)
         sessions = self._sessions.by_pole
-        is_frozen = health.is_frozen | pipeline.views.find_frozen_poles()
         blindness_causes = pipeline.views.describe_blind_poles() if is_owner else {}
-        return SectorStatus(
+        status = SectorStatus(
             replica=self._replica.get_status(now),
             is_owner=is_owner,
             budget_bytes=self._settings.sector.budget_bytes,
@@ -220,10 +226,8 @@ class SectorReplica:
             refused_birth_count=int(pipeline.fusion.refused_birth_count),
             intersections=outcomes.list_intersections(),
             silent_poles=self._list_silent_poles(now) if is_owner else (),
-            frozen_poles=tuple(pole_ids[is_frozen & is_owner].tolist()),
             blind_poles=tuple(blindness_causes),
             blindness_causes=tuple(blindness_causes.values()),
-            misaligned_poles=tuple(pole_ids[health.is_misaligned & is_owner].tolist()),
             incompatible_poles=dict(self._sessions.foreign_versions),
             previous_key_poles=self._sessions.list_previous_key_poles() if is_owner else (),
             lagging_bundle_poles=self._list_lagging_poles() if is_owner else (),
@@ -231,6 +235,7 @@ class SectorReplica:
                 key for key, item in sessions.items() if item.has_wrong_bundle
             ),
         )
+        return add_calibration_faults(status, pipeline)
 
     def _list_lagging_poles(self) -> tuple[int, ...]:
         tags = set(map(compute_bundle_tag, self._bundles.list_hashes(self._settings)[1:]))
@@ -286,6 +291,10 @@ class SectorReplica:
         offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
         self._plans.shedder.observe_decision(offset_ns, *self._replica.get_cpu_shares())
         self._ingest.close_frames(decision.frame)
+        if is_own and self._effects:
+            pipeline = self._proposer.pipeline
+            standbys = {*self._settings.members} - {self.identity.node}
+            self._effects.messages += build_snapshot_messages(pipeline, decision.frame, standbys)
         decided = self._ingest.collections.get(decision.frame)
         if decided and decided.is_owned and not decided.plan.is_shed:
             self._plans.close_predictor.observe_commit(time_ns - decided.batch_ns)

@@ -68,9 +68,9 @@ class SectorStatus(msgspec.Struct, frozen=True):
     counters: SectorCounters
     intersections: tuple[IntersectionStatus, ...]
     silent_poles: tuple[int, ...]
-    frozen_poles: tuple[int, ...]
-    misaligned_poles: tuple[int, ...]
     wrong_bundle_poles: tuple[int, ...]
+    frozen_poles: tuple[int, ...] = ()
+    misaligned_poles: tuple[int, ...] = ()
     # The protocol version that each claims, by pole ID.
     incompatible_poles: dict[int, int] = msgspec.field(default_factory=dict)
     previous_key_poles: tuple[int, ...] = ()  # their key is valid, but a newer one was issued

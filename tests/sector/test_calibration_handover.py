@@ -1,0 +1,92 @@
+"""Calibration in a running sector: its reports, and its survival of takeovers and site changes."""
+
+import msgspec
+import pytest
+
+from tests.sector.cluster import RADIO_DELAY_NS, start_cluster
+
+TURNED_POLE = 1
+
+
+def turn_surveyed_pole(cluster, pole_index, angle_deg):
+    first, *others = cluster.settings.sector.intersections
+    poles = list(first.poles)
+    heading_deg = (poles[pole_index].heading_deg + angle_deg) % 360
+    poles[pole_index] = msgspec.structs.replace(poles[pole_index], heading_deg=heading_deg)
+    first = msgspec.structs.replace(first, poles=tuple(poles))
+    cluster.change_sector(intersections=(first, *others))
+
+
+@pytest.fixture
+def cluster():
+    cluster = start_cluster()
+    turn_surveyed_pole(cluster, TURNED_POLE, 90)
+    cluster.run_frames(90)
+    return cluster
+
+
+def test_status_gives_the_correction(cluster):
+    [correction] = cluster.get_status().pose_corrections
+    assert correction.pole == TURNED_POLE
+    assert correction.heading_deg == pytest.approx(-90, abs=1)
+    assert (correction.east_m, correction.north_m) == pytest.approx((0, 0), abs=0.5)
+
+
+def test_pole_with_the_view_of_another_intersection_is_excluded_and_no_evidence():
+    cluster, views = start_cluster(), {}
+
+    def swap_view(pole, view):
+        views[pole] = view
+        return views.get(6) if pole == 0 else view
+
+    cluster.filter_view = swap_view
+    cluster.run_frames(100)
+    status = cluster.get_status()
+    assert status.inconsistent_poles == status.excluded_poles == (0,)
+    assert "is excluded" in status.list_pole_faults()["inconsistent"][0]
+    cluster.filter_uplink = lambda item: None if item.pole in (1, 2, 3) else RADIO_DELAY_NS
+    assert cluster.run_frames(10)[-1].abstain_reasons.astype(bool).tolist() == [True, False]
+
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS
+    cluster.filter_view = lambda pole, view: view
+    cluster.run_frames(40)
+    assert not any(cluster.get_status().list_pole_faults().values())
+
+
+def test_status_gives_the_unreported_latency():
+    cluster, views = start_cluster(), [None] * 3
+
+    def delay_view(pole, view):
+        if pole == 0:
+            views.append(view)
+        return views[-4] if pole == 0 else view
+
+    cluster.filter_view = delay_view
+    cluster.run_frames(150)
+    status = cluster.get_status()
+    assert (status.stale_poles, status.excluded_poles) == ((0,), ())
+    assert status.unreported_latencies_ms == pytest.approx((300,), abs=60)
+
+
+def test_standby_takes_over_with_the_correction(cluster):
+    assert cluster.get_status().misaligned_poles == (TURNED_POLE,)
+    cluster.filter_uplink = lambda transmission: None
+    previous_owner = cluster.owner_node
+    del cluster.replicas[previous_owner]
+    cluster.run_frames(5)
+    assert cluster.owner_node != previous_owner
+    assert cluster.get_status().misaligned_poles == (TURNED_POLE,)
+
+
+def test_correction_survives_the_survey_of_another_pole(cluster):
+    cluster.filter_view = lambda pole, view: None
+    turn_surveyed_pole(cluster, 0, 0.1)
+    cluster.run_frames(40)
+    assert cluster.get_status().misaligned_poles == (TURNED_POLE,)
+
+
+def test_correction_ends_with_a_right_survey(cluster):
+    cluster.filter_view = lambda pole, view: None
+    turn_surveyed_pole(cluster, TURNED_POLE, -90)
+    cluster.run_frames(40)
+    assert cluster.get_status().misaligned_poles == ()
