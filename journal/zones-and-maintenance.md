@@ -48,3 +48,12 @@ price is that this installed key cannot be rotated without replacing the node.
 Plans address poles by row, so removal used to be refused. Keeping removed rows as tombstones would have left removed
 intersections abstaining forever. The three plans that cross the epoch are now mapped to the new rows by pole ID, and objects
 are carried over by intersection ID.
+
+## Maintenance under load
+
+`benchmarks/maintenance.py` runs the commands against 50 intersections on four cores, and subscribes to all of them.
+The first real rollout from `compact` to `dense` made 385 results late and lost 2,450, although it was flawless in virtual
+time. The workers were compiling kernels that only a rollout or large tokens reach. A node now warms up with both shipped
+bundles and with a lagging pole. After that, no command made a result late, empty or an abstain, also with the primary killed
+during `set-bundle`. Slowest results of 200 to 240 ms first looked like the cost of a new layout, but building the pipeline takes
+4 ms. In the one run with the benchmark's own garbage collector off, only the failover exceeded 153 ms.

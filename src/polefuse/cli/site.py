@@ -145,7 +145,7 @@ def set_bundle(
         administrator.require_no_local_edits()
         chosen = _select_sectors(administrator.site, sectors)
         typer.echo(roll_out_bundle(administrator, pack_bundle(bundle), chosen, force))
-        report_progress(f"{len(chosen)} sector(s) use this bundle. Copy the file to their poles.")
+        report_progress(f"Copy this file to the poles of {len(chosen)} sector(s).")
 
 
 @command.command()

@@ -1,0 +1,153 @@
+"""A format cannot change without its version.
+
+formats.json records a fingerprint of each version of each format. After incrementing a version, run
+`python -m tests.test_formats` to record the new one. To change a version that was never released,
+delete its entry first.
+"""
+
+import hashlib
+import json
+from pathlib import Path
+
+import msgspec
+import pytest
+import safetensors.numpy
+from msgspec import inspect
+
+from polefuse.codec import bundle
+from polefuse.config.configuration import Configuration
+from polefuse.config.pole_file import PoleFile
+from polefuse.config.votes import Vote
+from polefuse.constants import PEER_PROTOCOL_VERSION, POLE_PROTOCOL_VERSION
+from polefuse.replication import framing, messages, storage_requests
+from polefuse.replication.replica_directory import ReplicaLocation
+from polefuse.replication.storage import Storage
+from polefuse.replication.values import HistoryEntry
+from polefuse.results import rows
+from polefuse.results.packing import pack_outcome
+from polefuse.results.row_records import ROW_STREAM_TYPE
+from polefuse.results.row_stream import split_rows
+from polefuse.server.sector import frame_plan
+from polefuse.server.sector.relay import RelayMessage
+from polefuse.server.sector.settings import SectorSettings
+from polefuse.server.versions import VERSION_HEADERS, describe_incompatibility
+from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.wire import downlink
+from polefuse.wire.grant import pack_grants
+from polefuse.wire.hello import seal_hello
+from polefuse.wire.plan import allocate_plan
+from tests.results.outcomes import build_outcome
+from tests.wire.test_bodies import NO_NAMED_TOKENS, pack_bodies
+from tests.wire.test_datagrams import HELLO, KEY, UPLOAD_DATAGRAM
+
+RECORD_PATH = Path(__file__).with_name("formats.json")
+
+
+def describe_types(*types):
+    """Return the fields, their order and types, and the tags of msgspec types."""
+
+    def describe_node(node):
+        if isinstance(node, tuple):
+            return list(map(describe_node, node))
+        if not isinstance(node, inspect.Type | inspect.Field):
+            return node
+        names = sorted(set(node.__struct_fields__) & STRUCTURAL_ATTRIBUTES)
+        return [type(node).__name__, *(describe_node(getattr(node, name)) for name in names)]
+
+    return describe_node(inspect.multi_type_info(types))
+
+
+STRUCTURAL_ATTRIBUTES = {"array_like", "encode_name", "fields", "tag", "type", "types", "values"}
+STRUCTURAL_ATTRIBUTES |= {"item_type", "item_types", "key_type", "value_type"}
+
+
+def sample_pole_protocol():
+    plan = allocate_plan(1)
+    for value, column in enumerate(plan, 1):
+        column[...] = value
+    return [
+        seal_hello(KEY, HELLO, 2),
+        UPLOAD_DATAGRAM,
+        pack_bodies([5, 1, 40], NO_NAMED_TOKENS, (3, 8), b"summary"),
+        pack_grants(plan, [0]),
+        downlink.DownlinkSealer(1).seal_datagram(KEY, downlink.GRANT_TYPE, 2, 3, 4, b"body"),
+        describe_types(downlink.GrantRecord, downlink.HelloReply),
+    ]
+
+
+def sample_storage():
+    disk = MemoryDisk()
+    Storage(disk, ReplicaLocation(9, 1, 2)).execute_requests(
+        [
+            storage_requests.LoadVotes(),
+            storage_requests.WriteVotes([storage_requests.SealRecord(3)], is_checkpoint=True),
+            storage_requests.WriteHistory(
+                [HistoryEntry(4, 5, b"result"), HistoryEntry(5, 9, b"outage")]
+            ),
+        ]
+    )
+    return [sorted(disk.take_snapshot().items()), describe_types(storage_requests.LogRecord)]
+
+
+def sample_bundle():
+    directory = bundle.get_bundle_directory("compact")
+    content = (directory / bundle.TENSORS_NAME).read_bytes()
+    tensors = safetensors.numpy.load(content).items()
+    manifest = json.loads((directory / bundle.MANIFEST_NAME).read_text())
+    return [sorted(manifest), sorted((name, item.dtype.str, item.ndim) for name, item in tensors)]
+
+
+def sample_outcome():
+    return pack_outcome(build_outcome(intersection_count=2))
+
+
+def sample_row_stream():
+    return sorted(split_rows(rows.decode_rows(sample_outcome()), 7).extract_contents().items())
+
+
+FORMATS = {
+    f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,
+    f"peer protocol {PEER_PROTOCOL_VERSION}": lambda: [
+        describe_types(messages.Message, RelayMessage, SectorSettings, Configuration, Vote),
+        # Replicas exchange plans and outcomes, and relay what poles send.
+        [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, POLE_PROTOCOL_VERSION],
+    ],
+    f"plan {frame_plan.FORMAT_VERSION}": lambda: describe_types(
+        frame_plan.FramePlan, frame_plan.Boot
+    ),
+    f"storage {framing.STORAGE_FORMAT_VERSION}": sample_storage,
+    f"outcome {rows.FORMAT_VERSION}": sample_outcome,
+    f"bundle {bundle.FORMAT_VERSION}": sample_bundle,
+    "pole file 1": lambda: describe_types(PoleFile),
+    ROW_STREAM_TYPE: sample_row_stream,
+}
+
+
+def compute_fingerprint(sample):
+    return hashlib.sha256(msgspec.msgpack.encode(sample)).hexdigest()[:16]
+
+
+@pytest.mark.parametrize("name", FORMATS)
+def test_format_is_the_one_recorded_for_its_version(name):
+    assert compute_fingerprint(FORMATS[name]()) == json.loads(RECORD_PATH.read_text()).get(name), (
+        __doc__
+    )
+
+
+def test_fingerprint_covers_the_order_and_the_types_of_nested_fields():
+    variants = [[("a", int), ("b", str)], [("b", str), ("a", int)], [("a", int), ("b", bytes)]]
+    types = [list[msgspec.defstruct("Message", fields)] for fields in variants]
+    assert len({compute_fingerprint(describe_types(item)) for item in types}) == 3
+
+
+def test_incompatible_node_is_described_with_both_versions():
+    assert describe_incompatibility({"Server": "polefuse", **VERSION_HEADERS}) is None
+    problem = describe_incompatibility({"Server": "polefuse"})
+    assert "0.1.0 with peer protocol 1" in problem
+    assert problem.endswith(f"with peer protocol {PEER_PROTOCOL_VERSION}")
+
+
+if __name__ == "__main__":
+    fingerprints = {name: compute_fingerprint(sample()) for name, sample in FORMATS.items()}
+    fingerprints |= json.loads(RECORD_PATH.read_text())
+    RECORD_PATH.write_text(json.dumps(fingerprints, indent=2, sort_keys=True) + "\n")
