@@ -2,7 +2,7 @@
 
 import pytest
 
-from polefuse.replication.disk_losses import DiskLosses
+from polefuse.replication import storage
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.sectors import Severity, find_violations, generate_scenario
@@ -39,6 +39,6 @@ def test_unserved_new_intersection_is_found(monkeypatch):
     assert is_violated("P1", Severity.ONE_NODE, kind="add_intersections")
 
 
-def test_refill_after_several_lost_disks_is_found(monkeypatch):
-    monkeypatch.setattr(DiskLosses, "is_uncertain", lambda *_: False)
+def test_refill_from_unrecognized_copies_is_found(monkeypatch):
+    monkeypatch.setattr(storage, "detect_copy", lambda *_: False)
     assert is_violated("P3", Severity.ACCIDENT, disk="stale")
