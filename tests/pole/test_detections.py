@@ -1,4 +1,5 @@
 import json
+import subprocess
 
 import numpy as np
 import pytest
@@ -7,10 +8,14 @@ from hypothesis import strategies as st
 from scipy.special import expit
 
 from polefuse.codec.bundle import load_bundle
+from polefuse.config.pole_file import PoleFile, format_pole_file
 from polefuse.constants import PEDESTRIAN, TRUCK
 from polefuse.errors import InputError
 from polefuse.pole import DetectionEncoder, NoView
 from polefuse.training.quality import transcode_tokens
+from polefuse.wire.view_code import ViewState
+from tests.pole.test_runner import KEY, POLE, MockReplica
+from tests.simulation.commands import COMMAND
 
 BUNDLE = load_bundle("detections")
 PERSON = {"x_m": 108.03, "y_m": -8.71, "score": np.float32(0.9), "class": "Pedestrian"}
@@ -78,3 +83,29 @@ def test_any_line_gives_a_finite_view_or_none(name, value):
     encoder.read_lines([json.dumps({"detections": [VEHICLE | {name: value}]}).encode()])
     view = encoder.encode_frame(0)
     assert view is NoView.BLIND or np.isfinite(view.tokens).all()
+
+
+def test_pole_command_uploads_the_detections_on_its_standard_input(tmp_path):
+    replica, path = MockReplica(0), tmp_path / "pole.toml"
+    pole_file = PoleFile(
+        pole=POLE,
+        name="north",
+        sector=0,
+        phase_ms=0,
+        bundle="detections",
+        key_hex=KEY.secret.hex(),
+        replicas=(replica.address,),
+        hello_period=5,
+    )
+    path.write_text(format_pole_file(pole_file))
+    command = [*COMMAND, "pole", path, "--detections"]
+    with replica.socket, subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
+        try:
+            for index in range(100):
+                line = json.dumps({"detections": [VEHICLE | {"x_m": index / 10}]})
+                print(line, file=process.stdin, flush=True)
+                if (code := replica.receive_view_code("detections", 8)) < ViewState.NO_NEW_IMAGE:
+                    break
+        finally:
+            process.terminate()
+        assert code < ViewState.NO_NEW_IMAGE and process.wait(60) == 0

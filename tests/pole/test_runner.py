@@ -74,14 +74,14 @@ class MockReplica:
         self.address = ReplicaAddress(node, *self.socket.getsockname())
         self._sealer = DownlinkSealer(node)
 
-    def answer_hello(self, bundle_hash, receiver):
+    def answer_hello(self, bundle_hash, receiver, rate=256):
         hello, datagram = None, b""
         # Another process may still send to an ephemeral port that this socket has inherited.
         while hello is None or not verify_hello(KEY, datagram, hello, self.address.node):
             datagram, address = self.socket.recvfrom(2048)
             hello = parse_hello(datagram)
         plan, now_ns = allocate_plan(1), time.time_ns()
-        plan.byte_limits[0], plan.wildcard_counts[0], plan.wildcard_rates[0] = 400, 1, 256
+        plan.byte_limits[0], plan.wildcard_counts[0], plan.wildcard_rates[0] = 400, 1, rate
         plan.bundle_tags[0] = compute_bundle_tag(bundle_hash)
         grant = GrantRecord(hello.frame + 1, 15, 0, (receiver.node,), pack_grants(plan, [0])[0])
         reply = HelloReply(hello.frame, now_ns, now_ns, (bundle_hash,), 2, (receiver,))
@@ -91,10 +91,10 @@ class MockReplica:
             self.socket.sendto(sealed, address)
         return hello.boot_id
 
-    def receive_view_code(self):
+    def receive_view_code(self, bundle="compact", rate=256):
         """Grant the pole, and return the view code of its next upload."""
         while parse_hello(self.socket.recv(2048, socket.MSG_PEEK)):
-            self.answer_hello(load_bundle("compact").hash, self.address)
+            self.answer_hello(load_bundle(bundle).hash, self.address, rate)
         return UPLOAD_HEADER.unpack_from(self.socket.recv(2048))[-1]
 
 

@@ -37,7 +37,7 @@ def test_fitted_model_matches_the_shipped_bundle(objective):
     assert not len(model.tables.head.readout.hidden.bias)
     expected_qualities = measure_quality(load_bundle(objective))
     for quality, expected in zip(measure_quality(model), expected_qualities, strict=True):
-        assert quality.position_error_m == pytest.approx(expected.position_error_m, rel=0.05)
+        assert quality.position_error_m < 1.05 * expected.position_error_m
         assert quality.class_log_loss == pytest.approx(expected.class_log_loss, rel=0.05)
         assert quality.position_variance_ratio == pytest.approx(1, abs=0.15)
 
@@ -135,7 +135,7 @@ def test_labels_without_false_candidates_need_confirmation(tmp_path, is_dropped)
 
 
 def test_overfitted_head_is_refused(tmp_path):
-    labels = record_tokens(FITTING_SEED).select_rows(slice(8000))
+    labels = record_tokens(FITTING_SEED).select_rows(slice(9000))
     write_label_file(tmp_path / "labels.parquet", labels)
     arguments = tmp_path / "labels.parquet", "--output", tmp_path / "bundle"
     with pytest.raises(InputError, match=r"overfitted.*times the reported variance"):

@@ -49,6 +49,7 @@ MIN_LABEL_COUNT: Final = 50
 # labels' own prior, so fusion gives more weight to an encoder that has fewer false candidates.
 PRIOR_OBJECT_LOG_ODDS: Final = 1.67
 
+_FLAT_PRIOR_VARIANCE: Final = 25.0
 _CLASS_PENALTY: Final = 1e-5
 _OBJECTNESS_PENALTY: Final = 0.02
 _RANGE_SMOOTHNESS_PENALTY: Final = 2.0
@@ -65,8 +66,6 @@ def _calibrate_geometry(scores: FloatArray, targets: ScoreTargets, calibration: 
     column_sets = [measured]
     if is_valid[:, measured].all(axis=1).sum() < MIN_LABEL_COUNT:
         column_sets = [np.intersect1d(measured, np.r_[block]) for block in GEOMETRY_BLOCKS]
-    if np.count_nonzero(targets.weights[:, SIZE_SCORES.start]) >= MIN_LABEL_COUNT:
-        column_sets.append(np.r_[SIZE_SCORES])
     for columns in filter(len, column_sets):
         row_weights = targets.weights[:, columns].min(axis=1)
         truth = targets.values[:, columns]
@@ -77,6 +76,27 @@ def _calibrate_geometry(scores: FloatArray, targets: ScoreTargets, calibration: 
         inverse = np.linalg.pinv(np.eye(len(columns)) + slopes / deviations[:, None])
         calibration[np.ix_(columns, columns)] = inverse
         calibration[SCORE_COUNT, columns] = -bias @ inverse
+
+
+def _calibrate_sizes(scores: FloatArray, targets: ScoreTargets, calibration: FloatArray) -> None:
+    """Make the size scores unbiased given the true size and class.
+
+    Least squares shrinks a size towards that of the apparent class. This step regresses the scores
+    on the truth, and takes the best linear estimate under a nearly flat prior instead.
+    """
+    columns = np.r_[CLASS_SCORES, SIZE_SCORES]
+    if np.count_nonzero(targets.weights[:, columns].min(axis=1)) < MIN_LABEL_COUNT:
+        columns = np.r_[SIZE_SCORES]
+    rows = np.flatnonzero(targets.weights[:, columns].min(axis=1))
+    if len(rows) < MIN_LABEL_COUNT:
+        return
+    truth, selected = targets.values[np.ix_(rows, columns)], scores[np.ix_(rows, columns)]
+    slopes, _ = fit_least_squares(truth, selected - truth, penalty=1 / len(rows))
+    slopes += np.eye(len(columns))
+    noise = np.cov(selected - truth @ slopes, rowvar=False)
+    inverse = np.linalg.pinv(slopes.T @ slopes + noise / _FLAT_PRIOR_VARIANCE) @ slopes[-2:].T
+    calibration[columns, SIZE_SCORES] = inverse
+    calibration[SCORE_COUNT, SIZE_SCORES] = (truth[:, -2:] - selected @ inverse).mean(axis=0)
 
 
 def _extract_evidence(
@@ -182,6 +202,9 @@ def calibrate_head(
     head = allocate_head(readout)
     # The appended constant makes every calibration step a matrix product.
     scores = np.column_stack([compute_scores(readout, tokens), np.ones(len(tokens))])
+    # Length and width hardly vary apart, so telling their effects apart takes all groups' labels.
+    size_calibration = np.zeros_like(head.calibration[0])
+    _calibrate_sizes(scores, targets, size_calibration)
     for group in range(GROUP_COUNT):
         rows = np.flatnonzero(targets.groups == group)
         if group == UNUSED_GROUP or len(rows) < MIN_LABEL_COUNT:
@@ -189,6 +212,7 @@ def calibrate_head(
         selected = ScoreTargets(targets.groups[rows], targets.values[rows], targets.weights[rows])
         head.is_measured[group] = _find_measured_fields(selected)
         _calibrate_geometry(scores[rows], selected, head.calibration[group])
+        head.calibration[group] += size_calibration * head.is_measured[group, LENGTH_FIELD]
         _calibrate_classes(scores[rows], selected, head, group)
         _calibrate_objectness(scores[rows], selected, head, group)
     return head

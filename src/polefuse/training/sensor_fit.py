@@ -46,6 +46,7 @@ _LATENCY_SIGMA_S: Final = 0.2
 _CLASS_SIGMA_M: Final = 0.3
 _GRID_SIGMAS_M: Final = (0.001, 0.03, 0.1, 0.3, 1.0)
 _FOLD_COUNT: Final = 4
+_NOISE_FOLD_COUNT: Final = 2
 _QUALITY_PENALTY: Final = 1.0
 _CLASS_PRIOR_COUNT: Final = 20.0
 # A smaller gap between the bearings of all detections does not show a limited field of view.
@@ -231,12 +232,32 @@ def _fit_log_variance(
     return tuple(minimize(compute_loss_and_gradient, start, jac=True, method="L-BFGS-B").x.tolist())
 
 
-def _fit_noise(
+def _compute_errors(
     calibration: SensorCalibration, samples: SensorSamples, rows: Integers, truth_rows: Integers
+) -> Complexes:
+    positions_m = calibrate_detections(calibration, samples.detections[rows])["position_m"]
+    return compute_residuals(samples, positions_m, truth_rows, calibration.latency_s)
+
+
+def _compute_held_out_errors(
+    calibration: SensorCalibration, samples: SensorSamples, rows: Integers, matches: Integers
+) -> Complexes:
+    """Return the errors of each block of time under the bias that the other blocks give.
+
+    They include the error of the fit and any drift, so a stable sensor gets more weight.
+    """
+    errors_m = []
+    for block in np.array_split(rows, _NOISE_FOLD_COUNT):
+        others = np.setdiff1d(rows, block)
+        fitted = _fit_bias(calibration, samples, others, matches[others], _GRID_SIGMAS_M)
+        errors_m.append(_compute_errors(fitted, samples, block, matches[block]))
+    return np.concatenate(errors_m)
+
+
+def _fit_noise(
+    calibration: SensorCalibration, samples: SensorSamples, rows: Integers, errors_m: Complexes
 ) -> SensorCalibration:
     detections = samples.detections[rows]
-    positions_m = calibrate_detections(calibration, detections)["position_m"]
-    errors_m = compute_residuals(samples, positions_m, truth_rows, calibration.latency_s)
     radial_m2, tangential_m2 = compute_default_variances(detections["position_m"]).T
     features = compute_quality_features(calibration, detections)
     weight = _compute_label_weight(samples)
@@ -280,7 +301,10 @@ def fit_sensor(calibration: SensorCalibration, samples: SensorSamples) -> Sensor
         grid_sigmas_m = _GRID_SIGMAS_M[:1] if margin_m >= 1 else _GRID_SIGMAS_M
         calibration = _fit_extent(calibration, samples, rows) if margin_m > 0.5 else calibration
         calibration = _fit_bias(calibration, samples, rows, matches[rows], grid_sigmas_m)
-        calibration = _fit_noise(calibration, samples, rows, matches[rows])
+        errors_m = _compute_errors(calibration, samples, rows, matches[rows])
+        calibration = _fit_noise(calibration, samples, rows, errors_m)
+    errors_m = _compute_held_out_errors(calibration, samples, rows, matches)
+    calibration = _fit_noise(calibration, samples, rows, errors_m)
     offsets = compute_grid_offsets(calibration, samples.detections["position_m"][rows])
     cells, counts = np.unique(np.round(offsets / VISITED_CELL_SHARE), return_counts=True)
     cells = cells[counts * _compute_label_weight(samples) >= 1]

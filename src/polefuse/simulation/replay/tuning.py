@@ -65,7 +65,8 @@ _CHOICES: Final[Mapping[str, Sequence[float]]] = {
 _MAX_PARAMETER_VALUE: Final = 1e6
 # Of the 95% ellipse. The margin is for errors that grow as a calibration ages.
 _ELLIPSE_COVERAGE: Final = 0.965
-_MIN_GAIN: Final = 0.03  # points of accuracy; a smaller gain leaves the shipped value in place
+_COMMON_ERROR_M: Final = 0.1  # that all poles share, and that fusion cannot average out
+_MIN_GAIN: Final = 0.08  # points of accuracy; a smaller gain leaves the shipped value in place
 _MIN_HAZARD_COUNT: Final = 100  # true pair-frames; with fewer, hazard AP is too noisy to tune on
 
 
@@ -206,6 +207,9 @@ def build_fusion_parameters(
         name: min(shipped[name] * values[name], _MAX_PARAMETER_VALUE)
         for name in (*_FILTER_FACTORS, "published_covariance_scale")
     }
+    changes["published_variance_floor_m2"] = (
+        values["published_covariance_scale"] * _COMMON_ERROR_M**2
+    )
     for model in _MOTION_MODELS:
         changes[model] = shipped[model] | {
             name: [value * values[model] for value in shipped[model][name]]
