@@ -13,7 +13,7 @@ from polefuse.fusion.networks import HIDDEN_WIDTH, MEMORY_WIDTH, Networks
 from polefuse.fusion.slots import OUTPUT_DTYPE
 from tools.fit_fusion.examples import view_as_matrix
 
-MOTION_LOSS_WEIGHT = 0.1
+MOTION_LOSS_WEIGHT = 0.15
 # Errors below these do not matter, and must not dominate the likelihood. In m, m/s and rad.
 ERROR_FLOORS = np.array([0.06, 0.06, 0.04, 0.04, 0.012], np.float32)
 STUDENT_DEGREES = 5

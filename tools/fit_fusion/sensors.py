@@ -13,6 +13,7 @@ from tools.fit_fusion.rare_motion import Columns
 
 # A token this close to a true object, plus three standard deviations, counts as a view of it.
 REAL_TOKEN_MARGIN_M = 0.7
+DISTORTION_WAVE_NUMBER_PER_M = 0.1
 
 
 def vary_sensor_model(
@@ -28,7 +29,7 @@ def vary_sensor_model(
         {"camera_detection_factor": uniform(0.6, 1.05)},
         {"camera_separation_factor": uniform(0.7, 1.3)},
         {"radar_detection_factor": uniform(0.4, 1.1)},
-        {"noise_scale": uniform(0.6, 2.4)},
+        {"noise_scale": uniform(0.5, 1.55) ** 2},
         {"motion_noise_scale": uniform(0.7, 1.8)},
         {"fixed_variance_share": uniform(0, 0.7)},
         {"surface_bias": uniform(0, 0.4)},
@@ -53,6 +54,7 @@ class Detector(NamedTuple):
     has_heading: bool = True
     has_radar: bool = True
     white_noise_share: float = 0.0  # added position variance, relative to the declared one
+    distortion_m: float = 0.0  # of a smooth, undeclared error that depends on pole and position
     added_separation: float = 0.0  # of objectness, in standard deviations
     prior_shift: float = 0.0  # of the log-odds of a real object
 
@@ -63,6 +65,7 @@ def draw_detector(generator: np.random.Generator) -> Detector:
         has_heading=generator.random() < 0.5,
         has_radar=generator.random() < 0.5,
         white_noise_share=max(0.0, generator.uniform(-0.5, 0.7)),
+        distortion_m=max(0.0, generator.uniform(-0.3, 0.6)),
         added_separation=max(0.0, generator.uniform(-1.5, 3.5)),
         prior_shift=generator.normal(0, 1),
     )
@@ -102,6 +105,12 @@ def apply_detector(
         log_ratios = separation * generator.normal(separation * signs)
         for column in (measurements.objectness_log_ratio, measurements.objectness_evidence):
             column[:] = np.clip(column + log_ratios, -6, 6)
+    if detector.distortion_m:
+        # The same waves in every frame: [pole, axis, wave vector and phase].
+        waves = np.random.default_rng(0).normal(size=(layout.pole_count, 2, 3))[pole_rows]
+        angles_rad = (waves[..., :2] * measurements.position_xy_m[:, None]).sum(axis=2)
+        angles_rad = DISTORTION_WAVE_NUMBER_PER_M * angles_rad + np.pi * waves[..., 2]
+        measurements.position_xy_m[:] += detector.distortion_m * np.sin(angles_rad)
     if detector.white_noise_share:
         rows = np.flatnonzero(np.isfinite(measurements.position_covariance_m2[:, 0]))
         xx, xy, yy = detector.white_noise_share * measurements.position_covariance_m2[rows].T

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow
 import pyarrow.csv
 
-from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import CAR, CLASS_NAMES, CYCLIST, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.simulation.world.grid import build_sector_layout
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
@@ -20,6 +20,8 @@ from tools.fit_fusion.rare_motion import Columns, add_rare_tracks
 
 SPEED_SCALE_RANGE = (0.75, 1.35)
 MAX_CURVATURE_PER_M = 0.012
+MOTORCYCLE_FRACTION = 0.2
+MOTORCYCLE_SCALE = 0.48
 DELAYED_FRACTION = 0.04
 MAX_DELAY_S = 2.5
 GROUPED_PEDESTRIAN_FRACTION = 0.25
@@ -70,6 +72,15 @@ def _displace_pedestrians(tracks: Columns, generator: np.random.Generator) -> No
         tracks[name] = tracks[name] + values[tracks["id"]] * (tracks["class"] == PEDESTRIAN)
 
 
+def _convert_to_motorcycles(tracks: Columns, generator: np.random.Generator) -> None:
+    """Give some cars the class and the size of a motorcycle."""
+    is_converted = generator.random(tracks["id"].max() + 1) < MOTORCYCLE_FRACTION
+    rows = is_converted[tracks["id"]] & (tracks["class"] == CAR)
+    tracks["class"][rows] = CYCLIST
+    for name in ("length_m", "width_m"):
+        tracks[name][rows] *= MOTORCYCLE_SCALE
+
+
 def _add_sway(tracks: Columns, generator: np.random.Generator) -> None:
     """Make speeds uneven, and the directions of pedestrians too."""
     shape = tracks["id"].max() + 1, 2, len(SWAY_PERIODS_S)
@@ -104,6 +115,7 @@ def write_distorted_traffic(scenario: Scenario, path: Path) -> None:
     _displace_pedestrians(tracks, generator)
     for _ in range(generator.integers(MAX_GROUPING_PASSES + 1)):
         tracks = _add_companions(tracks, generator)
+    _convert_to_motorcycles(tracks, generator)
     _add_sway(tracks, generator)
     _bend_roads(tracks, generator)
     id_count = tracks["id"].max() + 1

@@ -58,7 +58,7 @@ MAX_LOG_SIGMA_RATIO: Final = 3.0
 # The network cannot move a state by more than this many of the filter's standard deviations, nor
 # a class logit by more than this. It therefore cannot erase what was clearly measured.
 MAX_CORRECTION_SIGMAS: Final = 2.5
-MAX_CLASS_CORRECTION: Final = 3.0
+MAX_CLASS_CORRECTION: Final = 4.0
 
 # Objectness evidence averages 0 over all tokens, most of which are real. With this offset it is
 # about a log-likelihood ratio. The existence floor is 0.5 when its sum reaches _FLOOR_EVIDENCE.

@@ -95,6 +95,13 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     speed_mismatch_ratio: Positive = 0.01
     class_mismatch_ratio: Positive = 0.02
 
+    # A slot is a duplicate of its neighbour once poles have seen only one of the two this many
+    # times. Each time that a pole sees both cancels shared_view_weight of them.
+    duplicate_view_count: Positive = 20.0
+    shared_view_weight: Positive = 5.0
+    # Such a view counts half if the two are this far apart, beyond their own uncertainty.
+    duplicate_distance_m: Positive = 1.0
+
     # These change only the position covariance in results. The floor is added per axis.
     published_covariance_scale: Positive = 1.0
     published_variance_floor_m2: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0

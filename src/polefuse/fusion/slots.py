@@ -104,7 +104,7 @@ ESTIMATE_DTYPE: Final = np.dtype(
 # slot's heading, so no input depends on the direction or shape of a road.
 _TOKEN_FEATURE_NAMES: Final = (
     *("camera_count", "radar_count", "dual_count", "repeated_view_count", "new_link_count"),
-    *("ambiguity", "objectness", "novelty", "position_surprise"),
+    *("ambiguity", "objectness", "novelty", "position_surprise", "position_scatter"),
     *("speed_surprise", "heading_surprise", "radial_speed", "heading_residual"),
     *("speed_residual_along", "speed_residual_across", "speed_weight_along"),
 )
@@ -121,6 +121,7 @@ _CONTEXT_NAMES: Final = (
     # The slot's strength and its surroundings.
     *("recent_pole_count", "age", "stronger_proximity", "weaker_proximity", "body_overlap"),
     *("crowding", "shared_pole_count", "flow_heading", "flow_weight", "pole_count"),
+    "twin_evidence",
 )
 CONTEXT_DTYPE: Final = np.dtype([(name, np.float32) for name in _CONTEXT_NAMES])
 _OWN_FEATURE_NAMES: Final = (
@@ -179,7 +180,7 @@ SUM_DTYPE: Final = np.dtype(
         *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
         ("heading_count", np.float32),
         ("step_excess", np.float32),  # how much more than expected the sensor's error changed
-        ("padding", np.float32, 9),
+        ("padding", np.float32, 8),
     ]
 )
 SUM_WIDTH: Final = SUM_DTYPE.itemsize // 4
@@ -217,7 +218,10 @@ SLOT_DTYPE: Final = np.dtype(
         ("birth_xy_m", np.float32, 2),
         ("travel_m", np.float32),  # the largest distance from birth_xy_m
         ("moving_frames", np.float32),  # expected count
-        ("padding", np.int32, 9),
+        # The nearest stronger slot, and the evidence that both follow one object.
+        ("twin_index", np.int32),
+        ("twin_evidence", np.float32),
+        ("padding", np.int32, 7),
     ]
 )
 assert SLOT_DTYPE.itemsize == 6 * 64

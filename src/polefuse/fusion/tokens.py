@@ -204,8 +204,7 @@ def _convert_size(token: Block, measurements: Measurements, rows: Vector) -> Non
         has_size = variances_m2[axis] < MAX_VARIANCE
         size_m = min(_SIZE_RANGE_M[1], max(_SIZE_RANGE_M[0], sizes_m[axis]))
         variance = min(1.0, variances_m2[axis] / size_m**2 + _MIN_VARIANCE)
-        # The logarithm of an unbiased measurement is too small by half its variance.
-        token.log_sizes[axis] = has_size * (compute_log(size_m) + min(variance, 0.05) / 2)
+        token.log_sizes[axis] = has_size * compute_log(size_m)
         token.log_size_variances[axis] = select_lanes(has_size, variance, MAX_VARIANCE)
 
 

@@ -76,6 +76,8 @@ _PEDESTRIAN_TURN_VARIANCE: Final = 0.3
 @internal_kernel
 def _add_position_summary(sums: Block, token: Block, x_m: Vector, y_m: Vector) -> None:
     xx, xy, yy = invert_covariance(token.xx_m2, token.xy_m2, token.yy_m2)
+    distance = project_covariance(xx, xy, yy, x_m, y_m)
+    sums.features.position_scatter = (min(distance, _MAX_SURPRISE_INPUT) - 2) / 8
     precision = sums.position_precision
     precision[XX], precision[XY], precision[YY] = xx, xy, yy
     sums.weighted_residual[0], sums.weighted_residual[1] = xx * x_m + xy * y_m, xy * x_m + yy * y_m
