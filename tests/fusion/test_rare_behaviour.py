@@ -126,7 +126,6 @@ def test_unusual_manoeuvre_keeps_one_id_and_its_velocity(tmp_path, create_track)
     assert np.percentile(run.match_objects(track[0][0], 5).error_m_s, 90) < 1
 
 
-@pytest.mark.xfail(strict=True, reason="tokens cannot carry lengths above 21 m")
 def test_long_truck_has_its_measured_length_and_gives_an_early_warning(tmp_path):
     speeds_m_s = np.interp(TIMES_S, [6, 7], [8, 0])
     tracks = [

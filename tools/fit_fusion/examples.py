@@ -85,7 +85,7 @@ def _match_slots(estimates: np.ndarray, truth: Columns) -> np.ndarray:
     return matches
 
 
-def _label_slots(slots: np.ndarray, truth: Columns, matches: np.ndarray) -> np.ndarray:
+def _build_labels(slots: np.ndarray, truth: Columns, matches: np.ndarray) -> np.ndarray:
     truth = {name: column[matches] for name, column in truth.items()}
     state, estimates = slots["state"].T, slots["estimate"]
     labels = np.zeros(len(slots), LABEL_DTYPE)
@@ -111,7 +111,7 @@ def _label_slots(slots: np.ndarray, truth: Columns, matches: np.ndarray) -> np.n
 
 
 class LabelledSlots(NamedTuple):
-    """The slots that the network evaluated in one frame."""
+    """The slots of one frame, without dormant clutter."""
 
     indices: np.ndarray
     slots: np.ndarray
@@ -119,15 +119,16 @@ class LabelledSlots(NamedTuple):
     truth_ids: np.ndarray  # [all slots], or UNMATCHED
 
 
-def label_awake_slots(fusion: SectorFusion, episode: Episode, frame: int) -> LabelledSlots:
+def label_slots(fusion: SectorFusion, episode: Episode, frame: int) -> LabelledSlots:
     """Match fusion's slots, just after it has fused frame, to the truth."""
-    indices = np.flatnonzero(fusion.slots.is_active & ~fusion.table.slots["is_dormant"])
+    is_ignored = fusion.table.slots["is_dormant"] & (fusion.slots.existence < CONFIRMED_EXISTENCE)
+    indices = np.flatnonzero(fusion.slots.is_active & ~is_ignored)
     slots = fusion.table.slots.take(indices)
     truth = _convert_truth(episode, frame, fusion.origin_xy_m)
     matches = _match_slots(slots["estimate"], truth)
     truth_ids = np.full(fusion.slot_count, UNMATCHED)
     truth_ids[indices] = np.where(matches == UNMATCHED, UNMATCHED, truth["id"][matches])
-    return LabelledSlots(indices, slots, _label_slots(slots, truth, matches), truth_ids)
+    return LabelledSlots(indices, slots, _build_labels(slots, truth, matches), truth_ids)
 
 
 def _get_member_indices(fusion: SectorFusion) -> np.ndarray:
@@ -184,7 +185,8 @@ def extract_examples(episode: Episode, bundle: ModelBundle, seed: int) -> Exampl
     fusion, owner_count, parts = create_fusion(), 0, []
     for frame, batch in enumerate(episode.batches):
         objects = fusion.fuse_frame(*batch).objects
-        indices, slots, labels, truth_ids = label_awake_slots(fusion, episode, frame)
+        *columns, truth_ids = label_slots(fusion, episode, frame)
+        indices, slots, labels = (column.compress(~columns[1]["is_dormant"]) for column in columns)
         member_ids = truth_ids[_get_member_indices(fusion)]
         forecasts = [
             _label_forecasts(member_ids, episode, frame, offsets)

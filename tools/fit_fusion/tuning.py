@@ -12,7 +12,7 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.fusion.slots import OUTPUT_DTYPE
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from tools.fit_fusion.episodes import Episode
-from tools.fit_fusion.examples import LABELLED_RADIUS_M, label_awake_slots, label_pairs
+from tools.fit_fusion.examples import LABELLED_RADIUS_M, label_pairs, label_slots
 from tools.fit_fusion.workspace import Workspace
 
 POPULATION_SIZE = 32
@@ -64,7 +64,7 @@ def _keep_classifier(encoded_networks: dict | None) -> dict:
 
 def _compute_object_cost(fusion: SectorFusion, episode: Episode, frame: int) -> tuple[float, int]:
     """Return false objects minus found ones plus weighted filter errors, and the true count."""
-    indices, slots, labels, truth_ids = label_awake_slots(fusion, episode, frame)
+    indices, slots, labels, truth_ids = label_slots(fusion, episode, frame)
     errors = np.minimum(abs(labels["errors"]), MAX_ERROR) @ ERROR_COSTS
     hazards = episode.truth_hazards[frame - 3 : frame + 4]
     hazard_ids = np.concatenate([table[name] for table in hazards for name in ("a_id", "b_id")])

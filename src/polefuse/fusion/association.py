@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from polefuse.fusion.assignment import MIN_PAIR_ODDS, assign_tokens
 from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.lifecycle import create_token_slot
+from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE, MAX_DORMANT_SPEED_M_S, create_token_slot
 from polefuse.fusion.likelihoods import compute_pair_odds
 from polefuse.fusion.links import add_link, find_link, get_link, get_track_row
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE
@@ -58,6 +58,7 @@ def _list_pairs(
             pair.token_key = row - pole.token_start
             pair.slot_key = slot_index * SENSORS_PER_POLE + token.sensor_index
             prefetch_rows(table.sensor_tracks, pair.track_row, 1)
+            prefetch_rows(table.links, pair.track_row // SENSORS_PER_POLE, 1)
             count += 1
     return count
 
@@ -92,7 +93,8 @@ def _link_token(table: SlotTable, token: Record) -> None:
     slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     new_modalities = token.modality_mask & ~table.sensor_tracks[token.track_row].modality_mask
-    slot.is_dormant &= new_modalities == 0
+    slot.is_dormant &= (new_modalities == 0) | (slot.estimate.existence >= CLUTTER_EXISTENCE)
+    slot.is_dormant &= abs(token.radial_speed_m_s) < MAX_DORMANT_SPEED_M_S
     has_heading = token.heading_variance < MAX_VARIANCE
     if has_heading & (slot.heading_variance > MAX_USABLE_HEADING_VARIANCE):
         # The variance is widened because the token will also be applied as a measurement.

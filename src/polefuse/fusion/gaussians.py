@@ -8,14 +8,14 @@ from typing import Final
 import numpy as np
 
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
-from polefuse.fusion.slots import ENTRY, HEADING, STATE_SIZE
+from polefuse.fusion.slots import ENTRY, ENTRY_COUNT, HEADING, STATE_SIZE
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block, allocate_rows
-from polefuse.simd.functions import compute_log
-from polefuse.simd.vectors import Mask, Value, Vector, convert_to_floats, select_lanes
+from polefuse.simd.vectors import Mask, Value, Vector, select_lanes
 
 # P[i, j] is gaussian[COVARIANCE[i, j]].
 COVARIANCE: Final = STATE_SIZE + ENTRY
+_ROWS, _COLUMNS = map(np.ascontiguousarray, np.tril_indices(STATE_SIZE))  # the inverse of ENTRY
 # No measurement involves both the position group and the heading group, so an information matrix
 # has two diagonal blocks. This is the end of each state index's block.
 _GROUP_ENDS: Final = np.where(np.arange(STATE_SIZE) < HEADING, HEADING, STATE_SIZE)
@@ -78,13 +78,10 @@ def merge_gaussians(target: Block, source: Block, weight: Vector) -> None:
     for row in range(STATE_SIZE):
         differences[row] = source[row] - target[row]
         target[row] += weight * differences[row]
-    for row in range(STATE_SIZE):
-        spread = weight * differences[row]
-        for column in range(STATE_SIZE):
-            if column <= row:
-                entry = COVARIANCE[row, column]
-                own = target[entry] + spread * differences[column]
-                target[entry] = (1 - weight) * own + weight * source[entry]
+    for entry in range(ENTRY_COUNT):
+        own = target[STATE_SIZE + entry]
+        own += weight * differences[_ROWS[entry]] * differences[_COLUMNS[entry]]
+        target[STATE_SIZE + entry] = (1 - weight) * own + weight * source[STATE_SIZE + entry]
 
 
 @internal_kernel
@@ -125,35 +122,31 @@ def factor_information(matrix: Block, vector: Block) -> None:
 
 
 @internal_kernel
-def apply_information(gaussian: Block, matrix: Block, vector: Block, reference: Block) -> Vector:
-    """Apply the Kalman update for the measurements from factor_information.
+def apply_measurement(
+    gaussian: Block, matrix: Block, vector: Block, pivot: int, reference: Block
+) -> tuple[Vector, Vector]:
+    """Apply the Kalman update for measurement number pivot of factor_information.
 
-    Their innovations are relative to the state reference. Return their log-likelihood, up to a
-    constant that is the same for every Gaussian.
+    Its innovation is relative to the state reference. Return its squared Mahalanobis distance,
+    and the ratio of its variance to that of its noise.
     """
     cross = allocate_rows(STATE_SIZE)  # P h
-    surprise, determinant = convert_to_floats(0.0), convert_to_floats(1.0)
-    for pivot in range(STATE_SIZE):
-        innovation = vector[pivot] + reference[pivot] - gaussian[pivot]
+    innovation = vector[pivot] + reference[pivot] - gaussian[pivot]
+    for index in range(STATE_SIZE):
+        cross[index] = gaussian[COVARIANCE[pivot, index]]
+    for row in range(pivot + 1, _GROUP_ENDS[pivot]):
+        weight = matrix[ENTRY[row, pivot]]
+        innovation += weight * (reference[row] - gaussian[row])
         for index in range(STATE_SIZE):
-            cross[index] = gaussian[COVARIANCE[pivot, index]]
-        for row in range(pivot + 1, _GROUP_ENDS[pivot]):
-            weight = matrix[ENTRY[row, pivot]]
-            innovation += weight * (reference[row] - gaussian[row])
-            for index in range(STATE_SIZE):
-                cross[index] += weight * gaussian[COVARIANCE[row, index]]
-        variance = cross[pivot]  # h' P h
-        for row in range(pivot + 1, _GROUP_ENDS[pivot]):
-            variance += matrix[ENTRY[row, pivot]] * cross[row]
-        precision = matrix[ENTRY[pivot, pivot]]
-        ratio = 1 + precision * abs(variance) / _MAX_VARIANCE_REDUCTION
-        precision /= ratio
-        surprise += precision * innovation * innovation
-        determinant *= ratio
-        for row in range(STATE_SIZE):
-            gain = cross[row] * precision
-            gaussian[row] += gain * innovation
-            for column in range(STATE_SIZE):
-                if column <= row:
-                    gaussian[COVARIANCE[row, column]] -= gain * cross[column]
-    return -(surprise + compute_log(determinant)) / 2
+            cross[index] += weight * gaussian[COVARIANCE[row, index]]
+    variance = cross[pivot]  # h' P h
+    for row in range(pivot + 1, _GROUP_ENDS[pivot]):
+        variance += matrix[ENTRY[row, pivot]] * cross[row]
+    precision = matrix[ENTRY[pivot, pivot]]
+    ratio = 1 + precision * abs(variance) / _MAX_VARIANCE_REDUCTION
+    precision /= ratio
+    for row in range(STATE_SIZE):
+        gaussian[row] += cross[row] * precision * innovation
+    for entry in range(ENTRY_COUNT):
+        gaussian[STATE_SIZE + entry] -= cross[_ROWS[entry]] * precision * cross[_COLUMNS[entry]]
+    return precision * innovation * innovation, ratio

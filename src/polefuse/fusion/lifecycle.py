@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import BUS, CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.grid import SlotGrid, clear_grid, insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.motion import UNKNOWN_HEADING_VARIANCE, initialize_modes
@@ -46,7 +46,12 @@ _MAX_MISSED_DETECTIONS: Final = 70.0
 # period, or when a new pole or sensor sees it.
 CLUTTER_EXISTENCE: Final = 0.012
 _CLUTTER_PERIOD_FRAMES: Final = 8
-_MAX_CLUTTER_SPEED_M_S: Final = 1.0
+# So is an object that is visibly at rest, unless a moving vehicle passes it: closely if it is a
+# vehicle itself, and otherwise within the reach of hazard scoring.
+_RESTING_PROBABILITY: Final = 0.93
+_RESTING_PERIOD_FRAMES: Final = 3
+_MAX_RESTING_PROXIMITY: Final = 0.5
+MAX_DORMANT_SPEED_M_S: Final = 0.7
 # Until its first estimate, a slot counts as real with this probability.
 _BIRTH_EXISTENCE: Final = 0.2
 _BIRTH_POSITION_VARIANCE_M2: Final = 100.0
@@ -166,6 +171,19 @@ def _has_expired(slot: Record, frame: int) -> bool:
 
 
 @internal_kernel
+def _get_estimate_period(slot: Record, frame: int) -> int:
+    """Return the number of frames from the slot's last estimate to its next one."""
+    estimate = slot.estimate
+    is_clutter = estimate.existence < CLUTTER_EXISTENCE
+    is_clutter &= abs(slot.state[VX]) + abs(slot.state[VY]) < MAX_DORMANT_SPEED_M_S
+    is_resting = min(estimate.rest_probability, estimate.existence) > _RESTING_PROBABILITY
+    is_resting &= slot.update_frame == frame
+    is_resting &= slot.hazard_proximity <= _MAX_RESTING_PROXIMITY * (estimate.class_index <= BUS)
+    period: int = select_lanes(is_resting, _RESTING_PERIOD_FRAMES, 0)
+    return period + _CLUTTER_PERIOD_FRAMES * int(is_clutter)
+
+
+@internal_kernel
 def _expire_slots(
     slots: RecordArray, counters: Record, frame_count: int, awake_indices: NDArray[np.int32]
 ) -> int:
@@ -177,10 +195,8 @@ def _expire_slots(
         slot.is_active &= frame_count <= MAX_SILENT_FRAMES
         slot.is_active &= not _has_expired(slot, counters.frame)
         idle_frames = count_frames(slot.estimate_frame, counters.frame) + frame_count
-        is_clutter = slot.estimate.existence < CLUTTER_EXISTENCE
-        is_clutter &= abs(slot.state[VX]) + abs(slot.state[VY]) < _MAX_CLUTTER_SPEED_M_S
+        slot.is_dormant = idle_frames < _get_estimate_period(slot, counters.frame)
         slot.hazard_proximity = slot.hazard_forecast = 0.0
-        slot.is_dormant = is_clutter & (idle_frames < _CLUTTER_PERIOD_FRAMES)
         awake_indices[count] = index
         count += slot.is_active & (not slot.is_dormant)
     return count

@@ -13,7 +13,7 @@ from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.gaussians import (
     COVARIANCE,
     add_component,
-    apply_information,
+    apply_measurement,
     factor_information,
     merge_gaussians,
     reset_component,
@@ -45,7 +45,7 @@ from polefuse.fusion.slots import (
 )
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block, allocate_records, allocate_rows, slice_columns, view_columns
-from polefuse.simd.functions import compute_angle, compute_direction, compute_exp
+from polefuse.simd.functions import compute_angle, compute_direction, compute_exp, compute_log
 from polefuse.simd.vectors import Mask, Value, Vector, convert_to_floats, select_lanes
 
 UNKNOWN_HEADING_VARIANCE: Final = 3.0
@@ -248,8 +248,18 @@ def update_modes(modes: Block, sums: Block, reference: Block, parameters: Record
     matrix, vector = sums.information_matrix, sums.information_vector
     factor_information(matrix, vector)
     log_likelihoods, largest, total = allocate_rows(MODE_COUNT), -math.inf, 0.0
+    determinants = allocate_rows(MODE_COUNT)
     for mode in range(MODE_COUNT):
-        log_likelihoods[mode] = apply_information(_get_mode(modes, mode), matrix, vector, reference)
+        determinants[mode] = 1.0
+    # Consecutive updates of one mode depend on each other, so the modes are the inner loop.
+    for pivot in range(STATE_SIZE):
+        for mode in range(MODE_COUNT):
+            gaussian = _get_mode(modes, mode)
+            distance, ratio = apply_measurement(gaussian, matrix, vector, pivot, reference)
+            log_likelihoods[mode] -= distance / 2
+            determinants[mode] *= ratio
+    for mode in range(MODE_COUNT):
+        log_likelihoods[mode] -= compute_log(determinants[mode]) / 2
         largest = max(largest, log_likelihoods[mode])
     probabilities = slice_columns(modes, PROBABILITY_COLUMN)
     for mode in range(MODE_COUNT):

@@ -23,12 +23,12 @@ _NO_ROW: Final = -1
 
 @kernel
 def select_objects(
-    slots: RecordArray, awake_indices: NDArray[np.int32], centres_xy_m: NDArray[np.float32]
+    slots: RecordArray, centres_xy_m: NDArray[np.float32]
 ) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
     """Return the offsets and slot indices of all results. Close intersections share objects."""
-    candidates = np.empty(len(awake_indices), np.int32)
-    positions, candidate_count = np.empty((len(awake_indices), 2), np.float32), 0
-    for index in awake_indices:
+    candidates = np.empty(len(slots), np.int32)
+    positions, candidate_count = np.empty((len(slots), 2), np.float32), 0
+    for index in range(len(slots)):
         estimate = slots[index].estimate
         candidates[candidate_count] = index
         positions[candidate_count, 0], positions[candidate_count, 1] = estimate.x_m, estimate.y_m

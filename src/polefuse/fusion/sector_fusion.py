@@ -125,6 +125,7 @@ class SectorFusion:
         self._candidates = np.zeros(candidate_count, CANDIDATE_DTYPE)
         self._indices = np.empty(max(token_count, self.slot_count), np.int32)
         self._values = np.empty(TOKENS_PER_POLE + SENSORS_PER_POLE * self.slot_count)
+        self._sort_scratch = np.zeros((2, TOKENS_PER_POLE), np.int32)
         self._terms = allocate_aligned(LANE_COUNT, SUM_DTYPE)
         self._is_recorded, recorded_count = is_recorded, self.slot_count * is_recorded
         self.recording = SlotRecording(
@@ -171,21 +172,20 @@ class SectorFusion:
             forget_pole(self.table, pole_row)
         poles["view_age_s"] = poles["latency_s"] + (0 if view_ages_s is None else view_ages_s)
         refused_counts = self.table.refused_birth_counts.copy()
-        scratch = self._indices, self._values
+        scratch = self._indices, self._sort_scratch
         count = convert_tokens(
             poles, pole_rows, token_indices, measurements, *scratch, self._tokens
         )
         coverage = coverage or _assume_complete_uploads(len(poles), pole_rows)
         frame_count = self._advance_slots(frame)
-        awake_indices = self._update_slots(frame_count, self._tokens[:count], coverage)
-        offsets, members = select_objects(slots, awake_indices, self._centres_xy_m)
+        self._update_slots(frame_count, self._tokens[:count], coverage)
+        slot_limit = int(self._counters["slot_limit"])
+        offsets, members = select_objects(slots[:slot_limit], self._centres_xy_m)
         return FusedFrame(
             build_object_table(self.table, offsets, members, self._centres_xy_m),
             self._find_hazards(offsets, members),
             list_token_slots(poles, pole_rows, token_indices),
-            *list_result_tokens(
-                int(self._counters["slot_limit"]), poles, self._pole_order, offsets, members
-            ),
+            *list_result_tokens(slot_limit, poles, self._pole_order, offsets, members),
             self.table.refused_birth_counts > refused_counts,
         )
 
@@ -253,10 +253,8 @@ class SectorFusion:
         self.newest_frame, self._is_view_current = frame, False
         return frame_count if self._counters["slot_limit"] else 1
 
-    def _update_slots(
-        self, frame_count: int, tokens: RecordArray, coverage: Coverage
-    ) -> NDArray[np.int32]:
-        """Fuse the converted tokens. Return the slots that have a new estimate."""
+    def _update_slots(self, frame_count: int, tokens: RecordArray, coverage: Coverage) -> None:
+        """Fuse the converted tokens."""
         table, grid, contexts = self.table, self._grid, self._contexts
         poles, indices, scratch = self._poles, self._indices, (self._candidates, self._values)
         associate_tokens(table, grid, poles, tokens, self.pole_weights, *scratch)
@@ -266,7 +264,6 @@ class SectorFusion:
         relate_slots(table, contexts, grid, indices)
         self._estimate_slots(indices, frame_count)
         self.calibration.observe_frame(self.newest_frame, table.slots, tokens, coverage)
-        return indices
 
     def _estimate_slots(self, indices: NDArray[np.int32], frame_count: int) -> None:
         network_state = self._networks, self._memories, self.recording

@@ -190,7 +190,7 @@ assert SUM_WIDTH % LANE_COUNT == 0
 SLOT_DTYPE: Final = np.dtype(
     [
         ("is_active", np.bool_),
-        # The slot is almost certainly clutter, and skips the filter and the network this frame.
+        # The slot is clutter or at rest, and skips the filter and the network this frame.
         ("is_dormant", np.bool_),
         ("link_count", np.int16),
         ("link_pole_rows", np.int16, LANE_COUNT),  # MAX_LINKS, padded to a vector

@@ -20,13 +20,22 @@ from polefuse.fusion.geometry import clip_magnitude, rotate_covariance, rotate_v
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import CLASS_PRIOR, RecordArray
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
+from polefuse.simd.arrays import (
+    gather_vector,
+    get_block_rows,
+    load_vector,
+    prefetch_rows,
+    scatter_vector,
+    store_vector,
+)
 from polefuse.simd.blocks import Block, allocate_records, load_fields, load_rows, store_block
 from polefuse.simd.functions import compute_exp, compute_log
 from polefuse.simd.vectors import (
     LANE_COUNT,
+    Value,
     Vector,
     find_lowest_bit,
+    reinterpret_bits,
     select_lanes,
 )
 
@@ -43,6 +52,7 @@ _MAX_CORRELATION: Final = 0.99
 _SIZE_RANGE_M: Final = (0.1, 60.0)
 
 NO_TRACK: Final = -1
+_HASH_MULTIPLIER: Final = 0x2C1B3C6D
 
 TOKEN_DTYPE: Final = np.dtype(
     [
@@ -103,14 +113,40 @@ def _index_batch(
 
 
 @internal_kernel
-def _compute_sort_key(measurements: Measurements, row: int) -> float:
-    """Return a number that differs between tokens with different values."""
-    key = 1e3 * measurements.position_xy_m[row, 0] + 137.1 * measurements.position_xy_m[row, 1]
-    key += 1.31 * measurements.heading_rad[row] + 0.73 * measurements.radial_speed_m_s[row]
-    key += 0.57 * measurements.objectness_log_ratio[row] + 0.41 * measurements.size_m[row, 0]
-    for index in range(CLASS_COUNT):
-        key += 0.0137 * (index + 1) * measurements.class_log_likelihood[row, index]
-    return float(key + measurements.position_covariance_m2[row, XX])
+def _extend_hash(value_hash: Value, value: Vector) -> Vector:
+    return (value_hash ^ value_hash >> 15) * _HASH_MULTIPLIER + reinterpret_bits(value)
+
+
+@internal_kernel
+def _hash_tokens(measurements: Measurements, rows: Vector) -> Vector:
+    """Return integers that differ between tokens with different values."""
+    value_hash = reinterpret_bits(gather_vector(measurements.size_m, 2 * rows))
+    for axis in range(2):
+        value = gather_vector(measurements.position_xy_m, 2 * rows + axis)
+        value_hash = _extend_hash(value_hash, value)
+    value = gather_vector(measurements.objectness_log_ratio, rows)
+    value += gather_vector(measurements.class_log_likelihood, CLASS_COUNT * rows)
+    value += gather_vector(measurements.heading_rad, rows)
+    return _extend_hash(value_hash, value + gather_vector(measurements.radial_speed_m_s, rows))
+
+
+@internal_kernel
+def _sort_rows(
+    measurements: Measurements, scratch: NDArray[np.int32], out: NDArray[np.int32]
+) -> None:
+    """Copy the first len(out) batch rows of scratch[0] to out, sorted by their hashes."""
+    rows, hashes, count = scratch[0], scratch[1], len(out)
+    for start in range(0, count, LANE_COUNT):
+        block_rows = gather_vector(rows, get_block_rows(start, count))
+        store_vector(hashes, start, _hash_tokens(measurements, block_rows))
+    for start in range(0, count, LANE_COUNT):
+        indices, own_hashes = get_block_rows(start, count), load_vector(hashes, start)
+        ranks = 0 * indices
+        for other in range(count):
+            ranks += (own_hashes > hashes[other]) | (own_hashes == hashes[other]) & (
+                indices > other
+            )
+        scatter_vector(out, ranks, gather_vector(rows, indices))
 
 
 @internal_kernel
@@ -118,28 +154,22 @@ def _sort_batch(
     poles: RecordArray,
     measurements: Measurements,
     rows: NDArray[np.int32],
-    scratch: NDArray[np.float64],
+    scratch: NDArray[np.int32],
 ) -> int:
     """Write the batch rows of the tokens that have a position to rows, and return their count."""
     position, covariance = measurements.position_xy_m, measurements.position_covariance_m2
-    keys, unsorted_rows, end = scratch[:TOKENS_PER_POLE], scratch[TOKENS_PER_POLE:], 0
+    end = 0
     for pole in poles:
         count, remaining_mask = 0, pole.sent_mask
         while remaining_mask:
             index = find_lowest_bit(remaining_mask)
             remaining_mask &= remaining_mask - 1
-            row = unsorted_rows[count] = pole.batch_rows[index]
-            key = keys[count] = _compute_sort_key(measurements, row)
+            row = scratch[0, count] = pole.batch_rows[index]
             is_near = abs(position[row, 0]) + abs(position[row, 1]) < _MAX_RANGE_M
-            is_usable = is_near & (covariance[row, XX] + covariance[row, YY] < MAX_VARIANCE)
             pole.slot_indices[index] = NO_SLOT
-            count += is_usable & (abs(key) < math.inf)
-        for index in range(count):
-            key, rank = keys[index], 0
-            for other in range(count):
-                rank += (keys[other] < key) | (keys[other] == key) & (other < index)
-            rows[end + rank] = unsorted_rows[index]
+            count += is_near & (covariance[row, XX] + covariance[row, YY] < MAX_VARIANCE)
         pole.token_start, pole.token_end, end = end, end + count, end + count
+        _sort_rows(measurements, scratch, rows[pole.token_start : end])
     return end
 
 
@@ -215,13 +245,13 @@ def convert_tokens(
     token_indices: NDArray[np.int64],
     measurements: Measurements,
     sorted_rows: NDArray[np.int32],
-    scratch: NDArray[np.float64],
+    scratch: NDArray[np.int32],
     out: RecordArray,
 ) -> int:
     """Write the tokens that have a position to out, and return their count.
 
     A pole's tokens are out[pole.token_start:pole.token_end]. Their order depends on their values
-    only. sorted_rows and scratch are scratch space.
+    only. sorted_rows and scratch [2, TOKENS_PER_POLE] are scratch space.
     """
     prefetch_rows(poles, 0, len(poles))
     _index_batch(poles, pole_rows, token_indices, measurements)
