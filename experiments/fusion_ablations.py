@@ -27,7 +27,6 @@ ONE_MODE = {"exit_probability": [0.99, 0.99, 0.99, 0, 0.99], "entry_weight": [1e
 FILTER_OVERRIDES = {
     "measurement differencing": {"position_correlation_s": 0.001, "motion_correlation_s": 0.001},
     "bias per sensor and object": {"bias_gain": 0.0},
-    "error continuity in association": {"continued_view_odds": 1e-9},
     "repeated views": {"long_vehicle_repeat_share": 1e-9, "car_repeat_share": 1e-9},
     "all motion modes but one": {"vehicle": ONE_MODE, "pedestrian": ONE_MODE},
 }

@@ -26,6 +26,8 @@ MAX_ERROR = 2.5
 HAZARD_ERROR_WEIGHT = 15
 HAZARD_COST_WEIGHT = 0.5
 
+# The cost ignores the first. The second would only rescale the fitted network's inputs.
+UNTUNED_PREFIXES = ("published_", "evidence_correlation_s")
 FRACTION_SUFFIXES = ("_probability", "_retention", "bias_share", "bias_gain")
 
 
@@ -51,7 +53,9 @@ def decode_point(point: np.ndarray) -> dict:
     """Return the parameters at point, which holds their logarithms or logits."""
     values = np.where(IS_FRACTION, np.minimum(expit(point), 0.999), np.minimum(np.exp(point), 1e6))
     parameters = _convert_record(values.astype(np.float32).view(PARAMETER_DTYPE)[0])
-    return {name: value for name, value in parameters.items() if not name.startswith("published_")}
+    return {
+        name: value for name, value in parameters.items() if not name.startswith(UNTUNED_PREFIXES)
+    }
 
 
 def _keep_classifier(encoded_networks: dict | None) -> dict:

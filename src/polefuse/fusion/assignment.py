@@ -22,7 +22,7 @@ _PROPAGATION_ITERATIONS: Final = 3
 
 CANDIDATE_DTYPE: Final = np.dtype(
     [
-        *((name, np.int32) for name in ("token_row", "slot_index", "track_row")),
+        *((name, np.int32) for name in ("token_row", "slot_index")),
         ("odds", np.float32),
         ("token_key", np.int32),  # counts the pole's tokens
         ("slot_key", np.int32),  # identifies the slot and the sensor

@@ -15,7 +15,7 @@ from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE, MAX_DORMANT_SPEED_M_S, create_token_slot
 from polefuse.fusion.likelihoods import compute_pair_odds
-from polefuse.fusion.links import add_link, find_link, get_link, get_track_row
+from polefuse.fusion.links import add_link, find_link, get_link, get_track_row, prefetch_links
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE
 from polefuse.fusion.slots import (
     HEADING,
@@ -25,11 +25,11 @@ from polefuse.fusion.slots import (
     RecordArray,
     SlotTable,
 )
-from polefuse.fusion.tokens import MAX_VARIANCE, NO_TRACK, RADAR_MASK
+from polefuse.fusion.tokens import MAX_VARIANCE, RADAR_MASK
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import get_block_rows, prefetch_rows
 from polefuse.simd.blocks import load_fields, store_block
-from polefuse.simd.vectors import LANE_COUNT, select_lanes
+from polefuse.simd.vectors import LANE_COUNT
 
 _SEARCH_MARGIN_M: Final = 1.0
 _SEARCH_SIGMAS: Final = 4.0
@@ -51,14 +51,11 @@ def _list_pairs(
         radius_m = min(radius_m, _MAX_SEARCH_RADIUS_M) + _SEARCH_SPEED_M_S * abs(token.age_s)
         for neighbour in range(find_neighbours(grid, token.x_m, token.y_m, radius_m, 0.0)):
             pair, slot_index = pairs[count], grid.neighbours[neighbour]
-            link_index = find_link(table.slots[slot_index], token.pole_row)
-            track_row = get_track_row(slot_index, link_index, token.sensor_index)
             pair.token_row, pair.slot_index = row, slot_index
-            pair.track_row = select_lanes(link_index == NO_LINK, NO_TRACK, track_row)
             pair.token_key = row - pole.token_start
             pair.slot_key = slot_index * SENSORS_PER_POLE + token.sensor_index
-            prefetch_rows(table.sensor_tracks, pair.track_row, 1)
-            prefetch_rows(table.links, pair.track_row // SENSORS_PER_POLE, 1)
+            prefetch_rows(table.slots, slot_index, 1)
+            prefetch_links(table.links, slot_index)
             count += 1
     return count
 
@@ -92,8 +89,10 @@ def _link_token(table: SlotTable, token: Record) -> None:
     link.token_index, link.missed_frames = token.index, 0.0
     slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
-    new_modalities = token.modality_mask & ~table.sensor_tracks[token.track_row].modality_mask
-    slot.is_dormant &= (new_modalities == 0) | (slot.estimate.existence >= CLUTTER_EXISTENCE)
+    prefetch_rows(table.sensor_tracks, token.track_row, 1)
+    if slot.estimate.existence < CLUTTER_EXISTENCE:
+        known_mask = table.sensor_tracks[token.track_row].modality_mask
+        slot.is_dormant &= token.modality_mask & ~known_mask == 0
     slot.is_dormant &= abs(token.radial_speed_m_s) < MAX_DORMANT_SPEED_M_S
     has_heading = token.heading_variance < MAX_VARIANCE
     if has_heading & (slot.heading_variance > MAX_USABLE_HEADING_VARIANCE):

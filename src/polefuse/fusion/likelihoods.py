@@ -6,31 +6,20 @@ from typing import Final
 from polefuse.constants import BUS, CAR, CLASS_COUNT, TRUCK
 from polefuse.fusion.geometry import project_covariance, rotate_vector, wrap_angle, wrap_axis_angle
 from polefuse.fusion.innovations import (
-    compute_innovation_covariance,
-    compute_position_innovation,
-    get_track_age,
+    predict_position,
     predict_radial_speed,
 )
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE, project_variance
 from polefuse.fusion.slots import ENTRY, HEADING, VX, VY, Record, RecordArray, SlotTable, X, Y
-from polefuse.fusion.tokens import MAX_VARIANCE, NO_TRACK
+from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
-from polefuse.simd.blocks import Block, load_fields, load_records
+from polefuse.simd.blocks import Block, load_fields
 from polefuse.simd.vectors import Vector, select_lanes
 
 # The density of a new candidate's radial speed at 0, per m/s, and the speed where it has halved.
 _BIRTH_SPEED_DENSITY: Final = 0.25
 _BIRTH_SPEED_SCALE_M_S: Final = 2.0
 _REVERSED_HEADING_PROBABILITY: Final = 0.07
-
-
-@internal_kernel
-def _compare_position(
-    x: Vector, y: Vector, xx: Vector, xy: Vector, yy: Vector
-) -> tuple[Vector, Vector]:
-    """Return the peak density and the squared Mahalanobis distance of an error (x, y)."""
-    inverse = 1 / abs(xx * yy - xy * xy)
-    return math.sqrt(inverse) / (2 * math.pi), abs(project_covariance(yy, -xy, xx, x, y)) * inverse
 
 
 @internal_kernel
@@ -72,31 +61,19 @@ def _compare_speed(slot: Block, token: Block, parameters: Record) -> Vector:
 def compute_pair_odds(table: SlotTable, tokens: RecordArray, pair: Block) -> Vector:
     """Return the odds that each pair's token belongs to its slot rather than to a new candidate.
 
-    The token either continues the error of the sensor's previous token, or has a fresh error.
-    Both densities are Student t, with 6 and 4 degrees of freedom, which allows for outliers.
+    The position has a Student t density with 4 degrees of freedom, whose tails allow for outliers.
     """
-    frame, parameters = table.counters[0].frame, table.parameters[0]
+    parameters = table.parameters[0]
     token = load_fields(tokens, pair.token_row, "x_m", "class_ratios")
     slot = load_fields(table.slots, pair.slot_index, "estimate", "covariance")
-    track = load_records(table.sensor_tracks, max(pair.track_row, 0))
-    track_age_s, existence = get_track_age(track, token, frame), slot.estimate.existence
-    innovation = compute_position_innovation(slot, track, token, track_age_s, parameters)
-    covariance = compute_innovation_covariance(slot, token, innovation)
-    peak, distance = _compare_position(innovation.x_m, innovation.y_m, *covariance)
-    odds = parameters.continued_view_odds * (parameters.continued_existence_floor + existence)
-    odds *= peak / (1 + distance / 6) ** 4
-    odds /= 1 + (track_age_s / parameters.continued_view_time_s) ** 2
-    odds = select_lanes(pair.track_row != NO_TRACK, odds, 0.0)
-
-    peak, distance = _compare_position(
-        innovation.residual_x_m,
-        innovation.residual_y_m,
-        token.xx_m2 + slot.covariance[ENTRY[X, X]] + slot.bias_variance_m2,
-        token.xy_m2 + slot.covariance[ENTRY[X, Y]],
-        token.yy_m2 + slot.covariance[ENTRY[Y, Y]] + slot.bias_variance_m2,
-    )
-    weight = parameters.new_view_odds * (parameters.new_existence_floor + existence)
-    odds += weight * peak / (1 + distance / 4) ** 3
+    x_m, y_m = predict_position(slot, token)
+    xx = token.xx_m2 + slot.covariance[ENTRY[X, X]] + slot.bias_variance_m2
+    xy = token.xy_m2 + slot.covariance[ENTRY[X, Y]]
+    yy = token.yy_m2 + slot.covariance[ENTRY[Y, Y]] + slot.bias_variance_m2
+    inverse = 1 / abs(xx * yy - xy * xy)
+    distance = abs(project_covariance(yy, -xy, xx, token.x_m - x_m, token.y_m - y_m)) * inverse
+    odds = parameters.association_odds * (parameters.existence_floor + slot.estimate.existence)
+    odds *= math.sqrt(inverse) / (2 * math.pi * (1 + distance / 4) ** 3)
     class_ratio = parameters.class_mismatch_ratio
     for index in range(CLASS_COUNT):
         class_ratio += slot.estimate.class_probabilities[index] * token.class_ratios[index]

@@ -80,14 +80,10 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The unmodelled growth of the velocity variance per frame, for association.
     association_velocity_noise: Positive = 0.1
 
-    # Association odds against a birth, per unit of position density (1 / m2): for a token that
-    # continues the sensor's previous token of the slot, and for any token.
-    continued_view_odds: Positive = 3000.0
-    continued_view_time_s: Positive = 1.5
-    new_view_odds: Positive = 500.0
-    # These are added to a slot's existence in the two odds.
-    continued_existence_floor: Positive = 0.2
-    new_existence_floor: Positive = 0.07
+    # The odds against a birth are association_odds * (existence_floor + the slot's existence),
+    # per unit of position density (1 / m2).
+    association_odds: Positive = 350.0
+    existence_floor: Positive = 0.1
     # Odds of a second token of one sensor for a slot, relative to the first.
     long_vehicle_repeat_share: Positive = 1.0
     car_repeat_share: Positive = 0.005

@@ -143,9 +143,8 @@ def _sort_rows(
         indices, own_hashes = get_block_rows(start, count), load_vector(hashes, start)
         ranks = 0 * indices
         for other in range(count):
-            ranks += (own_hashes > hashes[other]) | (own_hashes == hashes[other]) & (
-                indices > other
-            )
+            is_tie = (own_hashes == hashes[other]) & (indices > other)
+            ranks += (own_hashes > hashes[other]) | is_tie
         scatter_vector(out, ranks, gather_vector(rows, indices))
 
 
