@@ -34,6 +34,7 @@ from polefuse.simd.vectors import (
     LANE_COUNT,
     Value,
     Vector,
+    convert_to_int32,
     find_lowest_bit,
     reinterpret_bits,
     select_lanes,
@@ -127,7 +128,10 @@ def _hash_tokens(measurements: Measurements, rows: Vector) -> Vector:
     value = gather_vector(measurements.objectness_log_ratio, rows)
     value += gather_vector(measurements.class_log_likelihood, CLASS_COUNT * rows)
     value += gather_vector(measurements.heading_rad, rows)
-    return _extend_hash(value_hash, value + gather_vector(measurements.radial_speed_m_s, rows))
+    value += gather_vector(measurements.radial_speed_m_s, rows)
+    # The leading bits are a coarse position, so that consecutive views have a similar order.
+    cell = clip_magnitude(gather_vector(measurements.position_xy_m, 2 * rows) / 2, 63.0)
+    return convert_to_int32(cell) << 25 | _extend_hash(value_hash, value) >> 7
 
 
 @internal_kernel
