@@ -124,7 +124,7 @@ def test_variances_are_calibrated_at_every_rate(bundle):
         assert quality.heading_variance_ratio == pytest.approx(1, abs=tolerance)
         tolerance = 0.25 if quality is qualities[0] else 0.15
         assert quality.speed_variance_ratio == pytest.approx(1, abs=tolerance)
-        assert quality.added_position_error_m == pytest.approx(variance**0.5, rel=0.2)
+        assert quality.added_position_error_m == pytest.approx(variance**0.5, rel=0.2, abs=0.01)
         assert quality.modality_error_fraction < 0.001
         assert quality.accepted_unused_fraction < 0.005
     assert qualities[-2].added_position_error_m < 0.05

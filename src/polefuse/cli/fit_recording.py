@@ -13,6 +13,8 @@ from polefuse.evaluation.text_report import describe_comparison
 from polefuse.simulation.replay.files import load_recording
 from polefuse.simulation.replay.site_fit import SiteFit, fit_site, save_site_fit
 
+_CLOCK_TOLERANCE_S = 0.03
+
 
 def _format_figure(value: float, template: str) -> str:
     return "-" if math.isnan(value) else template.format(value)
@@ -62,6 +64,8 @@ def fit_recording(directory: Path, output_directory: Path) -> None:
     for item in fit.calibrations:
         if item.is_excluded:
             print(f"Pole {item.pole}: {item.sensor!r:.60} disagrees with the truth and is excluded")
+        elif item.latency_s < -_CLOCK_TOLERANCE_S:
+            print(f"Pole {item.pole}: the clock of {item.sensor!r:.60} is behind; synchronize it")
     print("\nmAP in the held-out time, without a radio")
     for label, scores in describe_comparison(fit.accuracy, fit.baselines).items():
         print(f"  {label:26}{scores}")

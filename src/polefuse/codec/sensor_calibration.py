@@ -48,6 +48,8 @@ class SensorCalibration(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     # The surveyed x_m, y_m and heading_rad that it was fitted for, from the intersection's centre.
     pose: tuple[float, float, float] | None = None
     is_excluded: bool = False  # it disagreed with the truth, so its detections are ignored
+    # A negative value shows that the sensor's clock is not synchronized. Such an offset cannot be
+    # expected to last, so it is not applied, and the noise includes its effect.
     latency_s: Annotated[float, msgspec.Meta(ge=-0.5, le=0.5)] = 0.0
     field_centre_rad: float = 0.0
     field_width_rad: Positive = math.tau
@@ -80,13 +82,6 @@ class SensorSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def get_calibration(self, pole: int, sensor: str) -> SensorCalibration:
         matches = (item for item in self.calibrations if (item.pole, item.sensor) == (pole, sensor))
         return next(matches, SensorCalibration(pole, sensor))
-
-    def get_lead_s(self, pole: int) -> float:
-        """Return the most by which a sensor of pole shows a later time than it reports.
-
-        A view cannot have a negative age, so the server applies this part of the latency.
-        """
-        return max([0.0, *(-item.latency_s for item in self.calibrations if item.pole == pole)])
 
 
 def read_sensor_settings(bundle: ModelBundle) -> SensorSettings:

@@ -85,12 +85,12 @@ def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> 
     calibration = settings.get_calibration(pole, image.sensor)
     is_near = np.abs(image.detections["position_m"]) <= MAX_DETECTION_RANGE_M
     detections = image.detections[is_near & (not calibration.is_excluded)]
-    capture_ns = image.capture_ns - round(calibration.latency_s * SECOND_NS)
+    capture_ns = image.capture_ns - round(max(calibration.latency_s, 0) * SECOND_NS)
     return SensorImage(image.sensor, capture_ns, calibrate_detections(calibration, detections))
 
 
 def encode_images(
-    settings: SensorSettings, pole: int, object_log_odds: float, images: Sequence[SensorImage]
+    settings: SensorSettings, object_log_odds: float, images: Sequence[SensorImage]
 ) -> EncodedFrame:
     """Return one view with the likeliest detections of the calibrated images of one pole."""
     detections = np.concatenate([image.detections for image in images])
@@ -100,12 +100,11 @@ def encode_images(
     rows = rows[probabilities[rows] >= settings.min_probability][:TOKENS_PER_POLE]
     detections = detections[rows]
     detections["log_odds"] *= settings.log_odds_scale
-    lead_ns = round(settings.get_lead_s(pole) * SECOND_NS)
     view = EncodedFrame(
         np.zeros((TOKENS_PER_POLE, DETECTION_TOKEN_WIDTH), np.float16),
         np.zeros(TOKENS_PER_POLE, np.float32),
         np.zeros((TOKENS_PER_POLE, 2), np.float32),
-        sum(image.capture_ns for image in images) // len(images) - lead_ns,
+        sum(image.capture_ns for image in images) // len(images),
         is_truncated,
     )
     positions_m = detections["position_m"]
@@ -172,4 +171,4 @@ class DetectionEncoder:
             if not images:
                 return NoView.NO_NEW_IMAGE if self._seeing_sensors else NoView.BLIND
         images = [calibrate_image(self._settings, self._pole, image) for image in images]
-        return encode_images(self._settings, self._pole, self._object_log_odds, images)
+        return encode_images(self._settings, self._object_log_odds, images)

@@ -250,6 +250,7 @@ def _compute_held_out_errors(
     for block in np.array_split(rows, _NOISE_FOLD_COUNT):
         others = np.setdiff1d(rows, block)
         fitted = _fit_bias(calibration, samples, others, matches[others], _GRID_SIGMAS_M)
+        fitted = replace(fitted, latency_s=max(fitted.latency_s, 0))
         errors_m.append(_compute_errors(fitted, samples, block, matches[block]))
     return np.concatenate(errors_m)
 

@@ -197,15 +197,17 @@ def fit_site(recording: Recording, show_stage: Callable[[str], None]) -> SiteFit
     show_stage("Tuning the filter and the baselines")
     excerpts = _build_tuning_excerpts(recording, bundle, fitted_steps)
     values, baseline_values = dict(tune_fusion(excerpts)), tune_baselines(excerpts)
+    # Errors persist, so one stretch of time can understate them. The largest factor applies.
+    scales = [score_fusion([excerpt], values)[1] for excerpt in excerpts]
     excerpts = _build_excerpts(recording, bundle, settings, held_out_steps)
-    accuracy, covariance_scale = score_fusion(excerpts, values)
+    accuracy, held_out_scale = score_fusion(excerpts, values)
     baselines = {
         name: compute_accuracy(score_baseline(excerpts, name, item))
         for name, item in baseline_values.items()
     }
     _check_accuracy(accuracy, baselines[PLAIN_TRACKER])
-    if math.isfinite(covariance_scale):
-        values["published_covariance_scale"] = covariance_scale
+    finite_scales = filter(math.isfinite, [*scales, held_out_scale])
+    values["published_covariance_scale"] = max(finite_scales, default=1.0)
 
     show_stage("Fitting the bundle")
     sensors = _fit_checked_sensors(recording, steps)
@@ -219,7 +221,7 @@ def fit_site(recording: Recording, show_stage: Callable[[str], None]) -> SiteFit
     )
     parameters = {
         "sensors": msgspec.to_builtins(settings),
-        "fusion": build_fusion_parameters(bundle, settings, values),
+        "fusion": build_fusion_parameters(bundle, values),
         "planner": {"camera_range_m": range_m},
     }
     model = _fit_codec(sensors, settings)

@@ -49,8 +49,7 @@ _FILTER_FACTORS: Final = {
     "position_variance_scale": (0.25, 0.5, 1.0, 2.0, 4.0),
     "position_correlation_s": (0.1, 0.3, 1.0, 2.5),
     "position_outlier_threshold": (0.4, 1.0, 2.5),
-    "new_view_odds": (0.01, 0.1, 1.0, 10.0),
-    "continued_view_odds": (0.01, 0.1, 1.0, 10.0),
+    "association_odds": (0.01, 0.1, 1.0, 10.0),
 }
 _MOTION_NOISE_NAMES: Final = ("along_noise", "across_noise", "yaw_rate_noise", "position_noise")
 _MOTION_MODELS: Final = ("pedestrian", "vehicle")
@@ -133,7 +132,7 @@ class Excerpt:
 
     def count_fusion(self, values: Values) -> tuple[ScoreCounts, FloatArray]:
         """Score fusion with the tuned values. Also return its squared Mahalanobis errors."""
-        parameters = build_fusion_parameters(self._bundle, self._settings, values)
+        parameters = build_fusion_parameters(self._bundle, values)
         bundle = dataclasses.replace(self._bundle, fusion_parameters=parameters)
         fusion, frames = SectorFusion(self._layout, bundle), []
         batches = self._get_batches(values["min_probability"], values["log_odds_scale"])
@@ -171,10 +170,9 @@ class Excerpt:
             tokens, is_used = np.zeros((*shape, bundle.token_width), "f2"), np.zeros(shape, bool)
             has_image, ages_s = np.zeros(shape, np.float32), np.zeros(len(monitors), np.float32)
             for row, monitor in enumerate(monitors):
-                pole = int(self._layout.pole_ids[row])
                 if images := self._images[row].get(step):
                     monitor.add_output(
-                        encode_images(settings, pole, bundle.object_log_odds, images), frame_ns
+                        encode_images(settings, bundle.object_log_odds, images), frame_ns
                     )
                 code, view = take_view(monitor.newest, frame_ns)
                 if view:
@@ -197,9 +195,7 @@ def apply_values(settings: SensorSettings, values: Values) -> SensorSettings:
     )
 
 
-def build_fusion_parameters(
-    bundle: ModelBundle, settings: SensorSettings, values: Values
-) -> dict[str, Any]:
+def build_fusion_parameters(bundle: ModelBundle, values: Values) -> dict[str, Any]:
     """Return the fusion.json that applies the tuned values to the parameters of bundle."""
     sections = select_fusion_parameters(bundle)
     shipped = msgspec.to_builtins(msgspec.convert(sections.get("filter", {}), FilterParameters))
@@ -217,14 +213,10 @@ def build_fusion_parameters(
         }
     # The copy of the networks keeps the bundle's behaviour when a release refits the shipped ones.
     networks = sections.get("networks") if values["has_networks"] else None
-    priors = {
-        str(item.pole): {"latency_s": -settings.get_lead_s(item.pole)}
-        for item in settings.calibrations
-    }
     return {
         "format_version": FORMAT_VERSION,
         "filter": shipped | changes,
-        "calibration": {"default": {"variance_scale": values["variance_scale"]}, "poles": priors},
+        "calibration": {"default": {"variance_scale": values["variance_scale"]}},
         "networks": networks,
     }
 

@@ -96,7 +96,7 @@ class ReplayWorld:
         if not (images := self._images[pole].get(step)):
             return NoView.NO_NEW_IMAGE
         images = [calibrate_image(self._settings, pole, image) for image in images]
-        return encode_images(self._settings, pole, self._object_log_odds, images)
+        return encode_images(self._settings, self._object_log_odds, images)
 
 
 World = SectorWorld | ReplayWorld
