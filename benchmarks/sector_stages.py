@@ -15,6 +15,7 @@ import numpy as np
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.fusion.sector_fusion import SectorFusion
+from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.sector_planner import SectorPlanner
 from polefuse.pole import upload_builder
 from polefuse.pole.agent import PoleAgent
@@ -46,7 +47,7 @@ STAGES = {
         SectorReplica,
         "receive_datagrams receive_message complete_storage handle_timer",
     ),
-    "server: close rule": (SectorPlanner, "compute_close_offset_ns"),
+    "server: close rule": (RadioEstimate, "is_nearly_complete predict_batch_offsets_ns"),
     "server: decode tokens": (pipeline, "decode_measurements"),
     "server: fusion": (SectorFusion, "fuse_frame"),
     "server: planner": (SectorPlanner, "compute_coverage observe_frame observe_late plan_frame"),

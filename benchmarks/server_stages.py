@@ -35,7 +35,7 @@ STAGES = {
     "hellos": ["server.sector.ingest:Ingest._receive_hello"],
     "parse uploads": ["server.sector.collection:parse_upload_log"],
     "relay": ["server.sector.replica:SectorReplica._receive_relay"],
-    "close rule": ["server.sector.pipeline:SectorPipeline.compute_close_offset_ns"],
+    "close rule": ["server.sector.pipeline:SectorPipeline.is_nearly_complete"],
     "dequantize, token head": ["server.sector.pipeline:decode_measurements"],
     "fuse": ["fusion.sector_fusion:SectorFusion.fuse_frame"],
     "batch, pack outcome": ["server.sector.pipeline:SectorPipeline.fuse_frame"],

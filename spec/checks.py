@@ -37,6 +37,7 @@ def _reach_each(model: str, bounds: str, goals: str) -> list[Check]:
 _TWO_BALLOTS = "FRAMES=1 BALLOTS=2"
 _THREE_BALLOTS = "FRAMES=1 BALLOTS=3"
 _ONE_LOSS = f"{_TWO_BALLOTS} LOSSES=1 RESTARTS=0 CACHE CORRUPTION"
+_SHARED_VOTES = f"{_TWO_BALLOTS} SHARED_VOTES"
 _BIT_ROT = f"{_TWO_BALLOTS} HISTORY BIT_ROT"
 _EXPIRY = f"{_TWO_BALLOTS} HISTORY EXPIRY"
 _TWO_FRAMES = "FRAMES=2 BALLOTS=2 RESTARTS=0"
@@ -56,6 +57,8 @@ _EXHAUSTIVE_CHECKS = [
     Check("register", "cache", f"{_TWO_BALLOTS} LOSSES=1 CACHE CORRUPTION"),
     Check("register", "expiry", f"{_EXPIRY} LOSSES=1"),
     Check("register", "two_frames", f"{_TWO_FRAMES} LOSSES=1"),
+    Check("register", "shared_votes", f"{_SHARED_VOTES} LOSSES=2 HISTORY CORRUPTION"),
+    Check("register", "shared_three_ballots", f"{_THREE_BALLOTS} SHARED_VOTES LOSSES=1 RESTARTS=1"),
     Check("register", "one_loss", _ONE_LOSS),
     Check("register", "bit_rot", f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=2"),
     Check("register", "bit_rot_and_loss", f"{_BIT_ROT} LOSSES=1"),
@@ -80,6 +83,15 @@ _REMOVAL_CHECKS = [
         _ONE_LOSS,
         "saved_result",
         "sync_before_reply vote_retention read_decided_only commit_ballot",
+    ),
+    *_remove_each(
+        "register",
+        f"{_SHARED_VOTES} LOSSES=1",
+        "one_result",
+        "shared_vote_incarnation shared_vote_unfenced",
+    ),
+    *_remove_each(
+        "register", f"{_SHARED_VOTES} LOSSES=2 HISTORY", "one_result", "shared_vote_proposer"
     ),
     *_remove_each("register", _ONE_LOSS, "single_grant", "grant_decided_only"),
     *_remove_each(
@@ -160,6 +172,7 @@ _REMOVAL_CHECKS = [
 ]
 
 _GOAL_CHECKS = [
+    *_reach_each("register", f"{_SHARED_VOTES} LOSSES=1", "decision_without_proposer"),
     *_reach_each("register", _ONE_LOSS, "owner_decision takeover_decision adopted_decision"),
     *_reach_each("register", _ONE_LOSS, "exact_resume one_peer_resume"),
     *_reach_each("register", f"{_TWO_BALLOTS} LOSSES=2 HISTORY", "disk_rebuilt"),

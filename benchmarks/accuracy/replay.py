@@ -18,14 +18,13 @@ from polefuse.constants import (
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
     IP_UDP_HEADER_BYTES,
-    LATEST_CLOSE_NS,
     MILLISECOND_NS,
     PLAN_LEAD_FRAMES,
     compute_budget_bytes,
 )
 from polefuse.evaluation.scoring import ScoreCounts, allocate_counts, count_matches
 from polefuse.fusion.sector_fusion import SectorFusion
-from polefuse.planner.close_rule import TARGET_CLOSE_NS
+from polefuse.planner.close_rule import POLL_INTERVAL_NS
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.planner.thinning import exclude_skipping_poles
@@ -50,7 +49,6 @@ from polefuse.wire.sizes import (
 from polefuse.wire.upload import REPEAT_ORDINAL
 
 GRANT_OFFSETS_NS = tuple(offset_ms * MILLISECOND_NS for offset_ms in (0, 90))
-BATCH_PERIOD_NS = 20 * MILLISECOND_NS
 HELLO_BUDGET_FRACTION = 0.025
 
 
@@ -234,16 +232,16 @@ class Replay:
         """Return the count of on-time datagrams, the readable ones and the complete poles."""
         is_complete = np.zeros(self.layout.pole_count, np.bool_)
         readable: dict[int, set[int]] = {}
-        count, now_ns = 0, TARGET_CLOSE_NS % BATCH_PERIOD_NS
-        while now_ns + BATCH_PERIOD_NS <= LATEST_CLOSE_NS:
-            if self.planner.compute_close_offset_ns(plan, is_complete, now_ns) <= now_ns:
-                break
-            now_ns += BATCH_PERIOD_NS
+        count, has_arrived, radio = 0, is_complete.copy(), self.planner.radio
+        first_ns, last_ns = radio.predict_batch_offsets_ns(plan)
+        for now_ns in (*range(first_ns, last_ns, POLL_INTERVAL_NS), last_ns):
             while count < len(delivered) and delivered[count].offset_ns <= now_ns:
                 _, pole, ordinal, _ = delivered[count]
                 readable.setdefault(pole, set()).add(0 if ordinal == REPEAT_ORDINAL else ordinal)
                 is_complete[pole] = len(readable[pole]) == uploads[pole].datagram_count
-                count += 1
+                count, has_arrived[pole] = count + 1, True
+            if radio.is_nearly_complete(plan, has_arrived, 1.0):
+                break
         self.close_offsets_ns.append(now_ns)
         return count, readable, is_complete
 

@@ -61,9 +61,9 @@ class WaitForEverything(Replay):
     timeout_ns = LATEST_CLOSE_NS
 
     def run_frames(self):
-        self.planner.compute_close_offset_ns = lambda plan, is_complete, now_ns: (
-            now_ns if is_complete[plan.byte_limits > 0].all() else self.timeout_ns
-        )
+        radio = self.planner.radio
+        radio.predict_batch_offsets_ns = lambda _plan: (0, self.timeout_ns)
+        radio.is_nearly_complete = lambda plan, arrived, _share: arrived[plan.byte_limits > 0].all()
         return super().run_frames()
 
 

@@ -7,6 +7,7 @@
  *
  * Bounds: FRAMES, and BALLOTS ballots that any replica may start in any order. LOSSES data
  * losses, one disk at a time. Other restarts are unlimited unless RESTARTS is set.
+ * With SHARED_VOTES, any replica may also count votes that have been in the network for any time.
  * UNSYNCED, HISTORY, CACHE, CORRUPTION and EXPIRY add steps. With BIT_ROT, any number of history
  * records become corrupt besides the LOSSES, which exceeds the fault assumption.
  */
@@ -23,11 +24,13 @@ mtype = { /* safeguards */
     clock_bound, no_early_vote, vote_retention, no_vote_after_decision, read_decided_only,
     grant_decided_only, range_weight, corrupt_frame_fence, no_vote_after_expiry,
     watermark_before_delete, round_timeout, commit_ballot, damaged_own_rounds_only,
-    damaged_adopts_only, damaged_in_manifest
+    damaged_adopts_only, damaged_in_manifest, shared_vote_incarnation, shared_vote_unfenced,
+    shared_vote_proposer
 };
 mtype = { /* goals */
     owner_decision, takeover_decision, adopted_decision, fenced_decision, exact_resume,
-    one_peer_resume, disk_rebuilt, outage_fill, expired_frame_deleted, damaged_frame_restored
+    one_peer_resume, disk_rebuilt, outage_fill, expired_frame_deleted, damaged_frame_restored,
+    decision_without_proposer
 };
 
 typedef Vote { byte promised_ballot; byte accepted_ballot; byte accepted_value };
@@ -51,9 +54,13 @@ typedef Proposal {
     byte adopted_ballot;        /* of the highest AcceptRecord in the counted promises */
     byte adopted_value;
     byte sent_value;            /* of the Accept in the network */
-    bool is_committed;          /* its Commit is in the network; kept only with CACHE */
+    bool is_committed;          /* it has a quorum of votes; kept only with CACHE */
     bool postdates_decision;    /* a history variable; kept only with BIT_ROT */
-    byte weights[NODES]
+    byte weights[NODES];
+    /* With SHARED_VOTES, bit sets of nodes for the Accepted messages that other replicas count. */
+    byte shared_nodes;          /* the voters */
+    byte restarted_nodes;       /* those of them that have restarted since */
+    byte informed_nodes[NODES]  /* by voter: the replicas that have heard a later incarnation */
 };
 
 typedef Round {
@@ -61,6 +68,7 @@ typedef Round {
     byte start;
     byte stop;                  /* 0 until the ballot is used */
     bool predates_repair;
+    bool is_private;            /* only its proposer counts its votes */
     byte promise_weights[NODES];
     Proposal proposals[FRAMES]
 };

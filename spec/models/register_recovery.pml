@@ -2,6 +2,9 @@
 
 #define MAY_LOSE_DATA (loss_count < LOSSES && (damaged_stop == 0 || damaged_node == node))
 
+#define FOR_PROPOSALS(...) for (b : 0 .. BALLOTS - 1) { for (f : 0 .. FRAMES - 1) { __VA_ARGS__ } }
+#define each rounds[b].proposals[f]
+
 /* Another disk fails only ROUND_TIMEOUT_NS after the repair, when the older rounds have ended. */
 inline record_data_loss() {
     loss_count++;
@@ -12,6 +15,12 @@ inline record_data_loss() {
         :: else
         fi
     };
+    if /* So have the votes of that disk's earlier incarnations. */
+    :: damaged_node != NO_NODE && damaged_node != node && HAS(round_timeout) ->
+        FOR_PROPOSALS(each.shared_nodes = each.shared_nodes
+            & ~(each.restarted_nodes & BIT(damaged_node)))
+    :: else
+    fi;
     damaged_node = (loss_count < LOSSES -> node : NO_NODE);
     damaged_stop = MAX(damaged_stop, self.highest_stop)
 }
@@ -33,6 +42,9 @@ inline restart_replica() {
         :: else
         fi
     };
+    FOR_PROPOSALS(
+        each.restarted_nodes = each.restarted_nodes | (each.shared_nodes & BIT(node));
+        each.informed_nodes[node] = each.informed_nodes[node] | (each.shared_nodes & BIT(node)));
     self.expiry_stop = self.logged_expiry_stop;
     self.highest_stop = self.expiry_stop;
     self.corrupt_stop = 0;
@@ -69,6 +81,8 @@ inline restart_replica() {
 
 inline add_report(peer) {
     self.reported_stop[peer] = REPORT(peer);
+    FOR_PROPOSALS(each.informed_nodes[node] = each.informed_nodes[node]
+        | ((each.restarted_nodes >> node & 1) << peer));
     bound = MIN(EXACT_BOUND, ONE_PEER_BOUND);
     self.restart_stop = MIN(self.restart_stop, MAX(self.highest_stop, bound));
     printf("%c reports to %c, which has %d fenced frame(s)\n",
@@ -128,7 +142,7 @@ inline end_rounds_of_frame() {
     }
 }
 
-/* A Decided or a HistoryReply carries the value. A Commit refers to an Accept. */
+/* A Decided or a HistoryReply carries the value. A vote refers to an Accept. */
 #define MAY_LEARN (decided[frame] && !KNOWN_VALUE(frame) && frame >= self.expiry_stop)
 
 inline learn_frame(value) {
@@ -171,7 +185,7 @@ proctype learner(byte node, frame) {
         self.cached[frame] = NO_VALUE
     )
     :: atomic {
-        /* CommitReceiver.receive_commit, when the latest Accept that arrived has ballot */
+        /* CommitReceiver._count_votes, when the latest Accept that arrived has ballot */
         MAY_LEARN ->
         select (ballot : 0 .. BALLOTS - 1);
         STEP(receive_commit(); ballot = 0)

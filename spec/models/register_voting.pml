@@ -54,6 +54,12 @@ proctype owner() {
     od
 }
 
+#ifdef SHARED_VOTES
+#define IS_SHARING true
+#else
+#define IS_SHARING false
+#endif
+
 /* A takeover of one frame, or the fill of an outage if the range is longer. */
 proctype takeover(byte ballot) {
     byte node, use_count, first_frame, stop_frame;
@@ -83,6 +89,8 @@ proctype takeover(byte ballot) {
                 replicas[round.proposer].is_damaged[f] && round.proposals[f].sent_value);
             printf("ballot %d proposes %d for frame %d\n", ballot, round.proposals[f].sent_value, f)
         };
+        round.is_private = IS_SHARING && HAS(shared_vote_proposer)
+            && !round.promise_weights[round.proposer];
         CLEAR(round.promise_weights))
     od
 }
@@ -153,6 +161,16 @@ inline receive_accept(fate) {
     self.votes[frame].accepted_ballot = ballot;
     self.votes[frame].accepted_value = proposal.sent_value;
     write_votes(fate);
+#ifdef SHARED_VOTES
+    if
+    :: fate == REPLY_COUNTED && !round.is_private &&
+            (weight == UNFENCED_WEIGHT || !HAS(shared_vote_unfenced)) ->
+        proposal.shared_nodes = proposal.shared_nodes | BIT(node);
+        proposal.restarted_nodes = proposal.restarted_nodes & ~BIT(node);
+        proposal.informed_nodes[node] = 0
+    :: else
+    fi;
+#endif
     if
     :: fate == REPLY_COUNTED && round.proposer != NO_NODE &&
             proposal.sent_value != decided[frame] ->
@@ -170,11 +188,23 @@ inline receive_accept(fate) {
     self.highest_stop = MAX(self.highest_stop, frame + 1)
 }
 
+/* CommitReceiver._count_votes and Membership.is_vote_current */
+#define COUNTS(voter) ((proposal.shared_nodes & BIT(voter)) \
+    && !(proposal.informed_nodes[voter] & BIT(node) && HAS(shared_vote_incarnation)))
+
 proctype voter(byte node, ballot, frame) {
     do
     :: STEP(frame == 0 && ADMITS_PREPARE && IS_PREPARING -> receive_prepare(REPLY_COUNTED))
     :: STEP(frame == 0 && ADMITS_PREPARE -> receive_prepare(REPLY_LOST))
     :: STEP(ADMITS_ACCEPT -> receive_accept(REPLY_COUNTED))
+#ifdef SHARED_VOTES
+    :: STEP(
+        COUNTS(A) + COUNTS(B) + COUNTS(C) >= 2 && proposal.sent_value != decided[frame] ->
+        printf("%c counts the votes itself\n", NAME(node));
+        REACH(decision_without_proposer, round.proposer == NO_NODE);
+        announce_decision();
+        self.highest_stop = MAX(self.highest_stop, frame + 1))
+#endif
 #ifdef UNSYNCED
     :: STEP(frame == 0 && ADMITS_PREPARE -> receive_prepare(NOT_SYNCED))
     :: STEP(ADMITS_ACCEPT -> receive_accept(NOT_SYNCED))

@@ -19,7 +19,7 @@ from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.reader import Reader
 from polefuse.replication.reconfiguration import Reconfigurer
-from polefuse.replication.takeover import TakeoverScheduler
+from polefuse.replication.timing import FrameTiming
 from polefuse.replication.vote_log import VoteLog
 from polefuse.replication.voters import Voters
 from polefuse.simulation.schedules.node import NodeProcess
@@ -177,9 +177,9 @@ PLANTED_FAULTS = {
         HistoryCopier.request_entries, "if not offers or", "if True or", "check_convergence"
     ),
     "late takeover": PlantedFault(
-        TakeoverScheduler._compute_takeover_ns,
-        "[order.index(self._membership.node)]",
-        "[-1]",
+        FrameTiming.compute_takeover_offset_ns,
+        "min(close_offset_ns + timeout_ns, latest_ns)",
+        "latest_ns + timeout_ns",
         "check_deadlines",
     ),
     "own clock instead of the median": PlantedFault(

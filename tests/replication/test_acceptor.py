@@ -6,7 +6,6 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from polefuse.constants import (
-    FIRST_TAKEOVER_NS,
     FRAME_PERIOD_NS,
     MILLISECOND_NS,
     PLAN_HORIZON_FRAMES,
@@ -141,12 +140,36 @@ def test_no_fence_is_learned_before_the_first_decision():
     assert group.request_vote(FRAME + 50) == FENCED_WEIGHT
 
 
-def test_takeover_is_refused_before_its_time(group):
-    prepare = messages.Prepare(1, Ballot(99, 1, 5), FRAME, FRAME + 1)
-    group.now_ns += FIRST_TAKEOVER_NS - 20 * MILLISECOND_NS
+def test_no_promise_is_made_for_a_future_frame(group):
+    prepare = messages.Prepare(1, Ballot(99, 1, 5), FRAME + 2, FRAME + 3)
+    group.now_ns += FRAME_PERIOD_NS - 1
     assert group.send_message(1, prepare, messages.Promise) == []
-    group.now_ns += 20 * MILLISECOND_NS
+    group.now_ns += 1
     assert len(group.send_message(1, prepare, messages.Promise)) == 1
+
+
+@pytest.mark.parametrize(
+    ("incarnations", "weight", "delay_ns", "is_decided"),
+    [
+        ([5], UNFENCED_WEIGHT, 0, True),
+        ([5], FENCED_WEIGHT, 0, False),
+        ([5], UNFENCED_WEIGHT, ROUND_TIMEOUT_NS, False),
+        ([5, 6], UNFENCED_WEIGHT, 0, False),
+        ([6, 5], UNFENCED_WEIGHT, 0, False),
+    ],
+)
+def test_peer_vote_counts_only_if_unfenced_recent_and_not_superseded(
+    group, incarnations, weight, delay_ns, is_decided
+):
+    group.now_ns += MILLISECOND_NS
+    for incarnation in incarnations:
+        group.send_heartbeat(1, incarnation=incarnation)
+    group.now_ns += delay_ns
+    frame, ballot = group.now_ns // FRAME_PERIOD_NS, Ballot(0, 1, 5)
+    span, checksum = Span(frame, frame + 1, Value(b"x")), group.summary.epoch_checksum
+    group.send_message(1, messages.Accepted(ballot, frame, weight, 5))
+    group.send_message(1, messages.Accept(1, ballot, span, (0, 1), 1, checksum))
+    assert bool(group.decisions) == is_decided
 
 
 def test_seal_blocks_the_possible_epoch_until_its_frame_is_decided(group):

@@ -8,8 +8,8 @@ import pytest
 from polefuse.constants import (
     DEADLINE_NS,
     FRAME_PERIOD_NS,
+    LATEST_CLOSE_NS,
     MILLISECOND_NS,
-    PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
@@ -59,7 +59,7 @@ def test_owner_that_dies_in_a_congested_group_is_taken_over():
 def test_third_member_does_not_vote_while_two_are_enough():
     log = []
     Cluster(Schedule(1), log.append).environment.run_until(30 * SECOND_NS)
-    assert 300 <= sum(" Accepted(" in line for line in log) < 330
+    assert 300 <= sum("-> 0 Accepted(" in line for line in log) < 330
 
 
 def list_authors(trace, start_s, stop_s):
@@ -128,9 +128,9 @@ def test_pole_outage_rarely_moves_the_sector_and_the_primary_returns_after_it():
     assert set(list_authors(trace, 144, 149)) == {0}
 
 
-def test_deferring_a_takeover_does_not_defer_those_of_earlier_frames():
+def test_frame_without_a_receiving_standby_and_its_neighbours_are_taken_over_in_time():
     cluster = Cluster(Schedule(1, (build_fault(3, 2, FaultKind.ISOLATE, 0),)))
     cluster.environment.run_until(3 * SECOND_NS)
     for process in cluster.processes.values():
-        process.replica.defer_takeover(get_frame(3 * SECOND_NS) + PLAN_LEAD_FRAMES)
+        process.replica.expect_close(get_frame(3 * SECOND_NS) + 1, LATEST_CLOSE_NS, receivers=(0,))
     assert count_late_frames(cluster.run_schedule(), 2, 5) == 0

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from polefuse.config.site import Replica
-from polefuse.constants import DEADLINE_NS, FIRST_TAKEOVER_NS, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
@@ -265,7 +265,7 @@ def test_owner_does_not_wait_for_a_dead_receiver(bundle):
     cluster = start_cluster(bundle=bundle)
     del cluster.replicas[cluster.settings.members[1]]
     cluster.run_frames(10)
-    assert max(cluster.latencies_ns.values()) < FIRST_TAKEOVER_NS
+    assert max(cluster.latencies_ns.values()) < 150 * MILLISECOND_NS
 
 
 def test_standby_without_uploads_leaves_the_frame_to_a_slow_owner():

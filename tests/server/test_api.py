@@ -91,10 +91,12 @@ def test_http_1_0_stream_is_not_chunked(cluster):
     assert prefixes == [b"id:", b"dat", b"\n"]
 
 
-def test_frame_older_than_the_retention_period_is_gone(cluster):
-    url, frame = cluster.get_urls()[0], cluster.site.first_frame + 5
-    wait_until(lambda: cluster.fetch(url, f"{RESULTS}/{frame}")[0] == 410)
-    assert cluster.fetch(url, RESULTS, {"Last-Event-ID": str(frame)})[0] == 410
+def test_frame_older_than_the_retention_period_is_gone(tmp_path):
+    with Cluster(tmp_path, 1, 1, retention_days=3 / 86_400) as cluster:
+        url = cluster.get_urls()[0]
+        frame = min(cluster.receive_results(url, 0, 1))
+        wait_until(lambda: cluster.fetch(url, f"{RESULTS}/{frame}")[0] == 410)
+        assert cluster.fetch(url, RESULTS, {"Last-Event-ID": str(frame - 1)})[0] == 410
 
 
 def test_responses_match_the_openapi_description(cluster, results):

@@ -1,6 +1,6 @@
-"""Decides when waiting for a frame's outstanding uploads stops paying.
+"""Predicts when a frame's uploads will have arrived, and tells whether they have.
 
-It is an optimal-stopping rule over the measured distribution of uplink delays.
+journal/frame-timing.md gives the measurements.
 """
 
 from typing import Final
@@ -8,108 +8,103 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, LATEST_CLOSE_NS, MILLISECOND_NS
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
 
-# Closing by this offset leaves time to fuse, commit and publish within 100 ms of capture.
-TARGET_CLOSE_NS: Final = 75 * MILLISECOND_NS
-# Costs of waiting, as fractions of the frame's planned value.
-WAIT_COST_PER_BIN: Final = 0.0005
-TARGET_OVERRUN_COST: Final = 0.035
+# A frame that is not nearly complete is checked again at this interval.
+POLL_INTERVAL_NS: Final = 10 * MILLISECOND_NS
+LATEST_BATCH_NS: Final = LATEST_CLOSE_NS - POLL_INTERVAL_NS // 2
+# A frame may always wait this long: fewer uploads would do more harm than a late failover.
+MIN_LAST_BATCH_NS: Final = 72 * MILLISECOND_NS
+# Each millisecond of waiting must bring this fraction of the datagrams.
+WAIT_COST_PER_MS: Final = 0.008
+# A frame is nearly complete with this fraction of the uploads that usually arrive.
+COMPLETE_FRACTION: Final = 0.8
+_HISTORY_DECAY: Final = 0.98  # per frame
+# A pole's least delay rises by at most this much per upload, so that a spike hardly moves it.
+_DELAY_DRIFT_NS: Final = MILLISECOND_NS // 2
 
-BIN_NS: Final = 5 * MILLISECOND_NS
-BIN_COUNT: Final = LATEST_CLOSE_NS // BIN_NS + 1
-HISTORY_DECAY: Final = 0.995  # per frame
-# A frame in which even the fastest datagram is slower than usual is in a sector-wide spike. Such a
-# frame waits under any history, and at full weight it would make the following frames wait too.
-SPIKE_QUANTILE: Final = 0.7
-SPIKE_WEIGHT: Final = 0.05
-
-# One per value of an UPLOAD's histogram field.
-DELAY_HISTOGRAM: Final = np.dtype(
-    [
-        ("counts", "f8", BIN_COUNT),  # bin b counts delays in [b - 1, b) * BIN_NS
-        ("expected_count", "f8"),  # of uploads, lost ones included
-        ("cdf", "f8", BIN_COUNT),
-    ]
-)
-HISTOGRAM_COUNT: Final = 2
-# The prior, uniform with 50% loss, keeps a share so that a delay never seen before is waited for.
-_PRIOR_PROBABILITY_PER_BIN: Final = 0.5 / (BIN_COUNT - 1)
-_PRIOR_COUNT: Final = 8
-_PRIOR_SHARE: Final = 0.02
+# Bin b of the histogram counts the datagrams that arrived under b - _ZERO_BIN milliseconds after
+# the last send time of their plan.
+_ZERO_BIN: Final = LATEST_CLOSE_NS // MILLISECOND_NS
+BIN_COUNT: Final = 2 * _ZERO_BIN
 
 
 @internal_kernel
-def _update_cdf(histogram: Record) -> None:
-    total = 0.0
+def count_arrival(histogram: NDArray[np.float64], delay_ns: int) -> None:
+    """Add a datagram that arrived delay_ns after the last send time of its plan."""
+    delay_bin = _ZERO_BIN + delay_ns // MILLISECOND_NS + 1
+    histogram[min(max(delay_bin, 0), BIN_COUNT - 1)] += 1
+
+
+@internal_kernel
+def update_best_delay_ns(histogram: NDArray[np.float64]) -> int:
+    """Age histogram by one frame, and return the delay at which waiting stops paying."""
+    total_count, count = histogram.sum(), 0.0
+    best_bin, best_surplus = _ZERO_BIN, -np.inf
     for delay_bin in range(BIN_COUNT):
-        total += histogram["counts"][delay_bin]
-        histogram["cdf"][delay_bin] = total
-    total = max(total, histogram["expected_count"])
-    prior_count = _PRIOR_COUNT + _PRIOR_SHARE * total
-    for delay_bin in range(BIN_COUNT):
-        count = histogram["cdf"][delay_bin] + prior_count * _PRIOR_PROBABILITY_PER_BIN * delay_bin
-        histogram["cdf"][delay_bin] = count / (total + prior_count)
+        count += histogram[delay_bin]
+        histogram[delay_bin] *= _HISTORY_DECAY
+        surplus = count - WAIT_COST_PER_MS * total_count * delay_bin
+        if 2 * count > total_count and surplus > best_surplus:
+            best_bin, best_surplus = delay_bin, surplus
+    return (best_bin - _ZERO_BIN) * MILLISECOND_NS
+
+
+@internal_kernel
+def update_min_delay(link: Record, delay_ns: int) -> None:
+    """Record that an upload of the pole of link took delay_ns."""
+    if link["min_delay_ns"]:
+        delay_ns = min(delay_ns, link["min_delay_ns"] + _DELAY_DRIFT_NS)
+    link["min_delay_ns"] = max(delay_ns, 1)
 
 
 @kernel
-def find_best_close_ns(
-    histograms: Records,
+def predict_first_batch_ns(
+    links: Records,
+    byte_limits: NDArray[np.int64],
+    send_offsets_ns: NDArray[np.int64],
+    delay_ns: int,
+    last_batch_ns: int,
+) -> int:
+    """Return the offset delay_ns after the last send, or later for a pole that is always slower."""
+    last_send_ns = slowest_ns = 0
+    for pole, link in enumerate(links):
+        if byte_limits[pole]:
+            last_send_ns = max(last_send_ns, send_offsets_ns[pole])
+            earliest_ns = send_offsets_ns[pole] + link["min_delay_ns"]
+            if earliest_ns < last_batch_ns and not link["is_silent"]:
+                slowest_ns = max(slowest_ns, earliest_ns)
+    batch_ns = last_send_ns + delay_ns
+    if slowest_ns > batch_ns:
+        batch_ns = slowest_ns + POLL_INTERVAL_NS // 2
+    return min(batch_ns, last_batch_ns)
+
+
+@kernel
+def is_nearly_complete(
     links: Records,
     uploads: Records,
-    is_complete: NDArray[np.bool_],
-    now_offset_ns: int,
-) -> int:
-    """Return the offset that maximizes the expected value received minus the cost of waiting."""
-    for histogram in histograms:
-        _update_cdf(histogram)
-    now_bin = now_offset_ns // BIN_NS
-    expected_values = np.zeros(BIN_COUNT)
-    total_value = 1e-30
-    for pole, upload in enumerate(uploads):
-        value = 0.0 if links[pole]["is_silent"] else upload["value"]
-        total_value += value
-        if is_complete[pole] or not value:
-            continue
-        cdf = histograms[upload["histogram"]]["cdf"]
-        send_bin = (upload["send_offset_ns"] + BIN_NS - 1) // BIN_NS
-        elapsed_probability = cdf[max(now_bin - send_bin, 0)]
-        for close_bin in range(max(now_bin, send_bin) + 1, BIN_COUNT):
-            probability = cdf[close_bin - send_bin] - elapsed_probability
-            expected_values[close_bin] += value * probability / (1 - elapsed_probability)
-    best_close_ns, best_surplus = now_offset_ns, 0.0
-    for close_bin in range(now_bin + 1, BIN_COUNT):
-        surplus = expected_values[close_bin] / total_value
-        surplus -= WAIT_COST_PER_BIN * (close_bin - now_bin)
-        if now_bin * BIN_NS <= TARGET_CLOSE_NS < close_bin * BIN_NS:
-            surplus -= TARGET_OVERRUN_COST
-        if surplus > best_surplus:
-            best_close_ns, best_surplus = close_bin * BIN_NS, surplus
-    return best_close_ns
+    has_arrived: NDArray[np.bool_],
+    evidence_ages: NDArray[np.int64],
+    arrival_probability: float,
+) -> bool:
+    """Return whether enough uploads have arrived, and no intersection is about to abstain.
 
-
-@internal_kernel
-def count_expected_uploads(histograms: Records, uploads: Records, min_delay_ns: int) -> float:
-    """Add a frame whose fastest datagram took min_delay_ns; return the weight of its delays."""
-    faster_count = total_count = 0.0
-    for histogram in histograms:
-        histogram["expected_count"] *= HISTORY_DECAY
-        for delay_bin in range(BIN_COUNT):
-            count = histogram["counts"][delay_bin]
-            histogram["counts"][delay_bin] = HISTORY_DECAY * count
-            total_count += count
-            faster_count += count * (delay_bin * BIN_NS <= min_delay_ns)
-    weight = SPIKE_WEIGHT if faster_count > SPIKE_QUANTILE * total_count else 1.0
-    for upload in uploads:
-        histograms[upload["histogram"]]["expected_count"] += weight * (upload["value"] > 0)
-    return weight
-
-
-@internal_kernel
-def count_delay(histograms: Records, upload: Record, arrival_offset_ns: int, weight: float) -> None:
-    """Add the delay of the first datagram of upload to arrive, which may be a repeat."""
-    delay_bin = max((arrival_offset_ns - upload["send_offset_ns"]) // BIN_NS + 1, 1)
-    if upload["value"] and delay_bin < BIN_COUNT:
-        histograms[upload["histogram"]]["counts"][delay_bin] += weight
+    evidence_ages holds the frames since each intersection's newest upload.
+    """
+    expected_count = arrived_count = 0
+    is_awaited = np.zeros(len(evidence_ages), np.bool_)
+    for pole, link in enumerate(links):
+        if uploads[pole]["value"] > 0:
+            is_awaited[link["intersection_row"]] = True
+            expected_count += not link["is_silent"]
+    for pole, link in enumerate(links):
+        if has_arrived[pole]:
+            is_awaited[link["intersection_row"]] = False
+            arrived_count += 1
+    for row, age in enumerate(evidence_ages):
+        if is_awaited[row] and (age == EVIDENCE_WINDOW_FRAMES or not arrived_count):
+            return False
+    return arrived_count >= COMPLETE_FRACTION * arrival_probability * expected_count

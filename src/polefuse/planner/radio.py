@@ -5,7 +5,6 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import EVIDENCE_WINDOW_FRAMES, LATEST_CLOSE_NS
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.capacity import (
     CAPACITY,
@@ -16,16 +15,21 @@ from polefuse.planner.capacity import (
     update_capacity,
 )
 from polefuse.planner.close_rule import (
-    DELAY_HISTOGRAM,
-    HISTOGRAM_COUNT,
-    count_delay,
-    count_expected_uploads,
-    find_best_close_ns,
+    BIN_COUNT,
+    LATEST_BATCH_NS,
+    MIN_LAST_BATCH_NS,
+    POLL_INTERVAL_NS,
+    count_arrival,
+    is_nearly_complete,
+    predict_first_batch_ns,
+    update_best_delay_ns,
+    update_min_delay,
 )
 from polefuse.planner.reachability import (
     INITIAL_LOSS,
     POLE_LINK,
     record_answer,
+    retract_loss,
     update_losses,
     update_silence,
 )
@@ -46,7 +50,7 @@ _SECTOR: Final = np.dtype([("newest_frame", "i8"), ("loss", "f8"), ("capacity", 
 _CLOSED_FRAME: Final = np.dtype(
     [
         ("frame", "i8"),
-        ("delay_weight", "f8"),
+        ("last_send_ns", "i8"),
         ("sample_count", "i8"),
         ("expected_count", "i8"),  # of uploads
         ("first_datagram_count", "i8"),
@@ -65,14 +69,17 @@ class _Ring(NamedTuple):
 
 
 @kernel
-def _add_arrivals(ring: _Ring, histograms: Records, frame: int, arrivals: Arrivals) -> None:
+def _add_arrivals(
+    ring: _Ring, links: Records, histogram: NDArray[np.float64], frame: int, arrivals: Arrivals
+) -> None:
     position = frame % _RING_FRAMES
     closed, uploads, samples = ring.frames[position], ring.uploads[position], ring.samples[position]
     for row, pole in enumerate(arrivals.pole_rows):
         upload, arrival_ns = uploads[pole], arrivals.offsets_ns[row]
         if not upload["has_arrived"]:
             upload["has_arrived"] = True
-            count_delay(histograms, upload, arrival_ns, closed["delay_weight"])
+            update_min_delay(links[pole], arrival_ns - upload["send_offset_ns"])
+        count_arrival(histogram, arrival_ns - closed["last_send_ns"])
         if arrivals.ordinals[row] < MAX_DATA_DATAGRAMS and closed["sample_count"] < len(samples):
             send_ns, wire_bytes = upload["send_offset_ns"], arrivals.wire_bytes[row]
             insert_sample(samples, closed["sample_count"], send_ns, arrival_ns, wire_bytes)
@@ -81,17 +88,8 @@ def _add_arrivals(ring: _Ring, histograms: Records, frame: int, arrivals: Arriva
 
 
 @internal_kernel
-def _open_frame(
-    ring: _Ring,
-    histograms: Records,
-    links: Records,
-    frame: int,
-    uploads: Records,
-    arrivals: Arrivals,
-) -> None:
-    closed, min_delay_ns = ring.frames[frame % _RING_FRAMES], LATEST_CLOSE_NS
-    for row, pole in enumerate(arrivals.pole_rows):
-        min_delay_ns = min(min_delay_ns, arrivals.offsets_ns[row] - uploads[pole]["send_offset_ns"])
+def _open_frame(ring: _Ring, links: Records, frame: int, uploads: Records) -> None:
+    closed, last_send_ns = ring.frames[frame % _RING_FRAMES], 0
     closed["frame"], closed["is_measured"] = frame, False
     closed["sample_count"] = closed["expected_count"] = closed["first_datagram_count"] = 0
     expected = ring.uploads[frame % _RING_FRAMES]
@@ -99,21 +97,22 @@ def _open_frame(
         expected[pole] = upload
         expected[pole]["value"] *= not links[pole]["is_silent"]
         closed["expected_count"] += expected[pole]["value"] > 0
-    closed["delay_weight"] = count_expected_uploads(histograms, expected, min_delay_ns)
+        last_send_ns = max(last_send_ns, upload["is_granted"] * upload["send_offset_ns"])
+    closed["last_send_ns"] = last_send_ns
 
 
 @kernel
 def _observe_frame(
     sector_table: Records,
     links: Records,
-    histograms: Records,
+    histogram: NDArray[np.float64],
     ring: _Ring,
     evidence_frames: NDArray[np.int64],
     uploads: Records,
     frame: int,
     arrivals: Arrivals,
-) -> tuple[float, float]:
-    """Return the sector's loss and its limit in bytes per frame."""
+) -> tuple[float, float, int]:
+    """Return the sector's loss, its limit in bytes per frame, and the delay worth waiting for."""
     sector = sector_table[0]
     for position, closed in enumerate(ring.frames):
         if closed["frame"] <= frame - _LATE_FRAMES and not closed["is_measured"]:
@@ -122,48 +121,44 @@ def _observe_frame(
                 sector["capacity"], ring.samples[position][: closed["sample_count"]], loss
             )
             closed["is_measured"] = True
-    _open_frame(ring, histograms, links, frame, uploads, arrivals)
-    _add_arrivals(ring, histograms, frame, arrivals)
+    _open_frame(ring, links, frame, uploads)
+    _add_arrivals(ring, links, histogram, frame, arrivals)
     answered = ring.uploads[frame % _RING_FRAMES]
     sector["newest_frame"], sector["loss"] = frame, update_losses(links, answered, sector["loss"])
     update_silence(links, answered, sector["loss"], frame)
     for pole in arrivals.pole_rows:
         evidence_frames[links[pole]["intersection_row"]] = frame
-    return sector["loss"], sector["capacity"]["limit_bytes"]
+    return sector["loss"], sector["capacity"]["limit_bytes"], update_best_delay_ns(histogram)
 
 
 @kernel
 def _observe_late(
-    links: Records, histograms: Records, ring: _Ring, frame: int, arrivals: Arrivals
+    links: Records, histogram: NDArray[np.float64], ring: _Ring, frame: int, arrivals: Arrivals
 ) -> None:
     for pole in arrivals.pole_rows:
         record_answer(links[pole])
     if ring.frames[frame % _RING_FRAMES]["frame"] == frame:
-        _add_arrivals(ring, histograms, frame, arrivals)
+        uploads = ring.uploads[frame % _RING_FRAMES]
+        for row, pole in enumerate(arrivals.pole_rows):
+            delay_ns = arrivals.offsets_ns[row] - uploads[pole]["send_offset_ns"]
+            is_spike = delay_ns > links[pole]["min_delay_ns"] + POLL_INTERVAL_NS
+            if is_spike and arrivals.ordinals[row] == 0 and not uploads[pole]["has_arrived"]:
+                retract_loss(links[pole])
+        _add_arrivals(ring, links, histogram, frame, arrivals)
 
 
 @kernel
-def _choose_close_ns(
+def _is_nearly_complete(
     sector_table: Records,
     links: Records,
-    histograms: Records,
     evidence_frames: NDArray[np.int64],
     uploads: Records,
-    is_complete: NDArray[np.bool_],
-    now_offset_ns: int,
-) -> int:
-    # An intersection whose evidence is this old abstains unless an upload completes.
-    expiring_frame = sector_table[0]["newest_frame"] + 1 - EVIDENCE_WINDOW_FRAMES
-    for row, evidence_frame in enumerate(evidence_frames):
-        if evidence_frame == expiring_frame:
-            is_expected = has_upload = False
-            for pole, link in enumerate(links):
-                if link["intersection_row"] == row:
-                    is_expected |= uploads[pole]["value"] > 0
-                    has_upload |= is_complete[pole]
-            if is_expected and not has_upload:
-                return LATEST_CLOSE_NS
-    return find_best_close_ns(histograms, links, uploads, is_complete, now_offset_ns)
+    has_arrived: NDArray[np.bool_],
+    share: float,
+) -> bool:
+    sector = sector_table[0]
+    ages = sector["newest_frame"] + 1 - evidence_frames
+    return is_nearly_complete(links, uploads, has_arrived, ages, share * (1 - sector["loss"]))
 
 
 class RadioEstimate:
@@ -183,7 +178,8 @@ class RadioEstimate:
         capacity = self._sector["capacity"]
         capacity["limit_bytes"], capacity["base_delay_ns"] = np.inf, INITIAL_BASE_DELAY_NS
         capacity["uncongested_loss"] = self._sector["loss"] = INITIAL_LOSS
-        self._histograms = np.zeros(HISTOGRAM_COUNT, DELAY_HISTOGRAM)
+        self._histogram = np.zeros(BIN_COUNT)
+        self._delay_ns = 0
         closed_frames = np.zeros(_RING_FRAMES, _CLOSED_FRAME)
         closed_frames["frame"], closed_frames["is_measured"] = _NO_FRAME, True
         self._ring = _Ring(
@@ -201,10 +197,10 @@ class RadioEstimate:
 
     def observe_frame(self, frame: int, plan: Plan, arrivals: Arrivals) -> None:
         """Learn from the uploads that plan expected, and the arrivals before frame closed."""
-        self.sector_loss, self._limit_bytes = _observe_frame(
+        self.sector_loss, self._limit_bytes, self._delay_ns = _observe_frame(
             self._sector,
             self.links,
-            self._histograms,
+            self._histogram,
             self._ring,
             self._evidence_frames,
             self._get_uploads(plan),
@@ -214,22 +210,24 @@ class RadioEstimate:
 
     def observe_late(self, frame: int, arrivals: Arrivals) -> None:
         """Learn from arrivals after frame closed."""
-        _observe_late(self.links, self._histograms, self._ring, frame, arrivals)
+        _observe_late(self.links, self._histogram, self._ring, frame, arrivals)
 
-    def compute_close_offset_ns(
-        self, plan: Plan, is_complete: NDArray[np.bool_], now_offset_ns: int
-    ) -> int:
-        """Return the offset from capture at which to close; now_offset_ns means at once."""
-        if now_offset_ns >= LATEST_CLOSE_NS:
-            return LATEST_CLOSE_NS
-        return _choose_close_ns(
-            self._sector,
-            self.links,
-            self._histograms,
-            self._evidence_frames,
-            self._get_uploads(plan),
-            is_complete,
-            max(now_offset_ns, 0),
+    def predict_batch_offsets_ns(
+        self, plan: Plan, latest_offset_ns: int = LATEST_BATCH_NS
+    ) -> tuple[int, int]:
+        """Return the offsets from capture of the first and the last batch of a frame with plan.
+
+        After latest_offset_ns, a failover could miss the deadline.
+        """
+        last_ns = min(max(latest_offset_ns, MIN_LAST_BATCH_NS), LATEST_BATCH_NS)
+        grants = plan.byte_limits, plan.send_offsets_ns
+        return predict_first_batch_ns(self.links, *grants, self._delay_ns, last_ns), last_ns
+
+    def is_nearly_complete(self, plan: Plan, has_arrived: NDArray[np.bool_], share: float) -> bool:
+        """Return whether a frame may close, if share of its uploads could have arrived."""
+        uploads = self._get_uploads(plan)
+        return _is_nearly_complete(
+            self._sector, self.links, self._evidence_frames, uploads, has_arrived, share
         )
 
     def _get_uploads(self, plan: Plan) -> Records:

@@ -26,6 +26,7 @@ SECTOR_SMOOTHING: Final = 0.05  # per frame
 POLE_LINK: Final = np.dtype(
     [
         ("silent_since_frame", "i8"),
+        ("min_delay_ns", "i8"),  # of its recent uploads; 0 before the first
         ("excess_loss", "f4"),  # above the sector's loss
         ("intersection_row", "i2"),
         ("unanswered_count", "i1"),  # consecutive grants, up to MAX_UNANSWERED_COUNT
@@ -57,6 +58,12 @@ def update_losses(links: Records, uploads: Records, sector_loss: float) -> float
             error = (not upload["has_arrived"]) - frame_loss - link["excess_loss"]
             link["excess_loss"] += POLE_SMOOTHING * error
     return sector_loss + SECTOR_SMOOTHING * (max(frame_loss, MIN_LOSS) - sector_loss)
+
+
+@internal_kernel
+def retract_loss(link: Record) -> None:
+    """Undo one loss of the pole of link: a delay spike had held the upload back."""
+    link["excess_loss"] -= POLE_SMOOTHING
 
 
 @internal_kernel

@@ -80,7 +80,7 @@ def create_policy(name: str, layout: SectorLayout, bundle: ModelBundle, slot_cou
 
 
 class SectorPlanner:
-    """Per frame: compute_close_offset_ns, compute_coverage, observe_frame, then plan_frame.
+    """Per frame: compute_coverage, observe_frame, then plan_frame.
 
     Attributes:
         is_seeing: [pole], set by the caller. A pole that cannot see is planned like one that
@@ -162,12 +162,6 @@ class SectorPlanner:
             if len(probes) > early_count:
                 self._next_probe_pole = int(probes[-1]) + 1
         return plan
-
-    def compute_close_offset_ns(
-        self, plan: Plan, is_complete: NDArray[np.bool_], now_offset_ns: int
-    ) -> int:
-        """Return the offset from capture at which to close, given the poles that are complete."""
-        return self.radio.compute_close_offset_ns(plan, is_complete, now_offset_ns)
 
     def compute_coverage(self, plan: Plan, batch: FrameBatch) -> Coverage:
         """Return what batch's summaries say about the tokens that it does not contain."""

@@ -9,7 +9,6 @@ from polefuse.jit import kernel
 from polefuse.planner.hints import HINT_HEADER, HINT_HEADER_BYTES, decode_priority
 from polefuse.planner.value import Records
 from polefuse.wire.plan import Plan
-from polefuse.wire.sizes import PROTECTION_NONE
 
 # One per pole.
 UPLOAD: Final = np.dtype(
@@ -17,7 +16,6 @@ UPLOAD: Final = np.dtype(
         ("send_offset_ns", "i8"),
         ("value", "f4"),  # 0 for a pole without a grant, and for the probe of a silent pole
         ("is_granted", "?"),
-        ("histogram", "u1"),  # 1 if it is repeated, which changes the distribution of its delay
         ("has_arrived", "?"),  # any of its datagrams
     ],
     align=True,
@@ -31,7 +29,6 @@ def describe_uploads(plan: Plan, uploads: Records) -> None:
         priority = plan.hints[pole, :HINT_HEADER_BYTES].view(HINT_HEADER)[0]["upload_priority"]
         upload["send_offset_ns"], upload["has_arrived"] = plan.send_offsets_ns[pole], False
         upload["is_granted"] = plan.byte_limits[pole] > 0
-        upload["histogram"] = plan.protections[pole] != PROTECTION_NONE
         # The greedy order credits a slot's first token with a gain that others can replace.
         has_value = priority > 0 and upload["is_granted"]
         upload["value"] = math.sqrt(decode_priority(priority)) if has_value else 0.0

@@ -8,8 +8,7 @@ from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     CACHED_FRAMES,
-    EARLIEST_ACCEPT_NS,
-    EARLIEST_PROMISE_NS,
+    EARLIEST_VOTE_NS,
     EPOCH_LEAD_FRAMES,
 )
 from polefuse.replication.membership import Membership
@@ -99,17 +98,19 @@ class Acceptor:
         """Promise, and report the accepted values."""
         start, stop = message.start, message.stop
         vote = _build_vote(PromiseRecord(message.ballot, start, stop))
-        if self._admit_vote(node, vote, message.revision, EARLIEST_PROMISE_NS):
+        if self._admit_vote(node, vote, message.revision):
             accepted = [
                 record
                 for old_start, old_stop, _, record in self._votes
                 if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
             ]
             weight = compute_vote_weight(start, self._fence.frame)
-            self._cast_vote(node, vote, Promise(message.ballot, start, weight, accepted))
+            reply = Promise(message.ballot, start, weight, accepted)
+            # This replica's own promise completes no quorum before a peer's arrives.
+            self._cast_vote((node,), vote, reply, is_deferrable=node == self._membership.node)
 
-    def receive_accept(self, node: int, message: Accept) -> None:
-        """Accept a value."""
+    def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> None:
+        """Accept a value. With is_deferrable, the vote may wait for this replica's next input."""
         ballot, span = message.ballot, message.span
         vote = (
             span.start,
@@ -117,9 +118,10 @@ class Acceptor:
             ballot,
             AcceptRecord(ballot, span, self._find_unfenced_ballot(message)),
         )
-        if self._admit_vote(node, vote, message.revision, EARLIEST_ACCEPT_NS):
+        if self._admit_vote(node, vote, message.revision):
             weight = compute_vote_weight(span.start, self._fence.frame)
-            self._cast_vote(node, vote, Accepted(ballot, span.start, weight))
+            reply = Accepted(ballot, span.start, weight, self._membership.identity.incarnation)
+            self._cast_vote(message.learners or (node,), vote, reply, is_deferrable)
 
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise not to vote in the possible new epoch until message.frame is decided."""
@@ -133,7 +135,7 @@ class Acceptor:
         ):
             record = SealRecord(message.frame, message.members)
             self.restore_record(record)
-            self._writer.write_vote([record], node, Sealed(message.frame))
+            self._writer.write_vote([record], (node,), Sealed(message.frame))
 
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
@@ -154,7 +156,7 @@ class Acceptor:
                 return record.unfenced_ballot
         return None
 
-    def _admit_vote(self, node: int, vote: _Vote, revision: int, earliest_ns: int) -> bool:
+    def _admit_vote(self, node: int, vote: _Vote, revision: int) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""
         learner = self._learner
         start, stop, ballot, _ = vote
@@ -184,8 +186,7 @@ class Acceptor:
             and not learner.is_backlogged
             # A fence's clock bound assumes that nobody votes on a future frame.
             and self._timeline.clock.is_synchronized
-            and self._timeline.now.monotonic_ns
-            >= self._timeline.get_capture_ns(stop - 1) + earliest_ns
+            and self._timeline.get_age_ns(stop - 1) >= EARLIEST_VOTE_NS
             # The epoch and the seal extend to the frames that the value plans.
             and revision == self._membership.epochs.get_plan_revision(stop - 1)
             and (self._sealed_frame is None or not self._is_sealed(stop - 1 + PLAN_HORIZON_FRAMES))
@@ -196,13 +197,15 @@ class Acceptor:
         sealed_frame = self.get_sealed_frame()
         return sealed_frame is not None and frame >= sealed_frame + EPOCH_LEAD_FRAMES
 
-    def _cast_vote(self, node: int, vote: _Vote, reply: Message) -> None:
+    def _cast_vote(
+        self, nodes: tuple[int, ...], vote: _Vote, reply: Message, is_deferrable: bool
+    ) -> None:
         start, _, _, record = vote
         if start < self._vote_stop and vote in self._votes:
-            self._writer.write_vote([], node, reply)
+            self._writer.write_vote([], nodes, reply, is_deferrable)
         else:
             self._add_vote(vote)
-            self._writer.write_vote([record], node, reply)
+            self._writer.write_vote([record], nodes, reply, is_deferrable)
 
     def _add_vote(self, vote: _Vote) -> None:
         start, stop, _, _ = vote

@@ -1,44 +1,89 @@
-"""Receives the decisions that peers announce."""
+"""Learns the decisions of peers' rounds, from their votes or from an announcement."""
 
 from collections.abc import Callable
 
+import msgspec
+
+from polefuse.constants import REPLICA_COUNT
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.replication.membership import Membership
-from polefuse.replication.messages import Accept, Commit, Decided
+from polefuse.replication.messages import Accept, Accepted, Decided
 from polefuse.replication.values import Span
+from polefuse.replication.voters import UNFENCED_WEIGHT
+
+
+class _Tally(msgspec.Struct, gc=False):
+    """The latest Accept for a frame, and each node's latest unfenced vote."""
+
+    accept: Accept | None = None
+    votes: dict[int, Accepted] = msgspec.field(default_factory=dict)
 
 
 class CommitReceiver:
-    """Passes each announced span to learn_span, if this replica knows the epochs before it."""
+    """Passes each decided span to learn_span, if this replica knows the epochs before it.
+
+    Counting the votes here saves the half round trip back to the proposer, which may have failed.
+    """
 
     def __init__(
-        self, membership: Membership, learner: Learner, learn_span: Callable[[Span], None]
+        self,
+        membership: Membership,
+        learner: Learner,
+        losses: DiskLosses,
+        learn_span: Callable[[Span], None],
     ) -> None:
         self._membership = membership
         self._learner = learner
+        self._losses = losses
         self._learn_span = learn_span
-        self._uncommitted: dict[int, Accept] = {}  # the latest Accept of each live frame
+        self._tallies: dict[int, _Tally] = {}  # by frame
 
     def observe_accept(self, message: Accept) -> None:
-        """Keep a peer's Accept until its Commit."""
-        self._uncommitted[message.span.start] = message
-        if len(self._uncommitted) > LIVE_FRAMES:
-            del self._uncommitted[min(self._uncommitted)]
+        """Keep a peer's Accept until its votes have arrived."""
+        tally = self._get_tally(message.span.start)
+        tally.accept = message
+        self._count_votes(tally)
 
-    def receive_commit(self, _node: int, message: Commit) -> None:
-        """Learn the value of an earlier Accept."""
-        accept = self._uncommitted.pop(message.frame, None)
-        # Another ballot's Accept may hold another value.
-        if accept is not None and accept.ballot == message.ballot:
-            self._receive_span(accept.span, message)
+    def receive_accepted(self, node: int, message: Accepted) -> None:
+        """Count a vote in a peer's round."""
+        if message.weight == UNFENCED_WEIGHT and message.start not in self._learner.known:
+            tally = self._get_tally(message.start)
+            tally.votes[node] = message
+            self._count_votes(tally)
 
     def receive_decided(self, _node: int, message: Decided) -> None:
         """Learn the values in message."""
         for span in message.spans:
             self._receive_span(span, message)
 
-    def _receive_span(self, span: Span, message: Commit | Decided) -> None:
+    def _get_tally(self, frame: int) -> _Tally:
+        if frame not in self._tallies:
+            if len(self._tallies) >= LIVE_FRAMES:
+                del self._tallies[min(self._tallies)]
+            self._tallies[frame] = _Tally()
+        return self._tallies[frame]
+
+    def _count_votes(self, tally: _Tally) -> None:
+        if (accept := tally.accept) is None or len(tally.votes) <= REPLICA_COUNT // 2:
+            return
+        span, epochs = accept.span, self._membership.epochs
+        members = epochs.get_members(span.start)
+        voters = [
+            node
+            for node, vote in tally.votes.items()
+            if vote.ballot == accept.ballot
+            and node in members
+            and self._membership.is_vote_current(node, vote.incarnation)
+        ]
+        has_epoch = accept.revision == epochs.get_plan_revision(span.stop - 1)
+        is_quorum = has_epoch and len(voters) > REPLICA_COUNT // 2
+        if is_quorum and self._losses.may_decide(span.start, span.stop):
+            del self._tallies[span.start]
+            self._receive_span(span, accept)
+
+    def _receive_span(self, span: Span, message: Accept | Decided) -> None:
         epochs, next_epoch = self._membership.epochs.items, span.value.next_epoch
         if message.epoch_checksum != self._membership.epochs.checksum:
             # The sender may hold another founding epoch.

@@ -30,8 +30,8 @@ class PeerMessage(NamedTuple):
 class ProposalRequest(NamedTuple):
     """Asks the application to call Replica.propose_outcome for frame.
 
-    Without is_takeover, this replica owns frame and proposes when the frame closes. With it, the
-    proposal is due immediately. A takeover request can follow an unanswered owner request.
+    The proposal is due when the frame closes. With is_takeover, this replica is not the owner, or
+    has lost the owner's ballot. A takeover request can follow an unanswered owner request.
     """
 
     frame: int
@@ -101,6 +101,7 @@ class PeerStatus(msgspec.Struct, frozen=True):
     node: int
     is_reachable: bool
     clock_offset_ns: int | None
+    round_trip_ns: int | None = None  # of heartbeats; None while it is unreachable
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

@@ -1,68 +1,37 @@
-"""Timings and sizes of replication. journal/takeover-timing.md gives the measurements."""
+"""Fixed intervals and sizes of replication. timing.py derives those of the frame path."""
 
 from typing import Final
 
 from polefuse.constants import (
     DEADLINE_NS,
-    FIRST_TAKEOVER_NS,
     FRAME_PERIOD_NS,
-    LATEST_CLOSE_NS,
     MILLISECOND_NS,
     PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
     SECOND_NS,
-    SECOND_TAKEOVER_NS,
 )
 
 NEVER_NS: Final = 2**62
 MAX_FRAME: Final = 2**48
 
-# An owner without a quorum also asks the third member after this timeout, or from this offset.
-# The timeout counts from the input that closes the frame, so it includes fusion.
-HEDGE_TIMEOUT_NS: Final = 35 * MILLISECOND_NS
-HEDGE_OFFSET_NS: Final = FIRST_TAKEOVER_NS - 15 * MILLISECOND_NS
-# Offsets from capture at which the first standby, the second and the owner start phase 1.
-TAKEOVER_OFFSETS_NS: Final = (FIRST_TAKEOVER_NS, SECOND_TAKEOVER_NS, 240 * MILLISECOND_NS)
-# Acceptors promise from this offset, which tolerates differences between group clock estimates.
-EARLIEST_PROMISE_NS: Final = FIRST_TAKEOVER_NS - 15 * MILLISECOND_NS
 # No vote precedes capture by more than this, which the fence's clock bound relies on.
-EARLIEST_ACCEPT_NS: Final = -FRAME_PERIOD_NS
-OWNER_RETRY_NS: Final = SECOND_TAKEOVER_NS - 5 * MILLISECOND_NS
+EARLIEST_VOTE_NS: Final = -FRAME_PERIOD_NS
 # A frame this old gets the outage outcome: its plan could no longer be used.
 LATEST_PROPOSAL_NS: Final = (PLAN_LEAD_FRAMES + 1) * FRAME_PERIOD_NS
 # The newest frames are taken over one by one and streamed in order; older ones are repaired.
 LIVE_FRAMES: Final = 8
-assert LATEST_CLOSE_NS < EARLIEST_PROMISE_NS
-assert TAKEOVER_OFFSETS_NS[-1] < DEADLINE_NS < LATEST_PROPOSAL_NS < LIVE_FRAMES * FRAME_PERIOD_NS
-
-# A missed deadline marks the group as congested for this long.
-CONGESTION_HOLD_NS: Final = SECOND_NS
-# A congested group takes over only from an owner that has been silent this long.
-OWNER_SILENCE_NS: Final = 250 * MILLISECOND_NS
-CONGESTED_STAGGER_NS: Final = FRAME_PERIOD_NS
+assert DEADLINE_NS < LATEST_PROPOSAL_NS < LIVE_FRAMES * FRAME_PERIOD_NS
 
 # A round repeats its request after this interval, which doubles each time. Links lose messages
 # only while they are down, and a shorter interval multiplies the load of an overloaded group.
 RETRANSMIT_INTERVAL_NS: Final = 400 * MILLISECOND_NS
-# A replica does not preempt a peer's round that sent a request within this interval.
-PROGRESS_TIMEOUT_NS: Final = 60 * MILLISECOND_NS
-# A takeover also waits this long after the owner's Accept, since it would then need no fusion.
-OWNER_COMMIT_TIMEOUT_NS: Final = 25 * MILLISECOND_NS
-# A replica that was busy runs its timer before it has read the Commit that waits in its socket.
-INPUT_DRAIN_NS: Final = MILLISECOND_NS
 PREEMPTION_GRACE_NS: Final = 10 * MILLISECOND_NS
 ROUND_TIMEOUT_NS: Final = 2 * SECOND_NS
-# Each member waits this much longer than the previous one before it fills an outage.
-OUTAGE_STAGGER_NS: Final = SECOND_NS
-MAX_OUTAGE_ROUNDS: Final = 16
 
 HEARTBEAT_INTERVAL_NS: Final = 450 * MILLISECOND_NS
 # A ready replica's periodic work waits this much longer for a wake-up that it can share.
 HEARTBEAT_SLACK_NS: Final = 150 * MILLISECOND_NS
 STARTUP_HEARTBEAT_INTERVAL_NS: Final = FRAME_PERIOD_NS
-# Members learn of a founding up to two heartbeats apart. The primary must choose the first frame,
-# since a standby's round would start too late.
-STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
 PEER_TIMEOUT_NS: Final = SECOND_NS
 # Assumed only by a replica that restarts and reaches one peer: see Fence.
 CLOCK_ERROR_BOUND_NS: Final = SECOND_NS

@@ -1,5 +1,8 @@
 """One replica's view of its group: the epochs, the target, and what its peers last reported."""
 
+from statistics import median_low
+from typing import Final
+
 import msgspec
 
 from polefuse.constants import REPLICA_COUNT
@@ -8,11 +11,14 @@ from polefuse.replication.limits import (
     MAX_FRAME,
     NEVER_NS,
     PEER_TIMEOUT_NS,
+    ROUND_TIMEOUT_NS,
 )
 from polefuse.replication.messages import Heartbeat, Summary
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import Configuration, Epoch, Owner
 from polefuse.replication.voters import Voters, find_voters
+
+_ROUND_TRIP_SAMPLE_COUNT: Final = 6
 
 
 class Peer(msgspec.Struct, frozen=True, gc=False):
@@ -21,7 +27,15 @@ class Peer(msgspec.Struct, frozen=True, gc=False):
     summary: Summary
     received_ns: int
     is_fresh: bool  # produced after this incarnation started
-    round_trip_ns: int  # including both nodes' queues; NEVER_NS unless is_fresh
+    round_trips_ns: tuple[int, ...]  # the newest ones, including both nodes' queues
+    round_trip_ns: int  # of the network alone; NEVER_NS unless is_fresh
+    alive_ns: int  # the incarnation of summary was running after this time
+    replaced_ns: int  # when a heartbeat of another incarnation last arrived
+
+    @property
+    def queue_ns(self) -> int:
+        """The time that the newest round trip spent in queues."""
+        return self.round_trips_ns[-1] - self.round_trip_ns if self.is_fresh else 0
 
 
 class Membership:
@@ -33,6 +47,7 @@ class Membership:
         self.target = target
         self.epochs = EpochList()
         self.peers: dict[int, Peer] = {}
+        self._message_times_ns: dict[int, int] = {}  # of each node's latest message
         self._timeline = timeline
 
     @property
@@ -41,14 +56,49 @@ class Membership:
         epochs = self.epochs.items
         return not epochs or epochs[-1].configuration.revision < self.target.revision
 
+    def record_message(self, node: int) -> None:
+        """Note that a message from node has just arrived."""
+        self._message_times_ns[node] = self._timeline.now.monotonic_ns
+
+    def has_sent_since(self, node: int, time_ns: int) -> bool:
+        """Return whether a message from node has arrived after time_ns."""
+        return self._message_times_ns.get(node, -NEVER_NS) > time_ns
+
     def record_heartbeat(self, node: int, message: Heartbeat) -> Peer:
         """Make message the latest report of node."""
-        echo, now_ns = message.echo, self._timeline.now.monotonic_ns
+        summary, echo, now_ns = message.summary, message.echo, self._timeline.now.monotonic_ns
+        samples_ns: tuple[int, ...] = ()
+        round_trip_ns, alive_ns, replaced_ns = NEVER_NS, -NEVER_NS, -NEVER_NS
+        if previous := self.peers.get(node):
+            samples_ns, replaced_ns = previous.round_trips_ns, previous.replaced_ns
+            if previous.summary.incarnation != summary.incarnation:
+                replaced_ns = previous.received_ns
         # The echo proves that the summary is newer than this incarnation.
         is_fresh = echo is not None and echo.incarnation == self.identity.incarnation
-        round_trip_ns = echo.compute_round_trip_ns(now_ns) if echo and is_fresh else NEVER_NS
-        peer = self.peers[node] = Peer(message.summary, now_ns, is_fresh, round_trip_ns)
+        if echo is not None and is_fresh:
+            newest_ns, alive_ns = echo.compute_round_trip_ns(now_ns), echo.monotonic_ns
+            samples_ns = (*samples_ns, newest_ns)[-_ROUND_TRIP_SAMPLE_COUNT:]
+            # The wider the samples are spread, the more of even the least was spent in queues.
+            round_trip_ns = max(2 * min(samples_ns) - median_low(samples_ns), 0)
+        peer = Peer(summary, now_ns, is_fresh, samples_ns, round_trip_ns, alive_ns, replaced_ns)
+        self.peers[node] = peer
         return peer
+
+    def is_vote_current(self, node: int, incarnation: int) -> bool:
+        """Return whether a vote by that incarnation of node may count outside the voted round.
+
+        A later incarnation may have lost the vote, and have taken its fence from a report that this
+        replica made before it knew of the frame. So the voter must have outlived every other
+        incarnation that this replica has heard. Like a round, its vote also times out.
+        """
+        if node == self.node:
+            return incarnation == self.identity.incarnation
+        peer, oldest_ns = self.peers.get(node), self._timeline.now.monotonic_ns - ROUND_TIMEOUT_NS
+        return (
+            peer is not None
+            and peer.summary.incarnation == incarnation
+            and peer.alive_ns > max(peer.replaced_ns, oldest_ns)
+        )
 
     def list_contacts(self) -> list[int]:
         """Return the other members of the newest epoch and of the target, and reachable peers."""

@@ -31,20 +31,24 @@ class Promise(_Message, frozen=True, tag=2):
     accepted: list[AcceptRecord]
 
 
-class Accept(_Message, frozen=True, tag=3):
-    """Phase 2 for span."""
+class Accept(_Message, frozen=True, tag=20):
+    """Phase 2 for span. Votes go to the proposer and to learners, which were asked first."""
 
     revision: int
     ballot: Ballot
     span: Span
+    learners: tuple[int, ...] = ()
+    epoch_count: int = 0  # that the proposer knows
+    epoch_checksum: int = 0
 
 
-class Accepted(_Message, frozen=True, tag=4):
+class Accepted(_Message, frozen=True, tag=21):
     """A durable vote for an Accept."""
 
     ballot: Ballot
     start: int
     weight: int
+    incarnation: int = 0  # of the voter
 
 
 class Reject(_Message, frozen=True, tag=5):
@@ -53,15 +57,6 @@ class Reject(_Message, frozen=True, tag=5):
     ballot: Ballot
     start: int
     promised_number: int
-
-
-class Commit(_Message, frozen=True, tag=16):
-    """The value of the Accept for frame at ballot is decided."""
-
-    epoch_count: int
-    epoch_checksum: int
-    ballot: Ballot
-    frame: int
 
 
 class Decided(_Message, frozen=True, tag=17):
@@ -132,6 +127,8 @@ class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
     starved_frame: int  # when it received no uploads as the owner; NO_FRAME after the back-off
     is_slow: bool  # in the back-off after takeovers or an overload
     is_busy: bool  # its worker has no time for more sectors
+    round_trip_ns: int  # to the nearest member
+    latest_close_offset_ns: int  # that leaves it the time for a takeover
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -170,7 +167,6 @@ Message = (
     | Accept
     | Accepted
     | Reject
-    | Commit
     | Decided
     | Seal
     | Sealed

@@ -11,6 +11,7 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.messages import OwnerHealth
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.timeline import Timeline
+from polefuse.replication.timing import MARGIN_NS, FrameTiming
 from polefuse.replication.values import NO_FRAME, Owner
 
 _FIRST_BACKOFF_FRAMES: Final = 5 * FRAMES_PER_SECOND
@@ -67,12 +68,16 @@ class Ownership:
     cluster would collect on whichever node was the last to be late.
     """
 
-    def __init__(self, timeline: Timeline, membership: Membership, outbox: Outbox) -> None:
+    def __init__(
+        self, timeline: Timeline, membership: Membership, outbox: Outbox, timing: FrameTiming
+    ) -> None:
         self.owner_node: int | None = None
         self.takeover_count = 0
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
+        self._timing = timing
+        self.distant_nodes: set[int] = set()
         self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
         self._unproposed_frames: set[int] = set()
         self._starvation = _Penalty()
@@ -83,7 +88,7 @@ class Ownership:
             _WARM_UP_FRAMES + self._timeline.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
         )
         self._streamed_frame = NO_FRAME
-        self._stream_start_frame = self._warm_frame = MAX_FRAME
+        self._warm_frame = MAX_FRAME
 
     @property
     def _is_streaming(self) -> bool:
@@ -92,7 +97,6 @@ class Ownership:
     def observe_decision(self, decision: Decision) -> None:
         """Penalize an owner whose frame was taken over, and request a proposal if named."""
         if not self._is_streaming:
-            self._stream_start_frame = decision.frame
             self._warm_frame = self._timeline.get_current_frame() + self._warm_up_frame_count
         self._streamed_frame = decision.frame
         owner = self._owners.pop(decision.frame, None)
@@ -116,14 +120,11 @@ class Ownership:
                     ProposalRequest(frame, is_takeover=False)
                 )
 
-    def has_missed_plan(self, frame: int) -> bool:
-        """Return whether frame was planned before this replica joined, so it has no uploads."""
-        return frame - PLAN_LEAD_FRAMES < self._stream_start_frame
-
     def has_failing_owner(self, frame: int) -> bool:
-        """Return whether the owner of frame had the frame before it taken over."""
+        """Return whether the owner of frame had one of the frames since its naming taken over."""
         owner = self._owners.get(frame)
-        return owner is not None and self._missed_frames.get(owner.node) == frame - 1
+        missed_frame = self._missed_frames.get(owner.node, NO_FRAME) if owner else NO_FRAME
+        return missed_frame > frame - PLAN_LEAD_FRAMES
 
     def awaits_proposal(self, frame: int) -> bool:
         """Return whether this replica owns frame and has not proposed it yet."""
@@ -156,6 +157,17 @@ class Ownership:
         if lag_ns > _BUSY_LAG_NS:
             self._lagging_frames.append(self._timeline.get_current_frame())
 
+    def update_distant_nodes(self) -> None:
+        """Find the member, if any, that is much further from both others than they are apart."""
+        round_trips_ns = {
+            node: summary.health.round_trip_ns
+            for node, summary in self._membership.get_current_summaries().items()
+            if summary.health.is_ready and summary.health.are_peers_ready
+        }
+        round_trips_ns[self._membership.node] = self._timing.nearest_round_trip_ns
+        limit_ns = min(round_trips_ns.values()) + MARGIN_NS
+        self.distant_nodes = {node for node, item in round_trips_ns.items() if item > limit_ns}
+
     def are_peers_ready(self, frame: int) -> bool:
         """Return whether every other member of frame is reachable and votes on current frames."""
         return all(
@@ -175,6 +187,8 @@ class Ownership:
             starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
             is_slow=self._slowness[self._membership.node].is_active(frame),
             is_busy=frame < self._lagging_frames[0] + _BUSY_FRAMES,
+            round_trip_ns=self._timing.nearest_round_trip_ns,
+            latest_close_offset_ns=self._timing.compute_latest_close_offset_ns(self.owner_node),
         )
 
     def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
@@ -198,6 +212,7 @@ class Ownership:
                 is_slow = health.is_slow or self._slowness[node].is_active(frame)
             else:
                 continue
+            is_slow |= node in self.distant_nodes
             is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
             is_unready, is_cold = not health.is_ready, frame < health.warm_frame
             if not (is_unready or is_cold) and failure_frame == NO_FRAME:

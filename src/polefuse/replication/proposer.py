@@ -4,16 +4,15 @@ import itertools
 from collections.abc import Callable, Collection
 
 import msgspec
+from msgspec.structs import replace
 
-from polefuse.constants import PLAN_LEAD_FRAMES, REPLICA_COUNT
+from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
-    HEDGE_OFFSET_NS,
-    HEDGE_TIMEOUT_NS,
     LATEST_PROPOSAL_NS,
     NEVER_NS,
     PREEMPTION_GRACE_NS,
@@ -24,7 +23,6 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.messages import (
     Accept,
     Accepted,
-    Commit,
     Decided,
     Prepare,
     Promise,
@@ -41,7 +39,7 @@ from polefuse.replication.values import (
     Span,
     Value,
 )
-from polefuse.replication.voters import Voters
+from polefuse.replication.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
 
 
 class _Round(msgspec.Struct, gc=False):
@@ -51,14 +49,12 @@ class _Round(msgspec.Struct, gc=False):
     stop: int
     ballot: Ballot
     epoch: Epoch
+    voters: Voters
     expiry_ns: int
     request: Prepare | Accept | None = None
-    voters: Voters = Voters(())
     retransmit_ns: int = NEVER_NS
-    retransmit_interval_ns: int = RETRANSMIT_INTERVAL_NS
+    retransmit_count: int = 0
     weights: dict[int, int] = msgspec.field(default_factory=dict)
-    # The members that get request only with its first retransmission.
-    skipped_nodes: list[int] = msgspec.field(default_factory=list)
     accepted: list[AcceptRecord] = msgspec.field(default_factory=list)
 
 
@@ -78,16 +74,15 @@ class Proposer:
     ) -> None:
         self.proposals: dict[int, Value] = {}
         self.rounds: dict[int, _Round] = {}  # by start
+        self.losses = losses
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
         self._fence = fence
         self._damaged = damaged
-        self.is_congested: Callable[[], bool] = bool
-        self.losses = losses
         self._learn_span = learn_span
-        self.find_voters = find_voters
-        self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *self._membership.identity)
+        self._find_voters = find_voters
+        self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *membership.identity)
         self._ballot_number = OWNER_BALLOT_NUMBER
         self._previous_round: _Round | None = None  # the latest that decided a value
 
@@ -95,18 +90,51 @@ class Proposer:
         """Return whether a round for any frame of [start, stop) is in progress."""
         return any(item.start < stop and start < item.stop for item in self.rounds.values())
 
-    def submit_proposal(self, frame: int, value: Value, is_owner: bool) -> None:
-        """Propose value at the owner's ballot, or in the takeover round that waits for it."""
+    def has_quorum(self, frame: int) -> bool:
+        """Return whether the reachable replicas could decide frame."""
+        epoch, fence_frames = self._membership.epochs.get_epoch(frame), self.collect_fence_frames()
+        if epoch is None or not self.losses.may_decide(frame, frame + 1):
+            return False
+        weights = {node: compute_vote_weight(frame, item) for node, item in fence_frames.items()}
+        return self._find_voters(epoch).is_quorum(weights)
+
+    def collect_fence_frames(self) -> dict[int, int]:
+        """Return the fences of the reachable replicas that can vote before a round times out."""
+        membership, is_synchronized = self._membership, self._timeline.clock.is_synchronized
+        fence_frames = {membership.node: self._fence.frame} if is_synchronized else {}
+        for node in membership.list_reachable_peers():
+            peer, summary = membership.peers[node], membership.peers[node].summary
+            is_responsive = 2 * (peer.round_trip_ns + peer.queue_ns) < ROUND_TIMEOUT_NS
+            # A vote pins the founding epoch, so the first round waits for agreement on it.
+            has_epochs = summary.epoch_checksum == membership.epochs.checksum
+            if is_responsive and summary.group_ns and (has_epochs or summary.known_bounds):
+                fence_frames[node] = summary.fence_frame
+        return fence_frames
+
+    def submit_proposal(self, frame: int, value: Value, is_owner: bool, hedge_ns: int) -> None:
+        """Propose value at the owner's ballot, or in the takeover round that waits for it.
+
+        Until hedge_ns, an owner asks only the previous frame's quorum, which saves an fsync.
+        """
         span = Span(frame, frame + 1, self.proposals.setdefault(frame, value))
+        epoch, now_ns = self._membership.epochs.get_epoch(frame), self._timeline.now.monotonic_ns
         if (round_ := self.rounds.get(frame)) is not None:
             if round_.request is None:
-                self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
-        elif (
-            is_owner
-            and self._is_writable(frame)
-            and (epoch := self._membership.epochs.get_epoch(frame))
-        ):
-            self._start_owner_round(epoch, span)
+                self._continue_round(round_, span)
+        elif is_owner and epoch is not None and self._is_writable(frame):
+            previous, voters = self._previous_round, self._find_voters(epoch)
+            nodes, ballot = voters.nodes, self._owner_ballot
+            if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
+                nodes = tuple({self._membership.node, *previous.weights})
+            request, expiry_ns = self._build_accept(ballot, span, nodes), now_ns + ROUND_TIMEOUT_NS
+            round_ = _Round(frame, frame + 1, ballot, epoch, voters, expiry_ns, request)
+            self._start_round(round_, nodes)
+            if len(nodes) < len(voters.nodes):
+                round_.retransmit_ns = hedge_ns
+
+    def discard_proposals(self, first_frame: int) -> None:
+        """Drop the proposals of the frames before first_frame."""
+        self.proposals = {key: item for key, item in self.proposals.items() if key >= first_frame}
 
     def start_prepare(self, start: int, stop: int, epoch: Epoch) -> None:
         """Start phase 1 for [start, stop) with a new ballot."""
@@ -114,7 +142,9 @@ class Proposer:
         ballot = Ballot(self._ballot_number, *self._membership.identity)
         expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
         request = Prepare(self._membership.epochs.get_plan_revision(stop - 1), ballot, start, stop)
-        self._start_round(_Round(start, stop, ballot, epoch, expiry_ns, request))
+        voters = self._find_voters(epoch)
+        round_ = _Round(start, stop, ballot, epoch, voters, expiry_ns, request)
+        self._start_round(round_, voters.nodes)
 
     def observe_ballot(self, ballot_number: int) -> None:
         """Make later ballots higher than ballot_number."""
@@ -123,11 +153,7 @@ class Proposer:
     def receive_promise(self, node: int, message: Promise) -> None:
         """Count a promise, and start phase 2 on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
-        if (
-            round_ is not None
-            and isinstance(round_.request, Prepare)
-            and node not in round_.weights
-        ):
+        if round_ and isinstance(round_.request, Prepare) and node not in round_.weights:
             round_.weights[node] = message.weight
             round_.accepted += message.accepted
             if round_.voters.is_quorum(round_.weights):
@@ -141,7 +167,7 @@ class Proposer:
             if round_.voters.is_quorum(round_.weights) and self.losses.may_decide(
                 round_.start, round_.stop
             ):
-                self._announce_decision(round_, round_.request.span)
+                self._announce_decision(round_, round_.request)
 
     def receive_reject(self, _node: int, message: Reject) -> None:
         """End a preempted round shortly: the other two votes may still complete it."""
@@ -152,8 +178,7 @@ class Proposer:
 
     def poll_rounds(self, known: FrameSet) -> int:
         """Drop finished rounds, retransmit, and return the time at which that is next due."""
-        now_ns = self._timeline.now.monotonic_ns
-        deadline_ns = NEVER_NS
+        now_ns, deadline_ns = self._timeline.now.monotonic_ns, NEVER_NS
         for round_ in list(self.rounds.values()):
             if now_ns >= round_.expiry_ns or known.overlaps(round_.start, round_.stop):
                 del self.rounds[round_.start]
@@ -168,65 +193,45 @@ class Proposer:
         return frame not in self._damaged and not self.losses.is_uncertain(frame)
 
     def _find_round(self, ballot: Ballot, start: int) -> _Round | None:
-        round_ = self.rounds.get(start)
+        round_, now_ns = self.rounds.get(start), self._timeline.now.monotonic_ns
         # No quorum combines votes from across two disk losses.
-        if (
-            round_
-            and round_.ballot == ballot
-            and self._timeline.now.monotonic_ns < round_.expiry_ns
-        ):
-            return round_
-        return None
+        return round_ if round_ and round_.ballot == ballot and now_ns < round_.expiry_ns else None
 
-    def _start_owner_round(self, epoch: Epoch, span: Span) -> None:
-        """Ask only the previous frame's quorum at first, which saves the third member's fsync."""
-        previous = self._previous_round
-        first_nodes: Collection[int] = ()
-        if previous and previous.epoch is epoch and previous.stop >= span.start - PLAN_LEAD_FRAMES:
-            first_nodes = previous.weights
-        expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
-        self._start_accept(self._owner_ballot, epoch, expiry_ns, span, first_nodes)
+    def _continue_round(self, prepared: _Round, span: Span) -> None:
+        """Start phase 2 of a takeover.
 
-    def _start_accept(
-        self,
-        ballot: Ballot,
-        epoch: Epoch,
-        expiry_ns: int,
-        span: Span,
-        first_nodes: Collection[int] = (),
-    ) -> None:
-        request = Accept(self._membership.epochs.get_plan_revision(span.stop - 1), ballot, span)
-        round_ = _Round(span.start, span.stop, ballot, epoch, expiry_ns, request)
-        self._start_round(round_, first_nodes)
+        Peers may count its votes even after this replica has restarted. Its own promise must then
+        be on disk, or its next report would let a peer that lost a promise vote without a fence.
+        """
+        nodes = prepared.voters.nodes
+        learners = nodes if self._membership.node in prepared.weights else ()
+        request = self._build_accept(prepared.ballot, span, learners)
+        round_ = replace(prepared, start=span.start, stop=span.stop, request=request, weights={})
+        self._start_round(round_, nodes)
 
-    def _start_round(self, round_: _Round, first_nodes: Collection[int] = ()) -> None:
-        """Send the request to this replica and first_nodes, or to all members if that is empty."""
-        members = round_.epoch.configuration.members
-        if self._membership.node not in members:
-            return
-        # A fence covers every round that may count an old vote.
-        self._fence.observe_frame(round_.stop - 1)
-        round_.voters = self.find_voters(round_.epoch)
-        self.rounds[round_.start] = round_
-        nodes: list[int] = []
-        for node in round_.voters.nodes:
-            is_asked = node in first_nodes or node == self._membership.node or not first_nodes
-            (nodes if is_asked else round_.skipped_nodes).append(node)
-        self._send_request(round_, nodes)
-        if round_.skipped_nodes and not self.is_congested():
-            hedge_ns = self._timeline.get_capture_ns(round_.start) + HEDGE_OFFSET_NS
-            round_.retransmit_ns = min(hedge_ns, self._timeline.now.monotonic_ns + HEDGE_TIMEOUT_NS)
+    def _build_accept(self, ballot: Ballot, span: Span, learners: tuple[int, ...]) -> Accept:
+        epochs = self._membership.epochs
+        revision = epochs.get_plan_revision(span.stop - 1)
+        return Accept(revision, ballot, span, learners, len(epochs.items), epochs.checksum)
+
+    def _start_round(self, round_: _Round, nodes: Collection[int]) -> None:
+        if self._membership.node in round_.epoch.configuration.members:
+            # A fence covers every round that may count an old vote.
+            self._fence.observe_frame(round_.stop - 1)
+            self.rounds[round_.start] = round_
+            self._send_request(round_, nodes)
 
     def _retransmit_request(self, round_: _Round) -> None:
-        round_.retransmit_interval_ns *= 2
-        self._send_request(round_, round_.skipped_nodes or round_.voters.nodes)
-        round_.skipped_nodes = []
+        nodes = {*round_.voters.nodes} - round_.weights.keys()
+        if not round_.retransmit_count and isinstance(round_.request, Accept):
+            nodes = nodes.difference(round_.request.learners) or nodes
+        round_.retransmit_count += 1
+        self._send_request(round_, sorted(nodes))
 
     def _send_request(self, round_: _Round, nodes: Collection[int]) -> None:
         assert round_.request is not None
-        round_.retransmit_ns = self._timeline.now.monotonic_ns + round_.retransmit_interval_ns
-        if round_.weights:
-            nodes = sorted({*nodes} - round_.weights.keys())
+        interval_ns = RETRANSMIT_INTERVAL_NS << round_.retransmit_count
+        round_.retransmit_ns = self._timeline.now.monotonic_ns + interval_ns
         self._outbox.send_message(nodes, round_.request)
 
     def _finish_prepare(self, round_: _Round) -> None:
@@ -247,32 +252,24 @@ class Proposer:
                 # Naming an owner returns the sector to one-phase commits.
                 value = value or Value(outage_outcome, next_owner=self._membership.identity)
             span = Span(start, stop, value or Value(outage_outcome))
-            self._start_accept(round_.ballot, round_.epoch, round_.expiry_ns, span)
+            self._continue_round(round_, span)
 
-    def _announce_decision(self, round_: _Round, span: Span) -> None:
+    def _announce_decision(self, round_: _Round, request: Accept) -> None:
+        """Send the value to the replicas that cannot count the votes themselves."""
+        membership, span = self._membership, request.span
         members = round_.epoch.configuration.members
         del self.rounds[round_.start]
-        if len(round_.weights.keys() & members) <= REPLICA_COUNT // 2:
+        weights = [round_.weights[node] for node in members if node in round_.weights]
+        if len(weights) <= REPLICA_COUNT // 2:
             fail_invariant(f"frame {span.start} is decided by the votes {round_.weights}")
         self._learn_span(span)
         self._previous_round = round_
-        # A replica keeps only live values until their Commit.
+        nodes = {*members, *membership.list_reachable_peers()} - {membership.node}
         is_live = span.start >= self._timeline.get_first_live_frame()
-        informed_nodes: list[int] = []
-        uninformed_nodes = [
-            node
-            for node in self._membership.peers
-            if node not in members and self._membership.is_reachable(node)
-        ]
-        for node in members:
-            if node != self._membership.node:
-                has_value = is_live and node not in round_.skipped_nodes
-                (informed_nodes if has_value else uninformed_nodes).append(node)
-        count, checksum = len(self._membership.epochs.items), self._membership.epochs.checksum
-        self._outbox.send_message(
-            informed_nodes, Commit(count, checksum, round_.ballot, span.start)
-        )
-        self._outbox.send_message(uninformed_nodes, Decided(count, checksum, [span]))
+        if is_live and weights.count(UNFENCED_WEIGHT) > REPLICA_COUNT // 2:
+            nodes -= {*members}.intersection(request.learners)
+        decided = Decided(len(membership.epochs.items), membership.epochs.checksum, [span])
+        self._outbox.send_message(nodes, decided)
 
 
 def _count_unfenced_votes(record: AcceptRecord | None, accepted: list[AcceptRecord]) -> int:

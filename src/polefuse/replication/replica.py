@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import LATEST_CLOSE_NS, PLAN_LEAD_FRAMES
 from polefuse.replication import messages
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.checkpoints import build_checkpoint, restore_records
@@ -27,6 +27,7 @@ from polefuse.replication.limits import (
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
 from polefuse.replication.membership import Membership
+from polefuse.replication.outages import OutageFiller
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
@@ -42,9 +43,11 @@ from polefuse.replication.storage_requests import (
 )
 from polefuse.replication.takeover import TakeoverScheduler
 from polefuse.replication.timeline import Timeline
+from polefuse.replication.timing import MARGIN_NS, FrameTiming
 from polefuse.replication.values import (
     LOST_OUTCOME,
     NO_HISTORY,
+    Ballot,
     Configuration,
     Epoch,
     Owner,
@@ -78,7 +81,7 @@ class Replica:
         self._outbox = outbox = Outbox(identity.node, membership.epochs)
         self._worker_load = worker_load = worker_load or WorkerLoad()
         self._fence = fence = Fence(timeline, membership)
-        self._writer = writer = VoteWriter(timeline, membership, outbox)
+        self._writer = writer = VoteWriter(timeline, outbox)
         self._losses = losses = DiskLosses(timeline, membership, writer)
         self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
         self._acceptor = acceptor = Acceptor(timeline, membership, outbox, fence, learner, writer)
@@ -92,9 +95,11 @@ class Replica:
             self._learn_span,
             acceptor.find_voters,
         )
-        self._ownership = ownership = Ownership(timeline, membership, outbox)
+        self._timing = timing = FrameTiming(membership)
+        self._outages = OutageFiller(timeline, membership, learner, proposer)
+        self._ownership = ownership = Ownership(timeline, membership, outbox, timing)
         self._takeovers = TakeoverScheduler(
-            timeline, membership, outbox, fence, learner, proposer, ownership
+            timeline, membership, outbox, learner, proposer, ownership, timing
         )
         self._reconfigurer = reconfigurer = Reconfigurer(
             membership, outbox, fence, learner, losses, site_first_frame
@@ -115,7 +120,7 @@ class Replica:
         self._reader = Reader(timeline, membership, outbox, fence, learner, sources, losses)
         self._copier = HistoryCopier(timeline, membership, outbox, worker_load, learner, sources)
         self._scrubber = Scrubber(timeline, membership, learner, sources)
-        self._commits = CommitReceiver(membership, learner, self._learn_span)
+        self._commits = CommitReceiver(membership, learner, losses, self._learn_span)
         self._status = StatusBuilder(
             timeline, membership, fence, learner, writer, ownership, sources, losses
         )
@@ -128,9 +133,8 @@ class Replica:
             messages.Prepare: self._receive_prepare,
             messages.Promise: self._proposer.receive_promise,
             messages.Accept: self._receive_accept,
-            messages.Accepted: self._proposer.receive_accepted,
+            messages.Accepted: self._receive_accepted,
             messages.Reject: self._proposer.receive_reject,
-            messages.Commit: self._commits.receive_commit,
             messages.Decided: self._commits.receive_decided,
             messages.Seal: self._acceptor.receive_seal,
             messages.Sealed: self._reconfigurer.receive_sealed,
@@ -153,7 +157,7 @@ class Replica:
             self._foreign_nodes.add(node)
         elif self._is_loaded:
             self._foreign_nodes.discard(node)
-            self._takeovers.last_message_ns[node] = now.monotonic_ns
+            self._membership.record_message(node)
             self._handlers[type(message)](node, message)
             self._finish_input()
 
@@ -176,7 +180,6 @@ class Replica:
                 self._write_checkpoint()
         elif isinstance(request, ReadHistory):
             self._sources.complete_read(request, completion)
-            self._takeovers.first_due_ns = 0
         elif isinstance(request, LoadVotes):
             self._restore_state(completion)
         self._finish_input()
@@ -215,14 +218,27 @@ class Replica:
         """Record how late one of the worker's timers ran. Call it about once per frame."""
         self._ownership.observe_lag(lag_ns)
 
-    def defer_takeover(self, frame: int) -> None:
-        """Leave frame to its owner while that runs, as no standby has its uploads."""
-        self._takeovers.deferred_frames.add(frame)
+    def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
+        """State when frame closes, from its capture, and which nodes receive its uploads.
 
-    def report_congestion(self, now: Instant) -> None:
-        """Record that this worker is overloaded, so that it takes over only abandoned frames."""
-        self._timeline.now = now
-        self._takeovers.report_congestion()
+        Call it for each decided plan, and again when a close is postponed. Only a standby among
+        receivers takes the frame over as soon as its decision is overdue.
+        """
+        if frame not in self._learner.known:
+            self._takeovers.expect_close(frame, close_offset_ns, receivers)
+
+    def compute_latest_close_offset_ns(self, receivers: tuple[int, ...]) -> int:
+        """Return the last close, from capture, that leaves receivers the time to take over."""
+        offset_ns = LATEST_CLOSE_NS
+        for node in receivers:
+            if node != self.identity.node and self._membership.is_reachable(node):
+                health = self._membership.peers[node].summary.health
+                offset_ns = min(offset_ns, health.latest_close_offset_ns)
+        return offset_ns
+
+    def get_round_trip_ns(self, node: int) -> int:
+        """Return the measured round trip to node; 0 unless it is a reachable peer."""
+        return self._timing.get_round_trip_ns(node)
 
     def propose_outcome(
         self, now: Instant, frame: int, outcome: bytes, plan: bytes, next_owner: Owner
@@ -234,7 +250,8 @@ class Replica:
             next_epoch = self._reconfigurer.get_next_epoch(frame)
             plan_revision = self._membership.epochs.get_plan_revision(frame)
             value = Value(outcome, plan, next_owner, self.identity, plan_revision, next_epoch)
-            self._proposer.submit_proposal(frame, value, is_owner)
+            hedge_ns = self._takeovers.compute_hedge_ns(frame)
+            self._proposer.submit_proposal(frame, value, is_owner, hedge_ns)
             self._finish_input()
 
     def read_outcomes(
@@ -282,6 +299,11 @@ class Replica:
         return self._ownership.owner_node
 
     @property
+    def distant_nodes(self) -> set[int]:
+        """The member, if any, that is much further from both others than they are apart."""
+        return self._ownership.distant_nodes
+
+    @property
     def is_ready(self) -> bool:
         """Whether the replica has learned a live frame that is above its fence."""
         return self._heartbeats.is_ready
@@ -308,7 +330,7 @@ class Replica:
 
     def _finish_input(self) -> None:
         """Deliver this replica's messages to itself, start or end rounds, and set the deadline."""
-        proposer = self._proposer
+        proposer, takeovers = self._proposer, self._takeovers
         now_ns, local_messages = self._timeline.now.monotonic_ns, self._outbox.local_messages
         while True:
             while local_messages:
@@ -316,14 +338,17 @@ class Replica:
                 self._handlers[type(message)](self._membership.node, message)
             if now_ns >= self._early_tick_ns and self._outbox.effects.decisions:
                 self._run_periodic_work()
-            round_ns = proposer.poll_rounds(self._learner.known) if proposer.rounds else NEVER_NS
-            if (takeover_ns := self._takeovers.first_due_ns) <= now_ns:
-                takeover_ns = self._takeovers.take_over_frames()
+            round_ns = NEVER_NS
+            if round_count := len(proposer.rounds):
+                round_ns = proposer.poll_rounds(self._learner.known)
+                if len(proposer.rounds) < round_count:
+                    takeovers.reset_deadline()
+            if takeovers.deadline_ns <= now_ns:
+                takeovers.take_over_frames()
             if not local_messages:
                 break
-        self._deadline_ns = min(
-            takeover_ns, round_ns, self._tick_ns, self._reader.deadline_ns, self._copier.deadline_ns
-        )
+        history_ns = min(self._reader.deadline_ns, self._copier.deadline_ns)
+        self._deadline_ns = min(takeovers.deadline_ns, round_ns, self._tick_ns, history_ns)
 
     def _restore_state(self, completion: StorageCompletion) -> None:
         self._writer.error = completion.error
@@ -361,9 +386,12 @@ class Replica:
             self._write_checkpoint()
         self._stream_decisions()
         self._sources.expire_fetches()
+        self._timing.update_round_trips()
+        self._ownership.update_distant_nodes()
         self._takeovers.discard_past_frames()
+        self._takeovers.reset_deadline()
         if self._timeline.clock.is_synchronized and not learner.is_backlogged:
-            self._takeovers.fill_outages(self._acceptor.get_sealed_frame())
+            self._outages.fill_outages(self._acceptor.get_sealed_frame())
             self._copier.resume_copy()
             self._scrubber.scrub_batch()
         self._heartbeats.send_heartbeats()
@@ -380,25 +408,41 @@ class Replica:
             self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.
         offset_ns = self._timeline.clock.offset_ns
         self._heartbeats.receive_heartbeat(node, message)
-        if self._timeline.clock.offset_ns != offset_ns:
-            self._takeovers.first_due_ns = 0
+        if self._timeline.clock.offset_ns != offset_ns or not self.is_ready:
+            self._takeovers.reset_deadline()
 
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
-        if node != self._membership.node:
-            self._takeovers.observe_progress(message.start, message.ballot, phase=1)
+        if node != self.identity.node:
+            self._observe_request(message.start, message.ballot, phase=1)
         if self._losses.is_known_to(message.ballot):
             self._acceptor.receive_prepare(node, message)
 
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
-        if node != self._membership.node:
-            self._commits.observe_accept(message)
-            self._takeovers.observe_progress(message.span.start, message.ballot, phase=2)
+        is_own = node == self.identity.node
+        # A near peer loses little if the proposer's vote waits for the wake-up by that peer's.
+        is_deferrable = is_own and self._timing.nearest_round_trip_ns < MARGIN_NS // 4
         if message.span.start > self._fence.frame or self._losses.is_known_to(message.ballot):
-            self._acceptor.receive_accept(node, message)
+            self._acceptor.receive_accept(node, message, is_deferrable)
+        if not is_own:
+            self._observe_request(message.span.start, message.ballot, phase=2)
+            self._commits.observe_accept(message)
+
+    def _receive_accepted(self, node: int, message: messages.Accepted) -> None:
+        if message.ballot.node == self.identity.node:
+            self._proposer.receive_accepted(node, message)
+        else:
+            self._commits.receive_accepted(node, message)
+
+    def _observe_request(self, start: int, ballot: Ballot, phase: int) -> None:
+        self._proposer.observe_ballot(ballot.number)
+        if start < self._timeline.get_first_live_frame():
+            self._outages.observe_request()
+        elif start not in self._learner.known:
+            self._takeovers.observe_request(start, ballot, phase)
 
     def _learn_span(self, span: Span) -> None:
         self._learner.learn_span(span)
-        self._takeovers.first_due_ns = 0
+        self._takeovers.observe_decision(span.start)
         self._stream_decisions()
 
     def _stream_decisions(self) -> None:

@@ -66,14 +66,7 @@ class StatusBuilder:
             clock_offset_ns=self._timeline.now.wall_ns
             - self._timeline.now.monotonic_ns
             - self._timeline.clock.offset_ns,
-            peers=tuple(
-                PeerStatus(
-                    node,
-                    self._membership.is_reachable(node),
-                    self._timeline.clock.get_peer_offset_ns(node),
-                )
-                for node in self._membership.list_contacts()
-            ),
+            peers=tuple(map(self._build_peer_status, self._membership.list_contacts())),
             disk_error=disk_error or ("stalled" if is_stalled else None),
             takeover_count=self._ownership.takeover_count,
             corrupt_record_count=self._sources.corrupt_record_count,
@@ -84,6 +77,13 @@ class StatusBuilder:
                 self._learner.find_undecided_frames()
             ),
         )
+
+    def _build_peer_status(self, node: int) -> PeerStatus:
+        is_reachable, round_trip_ns = self._membership.is_reachable(node), None
+        if is_reachable and self._membership.peers[node].is_fresh:
+            round_trip_ns = self._membership.peers[node].round_trip_ns
+        offset_ns = self._timeline.clock.get_peer_offset_ns(node)
+        return PeerStatus(node, is_reachable, offset_ns, round_trip_ns)
 
     def _describe_clock_fault(self) -> str | None:
         if step_ns := self._timeline.clock.compute_refused_step_ns(self._timeline.now):

@@ -1,61 +1,53 @@
-"""Decides when this replica starts phase 1: for a late live frame, or for an outage."""
+"""Decides when this replica asks whom about a live frame. Any round is safe at any time."""
 
-import itertools
+from typing import Final
 
 import msgspec
 
-from polefuse.constants import DEADLINE_NS, FIRST_TAKEOVER_NS, FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
-from polefuse.replication.fence import Fence
-from polefuse.replication.frame_set import FrameSet
+from polefuse.constants import (
+    DEADLINE_NS,
+    FRAME_PERIOD_NS,
+    LATEST_CLOSE_NS,
+    MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
+)
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
-    CONGESTED_STAGGER_NS,
-    CONGESTION_HOLD_NS,
-    INPUT_DRAIN_NS,
     LATEST_PROPOSAL_NS,
-    LIVE_FRAMES,
-    MAX_FRAME,
-    MAX_OUTAGE_ROUNDS,
     NEVER_NS,
-    OUTAGE_STAGGER_NS,
-    OWNER_COMMIT_TIMEOUT_NS,
-    OWNER_RETRY_NS,
-    OWNER_SILENCE_NS,
-    PROGRESS_TIMEOUT_NS,
-    ROUND_TIMEOUT_NS,
-    STANDBY_JOIN_DELAY_NS,
-    TAKEOVER_OFFSETS_NS,
+    STARTUP_HEARTBEAT_INTERVAL_NS,
 )
 from polefuse.replication.membership import Membership
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.timeline import Timeline
+from polefuse.replication.timing import MARGIN_NS, FrameTiming
 from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner
-from polefuse.replication.voters import compute_vote_weight
+
+# Members learn of a founding up to two heartbeats apart. The primary must choose the first frame,
+# since a standby's round would start too late.
+_STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
 
 
-class _Contention(msgspec.Struct, gc=False):
-    """The rounds of one live frame. progress is the newest (ballot, phase) that a peer sent."""
+class _OpenFrame(msgspec.Struct, gc=False):
+    """What this replica knows about an undecided live frame."""
 
-    progress: tuple[Ballot, int] = (NO_BALLOT, 0)
-    progress_ns: int = -NEVER_NS
-    owner_accept_ns: int = -NEVER_NS
+    close_offset_ns: int = LATEST_CLOSE_NS
+    receivers: tuple[int, ...] | None = None  # of its uploads; None if its plan is unknown
+    progress: tuple[Ballot, int] = (NO_BALLOT, 0)  # the newest ballot and phase that a peer sent
+    proposal_age_ns: int = NEVER_NS  # of the frame, when its owner's Accept arrived
+    hold_ns: int = 0  # a round is in progress until this time
     attempt_count: int = 0
-
-    @property
-    def is_first_round(self) -> bool:
-        """Whether this replica's first attempt is the only round that it knows of."""
-        has_peer_round = self.progress[0] != NO_BALLOT or self.owner_accept_ns != -NEVER_NS
-        return self.attempt_count == 1 and not has_peer_round
+    fusion_ns: int | None = None  # when to request the proposal for this replica's phase 1
+    is_input_read: bool = False  # since the takeover became due
 
 
 class TakeoverScheduler:
-    """Staggers the members' rounds. It affects only liveness: any round is safe at any time.
+    """Starts phase 1 for a frame whose decision is overdue, or whose owner has failed.
 
-    No single fault makes a frame miss its deadline, so a miss indicates congestion. Takeovers would
-    then add to the load that delays decisions, and only abandoned frames get one.
+    No takeover is due before deadline_ns, which is 0 if it must be computed again.
     """
 
     def __init__(
@@ -63,257 +55,218 @@ class TakeoverScheduler:
         timeline: Timeline,
         membership: Membership,
         outbox: Outbox,
-        fence: Fence,
         learner: Learner,
         proposer: Proposer,
         ownership: Ownership,
+        timing: FrameTiming,
     ) -> None:
-        self.first_due_ns = 0  # No takeover is due earlier, unless a clock or a disk changes.
-        self.deferred_frames: set[int] = set()
+        self.deadline_ns = 0
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
-        self._fence = fence
         self._learner = learner
         self._proposer = proposer
         self._ownership = ownership
-        self._contentions: dict[int, _Contention] = {}
-        self._drain_ends_ns: dict[int, int] = {}  # by frame whose takeover has been due
-        self._outage_progress_ns = self._congestion_end_ns = self._timeline.now.monotonic_ns
-        self.last_message_ns: dict[int, int] = {}  # by node
-        proposer.is_congested = self.is_congested
+        self._timing = timing
+        self._frames: dict[int, _OpenFrame] = {}
+        self._decision_ns = -NEVER_NS  # when the latest frame was learned
 
-    def is_congested(self) -> bool:
-        """Return whether decisions are late for lack of CPU time."""
-        return self._timeline.now.monotonic_ns < self._congestion_end_ns
+    def reset_deadline(self) -> None:
+        """Compute deadline_ns again, because a clock, a peer or the known frames have changed."""
+        self.deadline_ns = 0
 
-    def report_congestion(self) -> None:
-        """Assume congestion for CONGESTION_HOLD_NS."""
-        self._congestion_end_ns = self._timeline.now.monotonic_ns + CONGESTION_HOLD_NS
+    def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
+        """Record when the undecided frame closes, and which nodes receive its uploads."""
+        state = self._get_state(frame)
+        state.close_offset_ns, state.receivers = close_offset_ns, receivers
 
-    def _predates_replica(self, frame: int) -> bool:
-        is_standby = self._membership.node != self._membership.target.members[0]
-        joined_ns = self._learner.joined_ns + is_standby * STANDBY_JOIN_DELAY_NS
-        return self._timeline.get_capture_ns(frame) < joined_ns
+    def observe_request(self, frame: int, ballot: Ballot, phase: int) -> None:
+        """Give a peer's round the time to finish. Retransmissions do not count."""
+        state, timing = self._get_state(frame), self._timing
+        if (ballot, phase) > state.progress:
+            timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns // 2
+            if ballot.number == OWNER_BALLOT_NUMBER:
+                state.proposal_age_ns = self._timeline.get_age_ns(frame)
+            else:
+                timeout_ns = 2 * (timeout_ns + timing.median_ns)
+            state.progress = ballot, phase
+            state.hold_ns = max(state.hold_ns, self._timeline.now.monotonic_ns + timeout_ns)
 
-    def observe_progress(self, start: int, ballot: Ballot, phase: int) -> None:
-        """Note a peer's request, so as not to preempt its round. Retransmissions do not count."""
-        if ballot.number == OWNER_BALLOT_NUMBER:
-            self._contentions.setdefault(
-                start, _Contention(owner_accept_ns=self._timeline.now.monotonic_ns)
-            )
-            return
-        self._proposer.observe_ballot(ballot.number)
-        if start < self._timeline.get_first_live_frame():
-            self._outage_progress_ns = self._timeline.now.monotonic_ns
-        elif start <= self._timeline.get_current_frame():
-            contention = self._contentions.setdefault(start, _Contention())
-            if (ballot, phase) > contention.progress:
-                contention.progress = (ballot, phase)
-                contention.progress_ns = self._timeline.now.monotonic_ns
+    def observe_decision(self, frame: int) -> None:
+        """Measure the duration of frame, which this replica has just learned."""
+        state, self.deadline_ns = self._frames.pop(frame, None), 0
+        if state is not None and state.receivers is not None:
+            self._decision_ns = self._timeline.now.monotonic_ns
+            age_ns = self._timeline.get_age_ns(frame)
+            if state.attempt_count and self._timing.is_distant:
+                # Its own promise made it wait for a distant vote, which the owner did not need.
+                age_ns = min(age_ns, state.proposal_age_ns)
+            self._timing.add_duration(age_ns - state.close_offset_ns)
 
-    def take_over_frames(self) -> int:
-        """Start the takeovers that are due, and return the time of the next one."""
-        known = self._learner.known
-        frame = known.find_absent(self._timeline.get_first_live_frame())
-        due_ns = self.first_due_ns = self._timeline.get_capture_ns(frame) + FIRST_TAKEOVER_NS
-        deadline_ns = NEVER_NS
-        while due_ns <= self._timeline.now.monotonic_ns:
-            deadline_ns = min(deadline_ns, self._take_over_frame(frame))
+    def compute_hedge_ns(self, frame: int) -> int:
+        """Return the time until which the owner of frame asks only one peer for its vote."""
+        offset_ns = self._timing.compute_hedge_offset_ns(self._get_state(frame).close_offset_ns)
+        return self._timeline.get_capture_ns(frame) + offset_ns
+
+    def take_over_frames(self) -> None:
+        """Start the takeovers that are due, and set deadline_ns."""
+        timeline, known = self._timeline, self._learner.known
+        frame = known.find_absent(timeline.get_first_live_frame())
+        deadline_ns = timeline.now.monotonic_ns + LATEST_PROPOSAL_NS
+        while (capture_ns := timeline.get_capture_ns(frame)) < deadline_ns:
+            deadline_ns = min(deadline_ns, self._take_over_frame(frame, capture_ns))
             frame = known.find_absent(frame + 1)
-            due_ns = self._timeline.get_capture_ns(frame) + FIRST_TAKEOVER_NS
-        return min(deadline_ns, due_ns)
-
-    def fill_outages(self, sealed_frame: int | None) -> None:
-        """Start rounds for the past frames that no reachable replica has stored."""
-        undecided = self._learner.find_undecided_frames()
-        if undecided.bounds:
-            # A slow round may still decide the younger frames.
-            undecided.remove_range(
-                self._timeline.get_current_frame() - ROUND_TIMEOUT_NS // FRAME_PERIOD_NS, MAX_FRAME
-            )
-        if not undecided.bounds:
-            self._outage_progress_ns = self._timeline.now.monotonic_ns
-            return
-        idle_ns = self._timeline.now.monotonic_ns - self._outage_progress_ns
-        if self._learner.damaged.bounds:
-            idle_ns = NEVER_NS  # A peer's round gets no vote from this replica, so do not wait.
-        ranges = (
-            item
-            for item in self._split_ranges(undecided, sealed_frame)
-            if self._has_quorum(item[0]) and self._membership.reaches_later_epochs(item[0])
-        )
-        for start, stop in itertools.islice(ranges, MAX_OUTAGE_ROUNDS):
-            epoch = self._membership.epochs.get_epoch(start)
-            members = [
-                node
-                for node in self._membership.epochs.get_members(start)
-                if self._membership.is_reachable(node)
-            ]
-            if (
-                epoch is not None
-                and self._membership.node in members
-                and idle_ns >= members.index(self._membership.node) * OUTAGE_STAGGER_NS
-                and not self._proposer.has_round(start, stop)
-            ):
-                self._proposer.start_prepare(start, stop, epoch)
+        self.deadline_ns = deadline_ns
 
     def discard_past_frames(self) -> None:
-        """Drop the contention state and the proposals of frames that are no longer live."""
-        first_live_frame = self._timeline.get_first_live_frame()
-        for table in (self._contentions, self._drain_ends_ns, self._proposer.proposals):
-            for frame in [frame for frame in table if frame < first_live_frame]:
-                del table[frame]
-        self.deferred_frames = {item for item in self.deferred_frames if item >= first_live_frame}
+        """Drop the state of the frames that are decided or no longer live."""
+        first_live_frame, known = self._timeline.get_first_live_frame(), self._learner.known
+        self._frames = {
+            frame: state
+            for frame, state in self._frames.items()
+            if frame >= first_live_frame and frame not in known
+        }
+        self._proposer.discard_proposals(first_live_frame)
 
-    def _take_over_frame(self, frame: int) -> int:
-        """Start a round for the late frame, or return the time at which to start it."""
-        now_ns, epoch = self._timeline.now.monotonic_ns, self._membership.epochs.get_epoch(frame)
+    def _get_state(self, frame: int) -> _OpenFrame:
+        return self._frames.get(frame) or self._frames.setdefault(frame, _OpenFrame())
+
+    def _take_over_frame(self, frame: int, capture_ns: int) -> int:
+        """Start a round for frame, or return the time at which to start it."""
+        now_ns, state = self._timeline.now.monotonic_ns, self._get_state(frame)
+        timing = self._timing
+        if state.fusion_ns is not None:
+            return self._request_proposal(frame, state)
+        if frame > self._learner.newest_frame and state.receivers:
+            # Most frames are decided before any takeover could be due.
+            usual_ns = capture_ns + state.close_offset_ns + timing.median_ns + MARGIN_NS // 2
+            earliest_ns = usual_ns - timing.farthest_round_trip_ns // 2
+            if now_ns < earliest_ns and not self._ownership.has_failing_owner(frame):
+                return earliest_ns
+        epoch = self._membership.epochs.get_epoch(frame)
         if epoch is None or self._membership.node not in epoch.configuration.members:
             return NEVER_NS
-        # A new sector starts with a frame that can be on time. The earlier ones are an outage.
-        if self._predates_replica(frame) or self._learner.is_left_to_copy(frame):
+        offset_ns = self._compute_offset_ns(frame, state, epoch.configuration.members)
+        due_ns = max(capture_ns + offset_ns, state.hold_ns)
+        is_too_late = max(due_ns, now_ns) + timing.median_ns > capture_ns + DEADLINE_NS
+        if is_too_late and self._has_active_proposer(frame, state):
+            due_ns += DEADLINE_NS  # The cause is load, to which another round would add.
+        if now_ns < due_ns:
+            return due_ns
+        if not self._is_round_useful(frame, capture_ns):
             return NEVER_NS
-        # A round that cannot finish could only preempt others.
-        if not self._has_quorum(frame):
-            return NEVER_NS
-        if self._shows_congestion(frame):
-            self.report_congestion()
-        if self._proposer.has_round(frame, frame + 1):
-            return NEVER_NS
-        takeover_ns = self._compute_takeover_ns(frame, epoch.configuration.members)
-        # On a busy worker the drain takes 20 ms, and a failing owner has sent no Commit.
-        if now_ns >= takeover_ns and not self._ownership.has_failing_owner(frame):
-            takeover_ns = self._drain_ends_ns.setdefault(frame, now_ns + INPUT_DRAIN_NS)
-        if now_ns < takeover_ns:
-            return takeover_ns
-        contention = self._contentions.setdefault(frame, _Contention())
-        contention.attempt_count += 1
-        contention.progress_ns = now_ns
+        if not state.is_input_read and offset_ns > state.close_offset_ns:
+            # A replica that was busy runs its timer before it reads the waiting decision.
+            state.is_input_read, state.hold_ns = True, now_ns + MILLISECOND_NS
+            return state.hold_ns
         self._proposer.start_prepare(frame, frame + 1, epoch)
-        if contention.is_first_round and self._timeline.get_age_ns(frame) < OWNER_RETRY_NS:
-            # Phase 1 is unlikely to find a value, so fusion overlaps its round trip.
+        timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns
+        state.hold_ns = now_ns + (timeout_ns << state.attempt_count)
+        state.attempt_count += 1
+        if state.attempt_count > 1 or now_ns > capture_ns + DEADLINE_NS:
+            return NEVER_NS
+        # A distant owner's proposal may still be on its way, and would make fusion unnecessary.
+        state.fusion_ns = now_ns + timing.is_distant * timing.nearest_round_trip_ns // 2
+        return self._request_proposal(frame, state)
+
+    def _request_proposal(self, frame: int, state: _OpenFrame) -> int:
+        """Let collection and fusion overlap a phase 1 that is unlikely to find a value."""
+        if state.fusion_ns is not None and self._timeline.now.monotonic_ns < state.fusion_ns:
+            return state.fusion_ns
+        state.fusion_ns = None
+        if state.progress[0] == NO_BALLOT:
             self._outbox.effects.proposal_requests.append(ProposalRequest(frame, is_takeover=True))
-        return NEVER_NS
+        return max(state.hold_ns, self._timeline.now.monotonic_ns + MILLISECOND_NS)
 
-    def _shows_congestion(self, frame: int) -> bool:
-        """Return whether frame is overdue for another reason than an outage that just ended."""
-        if self._timeline.get_age_ns(frame) <= DEADLINE_NS:
-            return False
-        if self._get_owner(frame) is not None:
-            return True
-        contention = self._contentions.get(frame)
-        slow_start_ns = self._timeline.now.monotonic_ns - PROGRESS_TIMEOUT_NS
-        return contention is not None and contention.progress_ns < slow_start_ns
+    def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
+        is_standby = self._membership.node != self._membership.target.members[0]
+        has_plan = self._frames[frame].receivers is not None
+        oldest_ns = capture_ns - FRAME_PERIOD_NS
+        return (
+            not self._proposer.has_round(frame, frame + 1)
+            # A replica with neither the plan nor a recent message may be unable to receive.
+            and (
+                has_plan
+                or any(
+                    self._membership.has_sent_since(node, oldest_ns)
+                    for node in self._membership.peers
+                )
+            )
+            # A new sector starts with a frame that can be on time. The earlier ones are an outage.
+            and capture_ns >= self._learner.joined_ns + is_standby * _STANDBY_JOIN_DELAY_NS
+            and not self._learner.is_left_to_copy(frame)
+            # A round that cannot finish could only preempt others.
+            and self._proposer.has_quorum(frame)
+        )
 
-    def _compute_takeover_ns(self, frame: int, members: tuple[int, ...]) -> int:
+    def _compute_offset_ns(self, frame: int, state: _OpenFrame, members: tuple[int, ...]) -> int:
+        """Return the offset from capture at which it is this replica's turn to take frame over."""
+        membership, timing, close_ns = self._membership, self._timing, state.close_offset_ns
         owner = self._get_owner(frame)
-        owner_node = owner.node if owner else None
-        order = sorted(
-            members, key=lambda node: (not self._membership.is_reachable(node), node == owner_node)
+        owner_node, receivers = owner.node if owner else None, state.receivers or members
+        nodes = [node for node in members if self._is_responsive(node)]
+        nodes.sort(key=lambda node: (node == owner_node, node not in receivers))
+        round_trip_ns = timing.farthest_round_trip_ns
+        stagger_ns = nodes.index(membership.node) * (
+            MARGIN_NS + max(round_trip_ns, timing.median_ns) + timing.backlog_ns
         )
-        if self.is_congested():
-            stagger_ns = order.index(self._membership.node) * CONGESTED_STAGGER_NS
-            due_ns = self._timeline.get_capture_ns(frame) + FIRST_TAKEOVER_NS
-            return max(due_ns, self._compute_abandonment_ns(frame)) + stagger_ns
-        offset_ns, timeout_ns = (
-            TAKEOVER_OFFSETS_NS[order.index(self._membership.node)],
-            PROGRESS_TIMEOUT_NS,
+        if owner is not None and self._has_failed(owner, frame):
+            return max(close_ns - round_trip_ns, 0) + 2 * stagger_ns
+        if frame < self._learner.newest_frame:  # A peer probably knows the decision.
+            return close_ns + timing.median_ns + stagger_ns
+        if owner is None:
+            # If a round is about to name the owner, a takeover would only add to the backlog.
+            is_named_soon = self._is_in_progress(frame - PLAN_LEAD_FRAMES)
+            return NEVER_NS if is_named_soon else close_ns + 3 * MARGIN_NS // 2 + stagger_ns
+        # An owner closes a frame only after the previous decision.
+        close_ns = max(close_ns, self._decision_ns - self._timeline.get_capture_ns(frame))
+        if owner_node in nodes and owner_node != membership.node and len(nodes) < len(members):
+            # A takeover would need the late owner's vote, and so would save no time.
+            return close_ns + DEADLINE_NS
+        overdue_ns = timing.compute_takeover_offset_ns(close_ns, owner_node)
+        if frame in self._proposer.proposals:  # Its retry needs no fusion, and so goes first.
+            return overdue_ns
+        if (
+            membership.node not in receivers
+            or self._ownership.awaits_proposal(frame)
+            or self._is_in_progress(frame - 1)
+        ):
+            return timing.compute_last_resort_offset_ns(close_ns, owner_node) + stagger_ns
+        return overdue_ns + stagger_ns
+
+    def _is_responsive(self, node: int) -> bool:
+        """Return whether node is reachable and, if all members vote on every frame, does so."""
+        if node == self._membership.node or not self._timing.is_distant:
+            return self._membership.is_reachable(node)
+        oldest_ns = self._decision_ns - 3 * FRAME_PERIOD_NS // 2
+        return self._membership.is_reachable(node) and self._membership.has_sent_since(
+            node, oldest_ns
         )
-        # With the third member down, a takeover needs the late owner's vote and saves no time.
-        is_deferred = frame in self.deferred_frames or not all(
-            map(self._membership.is_reachable, members)
-        )
-        if owner == self._membership.identity:
-            offset_ns = TAKEOVER_OFFSETS_NS[-1]
-        elif owner and self._is_running(owner) and is_deferred:
-            offset_ns = TAKEOVER_OFFSETS_NS[-1] + PROGRESS_TIMEOUT_NS
-        if frame in self._proposer.proposals:
-            # A preempted proposer needs no time for fusion, so it retries before the third member.
-            offset_ns, timeout_ns = min(offset_ns, OWNER_RETRY_NS), timeout_ns // 2
-        if self._lacks_plan(frame):
-            # This replica is behind, so its view of the order must not override the others'.
-            offset_ns += PROGRESS_TIMEOUT_NS
-        takeover_ns = self._timeline.get_capture_ns(frame) + offset_ns
-        if contention := self._contentions.get(frame):
-            backoff_ns = timeout_ns << max(0, contention.attempt_count - 1)
-            commit_ns = contention.owner_accept_ns + OWNER_COMMIT_TIMEOUT_NS
-            return max(takeover_ns, commit_ns, contention.progress_ns + backoff_ns)
-        return takeover_ns
 
-    def _lacks_plan(self, frame: int) -> bool:
-        """Return whether a peer may have the plan and the uploads of frame, unlike this replica."""
-        if not self._ownership.has_missed_plan(frame):
-            return frame - PLAN_LEAD_FRAMES not in self._learner.known
-        # After a founding or an outage, no member has a plan.
-        summaries = self._membership.get_current_summaries().values()
-        return any(frame - LIVE_FRAMES in FrameSet(item.known_bounds) for item in summaries)
+    def _is_in_progress(self, frame: int) -> bool:
+        """Return whether the undecided frame has an owner or a round."""
+        state = self._frames.get(frame)
+        return state is not None and bool(state.receivers or state.hold_ns)
 
-    def _compute_abandonment_ns(self, frame: int) -> int:
-        """Return the time from which neither a takeover nor an active owner will lead to frame."""
-        if frame + PLAN_LEAD_FRAMES in self._learner.known:
-            return 0
-        for pending_frame in (frame, frame - PLAN_LEAD_FRAMES):
-            contention = self._contentions.get(pending_frame)
-            if contention is not None and contention.progress_ns > -NEVER_NS:
-                return NEVER_NS
-            if (owner := self._get_owner(pending_frame)) == self._membership.identity:
-                is_streamed = pending_frame - PLAN_LEAD_FRAMES < self._learner.stream_frame
-                is_missed = is_streamed and not self._ownership.awaits_proposal(frame)
-                return 0 if is_missed and pending_frame == frame else NEVER_NS
-            if owner is not None:
-                if not self._is_running(owner):
-                    return 0
-                return self.last_message_ns[owner.node] + OWNER_SILENCE_NS
-        # Older frames are left to one range round, so that the group catches up.
-        return 0 if self._timeline.get_age_ns(frame) < LATEST_PROPOSAL_NS else NEVER_NS
-
-    def _is_running(self, owner: Owner) -> bool:
-        """Return whether owner is a reachable peer's current incarnation."""
-        peer = self._membership.peers.get(owner.node)
-        is_current = peer is not None and peer.summary.incarnation == owner.incarnation
-        return is_current and self._membership.is_reachable(owner.node)
+    def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether frame has had a round, or its owner has sent a message since its close."""
+        owner = self._get_owner(frame)
+        if (
+            state.attempt_count
+            or state.progress[0] != NO_BALLOT
+            or owner == self._membership.identity
+        ):
+            return True
+        close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
+        return owner is not None and self._membership.has_sent_since(owner.node, close_ns)
 
     def _get_owner(self, frame: int) -> Owner | None:
         naming_span = self._learner.cache.get(frame - PLAN_LEAD_FRAMES)
         return naming_span.value.next_owner if naming_span else None
 
-    def _get_fence_frames(self) -> dict[int, int]:
-        """Return the fences of the reachable replicas that can vote before a round times out."""
-        fence_frames = (
-            {self._membership.node: self._fence.frame}
-            if self._timeline.clock.is_synchronized
-            else {}
-        )
-        for node in self._membership.list_reachable_peers():
-            summary = self._membership.peers[node].summary
-            is_responsive = 2 * self._membership.peers[node].round_trip_ns < ROUND_TIMEOUT_NS
-            # A vote pins the founding epoch, so the first round waits for agreement on it.
-            has_epochs = (
-                summary.epoch_checksum == self._membership.epochs.checksum or summary.known_bounds
-            )
-            if is_responsive and summary.group_ns is not None and has_epochs:
-                fence_frames[node] = summary.fence_frame
-        return fence_frames
-
-    def _split_ranges(self, frames: FrameSet, sealed_frame: int | None) -> list[tuple[int, int]]:
-        """Split frames wherever the voters or their weights change, and after a sealed frame."""
-        edges = {epoch.first_frame for epoch in self._membership.epochs.items}
-        edges.update(frame + 1 for frame in self._get_fence_frames().values())
-        edges.update(self._learner.damaged.bounds, self._proposer.losses.list_edges())
-        seals = [
-            summary.sealed_frame for summary in self._membership.get_current_summaries().values()
-        ]
-        edges.update(frame + 1 for frame in (sealed_frame, *seals) if frame is not None)
-        ranges: list[tuple[int, int]] = []
-        for start, stop in frames.list_ranges():
-            inner_edges = sorted(edge for edge in edges if start < edge < stop)
-            ranges += itertools.pairwise([start, *inner_edges, stop])
-        return ranges
-
-    def _has_quorum(self, frame: int) -> bool:
-        if not self._proposer.losses.may_decide(frame, frame + 1):
+    def _has_failed(self, owner: Owner, frame: int) -> bool:
+        """Return whether owner has just missed a frame, and has been silent since."""
+        if owner.node == self._membership.node or not self._ownership.has_failing_owner(frame):
             return False
-        epoch, fence_frames = self._membership.epochs.get_epoch(frame), self._get_fence_frames()
-        weights = {node: compute_vote_weight(frame, item) for node, item in fence_frames.items()}
-        return epoch is not None and self._proposer.find_voters(epoch).is_quorum(weights)
+        oldest_ns = self._timeline.get_capture_ns(frame) - FRAME_PERIOD_NS // 2
+        return not self._membership.has_sent_since(owner.node, oldest_ns)

@@ -11,7 +11,6 @@ from polefuse.replication.limits import (
     MAX_PENDING_VOTE_WRITES,
     NEVER_NS,
 )
-from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Message
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import LogRecord, ManifestRecord, WriteVotes
@@ -20,19 +19,18 @@ from polefuse.replication.timeline import Timeline
 
 class _PendingWrite(msgspec.Struct, gc=False):
     submitted_ns: int
-    node: int
+    nodes: tuple[int, ...]
     reply: Message | None
 
 
 class VoteWriter:
     """After a failed write, only a checkpoint clears error."""
 
-    def __init__(self, timeline: Timeline, membership: Membership, outbox: Outbox) -> None:
+    def __init__(self, timeline: Timeline, outbox: Outbox) -> None:
         self.error: str | None = None
         self.durable_manifest = ManifestRecord([], 0)
         self.checkpoint_ns = timeline.now.monotonic_ns
         self._timeline = timeline
-        self._membership = membership
         self._outbox = outbox
         self._pending: deque[_PendingWrite] = deque()
         self._deferred_manifest: ManifestRecord | None = None
@@ -46,20 +44,23 @@ class VoteWriter:
         now_ns = self._timeline.now.monotonic_ns
         return bool(self._pending) and now_ns - self._pending[0].submitted_ns > DISK_STALL_NS
 
-    def write_vote(self, records: list[LogRecord], node: int, reply: Message | None) -> None:
-        """Append records; send reply to node once they and all earlier ones are durable."""
+    def write_vote(
+        self,
+        records: list[LogRecord],
+        nodes: tuple[int, ...],
+        reply: Message | None,
+        is_deferrable: bool = False,
+    ) -> None:
+        """Append records; send reply to nodes once they and all earlier ones are durable."""
         if records and self._deferred_manifest is not None:
             records.append(self._deferred_manifest)
             self._deferred_manifest = None
-        self._pending.append(_PendingWrite(self._timeline.now.monotonic_ns, node, reply))
-        # This replica's own vote completes no quorum before a peer's reply arrives.
-        self._outbox.effects.storage_requests.append(
-            WriteVotes(records, False, node == self._membership.node)
-        )
+        self._pending.append(_PendingWrite(self._timeline.now.monotonic_ns, nodes, reply))
+        self._outbox.effects.storage_requests.append(WriteVotes(records, False, is_deferrable))
 
     def write_record(self, record: LogRecord) -> None:
         """Append a record for which no reply waits."""
-        self.write_vote([record], self._membership.node, None)
+        self.write_vote([record], (), None, is_deferrable=True)
 
     def defer_manifest(self, manifest: ManifestRecord) -> None:
         """Write manifest with the next vote. Losing it only repeats the repair of some frames."""
@@ -75,9 +76,7 @@ class VoteWriter:
         """Replace the vote log with records, of which the last is the manifest."""
         self.checkpoint_ns = NEVER_NS
         self._deferred_manifest = None
-        self._pending.append(
-            _PendingWrite(self._timeline.now.monotonic_ns, self._membership.node, None)
-        )
+        self._pending.append(_PendingWrite(self._timeline.now.monotonic_ns, (), None))
         request = WriteVotes(records, is_checkpoint=True, is_deferrable=self.error is None)
         self._outbox.effects.storage_requests.append(request)
 
@@ -94,4 +93,4 @@ class VoteWriter:
         if request.records and isinstance(request.records[-1], ManifestRecord):
             self.durable_manifest = request.records[-1]
         if pending.reply is not None:
-            self._outbox.send_message((pending.node,), pending.reply)
+            self._outbox.send_message(pending.nodes, pending.reply)

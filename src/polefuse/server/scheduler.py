@@ -70,7 +70,7 @@ class Scheduler:
                 deadline_ns = replica.deadline_ns
         now_ns = time.monotonic_ns()
         if deadline_ns <= now_ns:
-            # The loop polls between the two callbacks, so a waiting Commit precedes a takeover.
+            # The loop polls between the two callbacks, so a waiting vote precedes a takeover.
             self._loop.call_soon(self._loop.call_soon, self._run_timers)
             self._is_run_queued = True
         elif not 0 <= deadline_ns - self._timer_ns < MILLISECOND_NS:

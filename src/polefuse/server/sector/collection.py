@@ -25,15 +25,14 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     is_closed: bool = False  # this replica has proposed the frame, or learned its decision
     log: bytearray = msgspec.field(default_factory=bytearray)
     received_masks: list[int] = msgspec.field(default_factory=list)  # by row, a bit per ordinal
-    # The parts of log that came from poles, and how many of them have been relayed.
+    # The parts of log that came from poles.
     direct_logs: list[bytes] = msgspec.field(default_factory=list)
-    relayed_count: int = 0
     relaying_nodes: set[int] = msgspec.field(default_factory=set)  # through which an upload came
     _taken_bytes: int = 0
     _batch: UploadBatch | None = None
 
     def __post_init__(self) -> None:
-        self.batch_ns = self.capture_ns + self.plan.first_batch_offset_ns
+        self.batch_ns = self.capture_ns + (not self.plan.is_shed) * self.plan.first_batch_offset_ns
         self.received_masks = [0] * len(self.pole_ids)
 
     @property
@@ -41,9 +40,9 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
         """Whether log has grown since the last take_batch."""
         return len(self.log) > self._taken_bytes
 
-    def find_complete_poles(self, plan: Plan) -> NDArray[np.bool_]:
-        """Return, per pole, whether all of its data has arrived."""
-        return self._parse_log(plan).is_complete
+    def find_heard_poles(self, plan: Plan) -> NDArray[np.bool_]:
+        """Return, per pole, whether any of its data has arrived."""
+        return self._parse_log(plan).has_body
 
     def take_batch(self, plan: Plan) -> UploadBatch:
         """Parse, under the grants of plan, what was added since the previous call."""

@@ -57,6 +57,7 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     # A GrantSet from encode_plan_part. It rarely changes, and is decoded only when it has.
     window_content: bytes = b""
     excluded_nodes: tuple[int, ...] = ()  # from receivers, because uploads through them were lost
+    last_batch_offset_ns: int = 0  # from capture; the frame closes after that batch at the latest
 
 
 encode_frame_plan: Final = msgspec.msgpack.Encoder().encode

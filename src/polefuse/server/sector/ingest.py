@@ -41,8 +41,6 @@ class Ingest:
     Attributes:
         collections: By frame, for the newest decided plans.
         open_collections: Those of collections whose frames are not decided, oldest first.
-        unrelayed_collections: Those whose direct logs have grown since the previous relay.
-        direct_hellos: Accepted from poles and not yet relayed.
         relayed_batches_ns: By node, the time of its newest relayed batch.
     """
 
@@ -56,8 +54,7 @@ class Ingest:
     ) -> None:
         self.collections: dict[int, FrameCollection] = {}
         self.open_collections: list[FrameCollection] = []
-        self.unrelayed_collections: dict[int, FrameCollection] = {}
-        self.direct_hellos: list[Hello] = []
+        self._direct_hellos: list[Hello] = []
         self.relayed_batches_ns: dict[int, int] = {}
         self._queue: list[ReceivedDatagram] = []
         self._node, self._get_frame = node, layout.get_frame
@@ -108,17 +105,19 @@ class Ingest:
         for row, frame in request_frames.items():
             self._downlink.repeat_window(row, frame)
 
+    def take_direct_hellos(self) -> list[Hello]:
+        """Return the hellos that were accepted from poles since the previous call."""
+        hellos, self._direct_hellos = self._direct_hellos, []
+        return hellos
+
     def receive_relay(self, time_ns: int, node: int, message: RelayMessage) -> None:
         """Apply message, whose uploads and hellos the replica on node has authenticated."""
-        if message.batch_ns:
+        if message.batch_ns > self.relayed_batches_ns.get(node, 0):
             self.relayed_batches_ns[node] = message.batch_ns
         for frame, log in message.logs.items():
             if log and (collection := self.collections.get(frame)):
                 collection.relaying_nodes.add(node)
                 collection.log += log
-        for frame, batch_ns in message.requested_batches_ns.items():
-            if collection := self.collections.get(frame):
-                collection.batch_ns = batch_ns
         for hello in message.hellos:
             if is_current_hello(hello, self._get_frame(time_ns)):
                 self._sessions.apply_hello(hello)
@@ -160,7 +159,6 @@ class Ingest:
         if log := b"".join(parts):
             collection.direct_logs.append(log)
             collection.log += log
-            self.unrelayed_collections[collection.frame] = collection
 
     def _receive_hello(
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address
@@ -182,5 +180,5 @@ class Ingest:
         if reason := self._sessions.accept_hello(hello, address, current_frame):
             return reason
         self._counters.hello_count += 1
-        self.direct_hellos.append(hello)
+        self._direct_hellos.append(hello)
         return DropReason.WRONG_BUNDLE if session.has_wrong_bundle else None

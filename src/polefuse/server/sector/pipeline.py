@@ -81,12 +81,15 @@ class SectorPipeline:
         self._fused_frame: int | None = None
         self._closed: deque[tuple[FrameCollection, Plan]] = deque(maxlen=_LATE_FRAME_COUNT)
 
-    def compute_close_offset_ns(
-        self, collection: FrameCollection, plan: Plan, offset_ns: int
-    ) -> int:
-        """Return the offset from capture until which the close rule waits, as of offset_ns."""
-        is_complete = collection.find_complete_poles(plan)
-        return self._planner.compute_close_offset_ns(plan, is_complete, offset_ns)
+    def predict_batch_offsets_ns(self, plan: Plan, latest_offset_ns: int) -> tuple[int, int]:
+        """Return the offsets from capture of the first and the last batch of a frame with plan."""
+        return self._planner.radio.predict_batch_offsets_ns(plan, latest_offset_ns)
+
+    def is_nearly_complete(self, collection: FrameCollection, plan: Plan, share: float) -> bool:
+        """Return whether the frame may close, given the share of receivers that have reported."""
+        return self._planner.radio.is_nearly_complete(
+            plan, collection.find_heard_poles(plan), share
+        )
 
     def fuse_frame(self, collection: FrameCollection, plan: Plan, reason: AbstainReason) -> bytes:
         """Return the frame's outcome. An intersection without evidence abstains with reason.

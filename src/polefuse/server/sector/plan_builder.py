@@ -5,7 +5,6 @@ from collections.abc import Callable, Sequence
 from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.replication.values import NO_FRAME
-from polefuse.server.sector.batching import EARLIEST_BATCH_OFFSET_NS, ClosePredictor
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
 from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
@@ -63,7 +62,7 @@ class PlanBuilder:
     def __init__(self, node: int, sessions: SessionTable, ledger: GrantLedger) -> None:
         self.receivers = ReceiverMonitor(node)
         self.shedder = LoadShedder()
-        self.close_predictor = ClosePredictor()
+        self._batch_offsets_ns = 0, 0  # the first and the last, of the newest plan with grants
         self._sessions, self._ledger = sessions, ledger
         self._skipped_frame = NO_FRAME  # the newest that the shedder did not admit
         self._draft: _Draft | None = None
@@ -73,9 +72,10 @@ class PlanBuilder:
         """Return a plan without grants. During an overload, its frame is not even fused."""
         return FramePlan(
             self._choose_receivers(settings, owner_node),
-            EARLIEST_BATCH_OFFSET_NS,
+            self._batch_offsets_ns[0],
             self.shedder.capacity,
             is_shed=self.shedder.is_shedding,
+            last_batch_offset_ns=self._batch_offsets_ns[1],
             excluded_nodes=self.receivers.excluded_nodes,
         )
 
@@ -85,8 +85,13 @@ class PlanBuilder:
         get_settings: Callable[[int], SectorSettings],
         pipeline: SectorPipeline,
         owner_node: int,
+        compute_latest_close_ns: Callable[[tuple[int, ...]], int],
     ) -> FramePlan:
-        """Plan frame for the poles of pipeline. get_settings returns the settings of a frame."""
+        """Plan frame for the poles of pipeline.
+
+        get_settings returns the settings of a frame, and compute_latest_close_ns the last offset
+        from capture at which a frame with given receivers can close.
+        """
         settings, last_settings = get_settings(frame), get_settings(frame + GRANT_WINDOW_FRAMES)
         is_admitted = self.shedder.admit_frame()
         # Renewing a window costs less than the frame grants that would have to replace it.
@@ -98,9 +103,13 @@ class PlanBuilder:
         # A window must not reach into another epoch, or cover frames that the shedder will skip.
         is_skipping = frame - self._skipped_frame <= GRANT_WINDOW_FRAMES
         has_window = settings.revision == last_settings.revision and not is_skipping
+        receivers = self._choose_receivers(settings, owner_node)
+        latest_ns = compute_latest_close_ns(receivers)
+        self._batch_offsets_ns = pipeline.predict_batch_offsets_ns(draft.plan, latest_ns)
         return FramePlan(
-            receivers=self._choose_receivers(settings, owner_node),
-            first_batch_offset_ns=self.close_predictor.choose_first_batch_offset_ns(frame),
+            receivers=receivers,
+            first_batch_offset_ns=self._batch_offsets_ns[0],
+            last_batch_offset_ns=self._batch_offsets_ns[1],
             capacity=self.shedder.capacity,
             is_shed=not is_admitted,
             revision=last_settings.revision,

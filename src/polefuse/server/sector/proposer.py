@@ -9,7 +9,6 @@ from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.values import Owner
 from polefuse.results.tables import AbstainReason
-from polefuse.server.sector.batching import EARLIEST_BATCH_OFFSET_NS
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.closing import CloseTimer
 from polefuse.server.sector.collection import FrameCollection
@@ -85,9 +84,8 @@ class FrameProposer:
         if not self._is_takeover:
             self.deadline_ns = NEVER_NS
             return
-        deadline_ns = 0
-        if not any(self._is_takeover.values()):
-            deadline_ns = self._get_close_timer().get_deadline_ns(self.outcomes.newest_frame)
+        previous_frame = max([self.outcomes.newest_frame, *self._proposals])
+        deadline_ns = self._get_close_timer().get_deadline_ns(previous_frame)
         # Lag is measured from deadline_ns, so it is never earlier than the frame became due.
         self.deadline_ns = max(deadline_ns, min(time_ns, self.deadline_ns))
 
@@ -95,24 +93,37 @@ class FrameProposer:
         """Propose the oldest requested frame, or return requests for another batch, by node."""
         self._ingest.process_datagrams(time_ns, time_ns - now.monotonic_ns)
         closing, requests = self._get_close_timer(), {}
-        collection, predictor = closing.collection, self._plans.close_predictor
-        if any(self._is_takeover.values()):
-            self._propose_frame(now, time_ns)
-        elif closing.check_close(time_ns, self.pipeline, predictor.choose_last_batch_offset_ns()):
-            predictor.observe_close(collection.batch_ns - collection.capture_ns)
+        collection, node = closing.collection, self._replica.identity.node
+        if collection.is_closed or closing.check_close(time_ns, self.pipeline):
             self._propose_frame(now, time_ns)
         else:
-            batches_ns = {collection.frame: collection.batch_ns}
-            requests = dict.fromkeys(closing.peers, RelayMessage(requested_batches_ns=batches_ns))
+            self.announce_close(collection)
+            if closing.is_request_due:
+                message = RelayMessage(requested_batches_ns={collection.frame: collection.batch_ns})
+                members = self.get_settings(collection.frame).members
+                requests = {peer: message for peer in members if peer != node}
         self.update_deadline(time_ns)
         return requests
+
+    def announce_close(self, collection: FrameCollection) -> None:
+        """Tell the register of the batch of collection, from which it times a takeover."""
+        offset_ns = collection.batch_ns - collection.capture_ns
+        self._replica.expect_close(collection.frame, offset_ns, collection.plan.receivers)
 
     def _get_close_timer(self) -> CloseTimer:
         frame = min(self._is_takeover)
         if self._close_timer is None or self._close_timer.collection.frame != frame:
             collection = self._prepare_frame(frame)
             plan = self._plans.restore_plan(collection, self.pipeline.layout.pole_count)
-            self._close_timer = CloseTimer(collection, plan, self._ingest.relayed_batches_ns)
+            node = self._replica.identity.node
+            delays_ns = {
+                peer: self._replica.get_round_trip_ns(peer) // 2
+                for peer in collection.plan.receivers
+                if peer not in (node, collection.owner_node)
+            }
+            self._close_timer = CloseTimer(
+                node, collection, plan, delays_ns, self._ingest.relayed_batches_ns
+            )
         return self._close_timer
 
     def _propose_frame(self, now: Instant, time_ns: int) -> None:
@@ -134,7 +145,9 @@ class FrameProposer:
         if not collection.plan.is_shed:  # Its uploads are not relayed.
             plans.receivers.observe_frame(collection)
         frame = collection.frame + PLAN_LEAD_FRAMES
-        plans.receivers.is_member_down = self._replica.is_member_down(frame)
+        plans.receivers.observe_members(
+            self._replica.is_member_down(frame), self._replica.distant_nodes
+        )
         # An owner that is starved of uploads or of CPU time lets a peer try.
         next_owner = self._replica.choose_next_owner(
             now,
@@ -160,7 +173,13 @@ class FrameProposer:
             )
         # After a mere stall, the planned frame can still be on time.
         if is_on_time or not plans.shedder.is_shedding:
-            plan = plans.build_plan(frame, self.get_settings, pipeline, next_owner.node)
+            plan = plans.build_plan(
+                frame,
+                self.get_settings,
+                pipeline,
+                next_owner.node,
+                self._replica.compute_latest_close_offset_ns,
+            )
         else:
             plan = plans.build_empty_plan(self.get_settings(frame), next_owner.node)
         return outcome, encode_frame_plan(plan), next_owner
@@ -189,5 +208,5 @@ class FrameProposer:
         if collection := self._ingest.collections.get(frame):
             return collection
         node = self._replica.identity.node
-        empty_plan = FramePlan((node,), EARLIEST_BATCH_OFFSET_NS)
+        empty_plan = FramePlan((node,), first_batch_offset_ns=0)
         return FrameCollection(frame, settings.layout.get_capture_ns(frame), empty_plan, node)

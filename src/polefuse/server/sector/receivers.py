@@ -1,6 +1,7 @@
 """Chooses the replicas to which a plan sends uploads."""
 
 from collections import Counter
+from collections.abc import Container
 from itertools import chain
 from typing import Final
 
@@ -27,7 +28,8 @@ class ReceiverMonitor:
     """
 
     def __init__(self, node: int) -> None:
-        self.is_member_down = False
+        self._is_member_down = False
+        self._distant_nodes: Container[int] = ()
         self._node = node
         self._loss_counts: dict[int, dict[int, int]] = {}  # by node, then frame
         self._starved_count = 0
@@ -65,6 +67,10 @@ class ReceiverMonitor:
             if self.is_starved:
                 self._excluded_frames.clear()
 
+    def observe_members(self, is_member_down: bool, distant_nodes: Container[int]) -> None:
+        """Record what the replicas' heartbeats show."""
+        self._is_member_down, self._distant_nodes = is_member_down, distant_nodes
+
     def observe_uploads(self, node: int) -> None:
         """Record that node has relayed uploads, on time or not."""
         if self._excluded_frames and self._excluded_frames.keys() != {node}:
@@ -85,12 +91,14 @@ class ReceiverMonitor:
     ) -> tuple[int, ...]:
         """Return the receivers of a frame in which granted_count poles upload."""
         # With a member down, every quorum needs the owner, so a standby has no use for uploads.
-        if settings.routing == "owner" or self.is_member_down:
+        if settings.routing == "owner" or self._is_member_down:
             return (owner_node,)
         nodes = tuple([node for node in settings.members if node not in self._excluded_frames])
         is_redundant = granted_count >= _PAIR_GRANTED_FRACTION * len(settings.pole_ids)
         if settings.routing == "pair" and is_redundant and len(nodes) == REPLICA_COUNT:
-            return nodes[:2] if owner_node != nodes[-1] else (nodes[0], owner_node)
+            standbys = [node for node in nodes if node != owner_node]
+            standby = min(standbys, key=self._distant_nodes.__contains__)
+            return tuple([node for node in nodes if node in (owner_node, standby)])
         return nodes or settings.members
 
     def _count_losses(self, collection: FrameCollection, node: int, loss_count: int) -> None:

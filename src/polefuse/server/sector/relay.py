@@ -1,17 +1,14 @@
 """Forwards what a replica received from poles to the replicas that may fuse it."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 from typing import Final
 
 import msgspec
 
-from polefuse.constants import FIRST_TAKEOVER_NS, MILLISECOND_NS, SECOND_NS
-from polefuse.replication.limits import NEVER_NS
+from polefuse.constants import SECOND_NS
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.wire.hello import Hello
 
-# Standbys exchange their uploads if the frame is still undecided at this offset from capture.
-EXCHANGE_OFFSET_NS: Final = FIRST_TAKEOVER_NS - 12 * MILLISECOND_NS
 # A replica without uploads shows the owner at this interval that it still hears poles.
 _KEEPALIVE_RELAY_INTERVAL_NS: Final = SECOND_NS
 
@@ -22,7 +19,7 @@ class RelayMessage(msgspec.Struct, array_like=True, gc=False):
     batch_ns: int = 0  # the sender has relayed everything that arrived before this time
     logs: dict[int, bytes] = msgspec.field(default_factory=dict)  # upload logs by frame
     hellos: list[Hello] = msgspec.field(default_factory=list)
-    # From an owner that keeps a frame open: the frame's next batch.
+    # From the replica that will close a frame: the frame's next batch.
     requested_batches_ns: dict[int, int] = msgspec.field(default_factory=dict)
 
 
@@ -30,70 +27,61 @@ encode_relay: Final = msgspec.msgpack.Encoder().encode
 decode_relay: Final = msgspec.msgpack.Decoder(RelayMessage).decode
 
 
-class Relay:
-    """Builds each batch's messages to owners, and the exchange between standbys."""
+class _Route(msgspec.Struct, gc=False):
+    """Where a frame's uploads go, and what has been sent there."""
 
-    def __init__(
-        self,
-        node: int,
-        open_collections: Sequence[FrameCollection],
-        unrelayed_collections: dict[int, FrameCollection],
-    ) -> None:
-        self.exchange_ns = NEVER_NS
-        self._node, self._open, self._unrelayed = node, open_collections, unrelayed_collections
-        self._exchange_frame = 0
+    node: int
+    log_count: int = 0  # of the collection's direct_logs
+    batch_ns: int = 0
+
+
+class Relay:
+    """Builds each batch's messages to the replicas that close the frames."""
+
+    def __init__(self, node: int) -> None:
+        self._node = node
+        self._routes: dict[int, _Route] = {}  # by frame
         self._hello_batch_ns = 0  # of the newest message with hellos
 
+    def redirect_frame(self, frame: int, node: int) -> None:
+        """Relay all uploads of frame to node, which may have taken it over."""
+        if frame not in self._routes or self._routes[frame].node != node:
+            self._routes[frame] = _Route(node)
+
     def build_batch(
-        self, batch_ns: int, owner_node: int | None, members: tuple[int, ...], hellos: list[Hello]
+        self,
+        batch_ns: int,
+        collections: Iterable[FrameCollection],
+        owner_node: int | None,
+        members: tuple[int, ...],
+        hellos: list[Hello],
     ) -> dict[int, RelayMessage]:
-        """Return the messages of the batch at batch_ns, by node.
+        """Return the messages of the batch at batch_ns, by node. collections is in frame order.
 
         hellos go to owner_node, or to all members if a pole has booted, since the owner may change.
-        The owner of an open frame waits for every receiver, so it gets a message even if empty.
+        An open frame waits for every receiver, so it gets a message even if that is empty.
         """
-        for collection in self._open:
-            plan, is_due = collection.plan, collection.batch_ns <= batch_ns
-            if (
-                is_due
-                and self._node in plan.receivers
-                and not (collection.is_closed or plan.is_shed)
-            ):
-                self._unrelayed[collection.frame] = collection
         messages: dict[int, RelayMessage] = {}
-        for frame, collection in self._unrelayed.items():
-            if collection.owner_node != self._node:
-                message = messages.setdefault(collection.owner_node, RelayMessage(batch_ns))
-                message.logs[frame] = b"".join(collection.direct_logs[collection.relayed_count :])
-                collection.relayed_count = len(collection.direct_logs)
-        self._unrelayed.clear()
+        routes, self._routes = self._routes, {}
+        for collection in collections:
+            if collection.owner_node == self._node or not (
+                collection.direct_logs or self._node in collection.plan.receivers
+            ):
+                continue
+            frame, logs = collection.frame, collection.direct_logs
+            route = self._routes[frame] = routes.get(frame) or _Route(collection.owner_node)
+            is_due = route.batch_ns < collection.batch_ns <= batch_ns
+            is_awaited = is_due and not (collection.is_closed or collection.plan.is_shed)
+            if is_awaited or route.log_count < len(logs):
+                message = messages.setdefault(route.node, RelayMessage(batch_ns))
+                message.logs[frame] = b"".join(logs[route.log_count :])
+                route.log_count, route.batch_ns = len(logs), batch_ns
         if not all(hello.is_clock_verified for hello in hellos):
             for node in set(members) - {self._node}:
                 self._add_hellos(messages, batch_ns, node, hellos)
         elif hellos and owner_node is not None and owner_node != self._node:
             self._add_hellos(messages, batch_ns, owner_node, hellos)
         return messages
-
-    def schedule_exchange(self, finished_frame: int) -> None:
-        """Set exchange_ns for the first frame that is neither decided nor exchanged."""
-        first_frame = max(self._exchange_frame, finished_frame + 1)
-        self._exchange_frame, self.exchange_ns = first_frame, NEVER_NS
-        for collection in self._open:
-            if collection.frame >= first_frame:
-                self._exchange_frame = collection.frame
-                self.exchange_ns = collection.capture_ns + EXCHANGE_OFFSET_NS
-                break
-
-    def build_exchange(self, members: tuple[int, ...]) -> dict[int, RelayMessage]:
-        """Return, for the other standby, this replica's uploads of the frame at exchange_ns."""
-        collection = next(item for item in self._open if item.frame == self._exchange_frame)
-        self.schedule_exchange(collection.frame)
-        # A takeover completes the proposal of a closed frame, and needs no uploads.
-        if collection.is_closed or not collection.direct_logs:
-            return {}
-        message = RelayMessage(logs={collection.frame: b"".join(collection.direct_logs)})
-        standbys = [node for node in members if node not in (self._node, collection.owner_node)]
-        return dict.fromkeys(standbys, message)
 
     def _add_hellos(
         self, messages: dict[int, RelayMessage], batch_ns: int, owner_node: int, hellos: list[Hello]

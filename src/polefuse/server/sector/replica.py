@@ -9,12 +9,12 @@ from msgspec.structs import replace
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage, Permit
-from polefuse.replication.limits import MAX_FRAME
+from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage_requests import StorageCompletion
 from polefuse.replication.values import Owner
 from polefuse.replication.worker_load import WorkerLoad
-from polefuse.server.sector.batching import find_next_batch_ns, get_newest_batch_ns
+from polefuse.server.sector.batching import find_next_batch_ns
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.downlink import Datagrams, Downlink
@@ -73,7 +73,7 @@ class SectorReplica:
         self._ledger = ledger = GrantLedger()
         self._downlink = Downlink(identity, sessions, ledger, settings, self._bundles)
         self._ingest = ingest = Ingest(identity.node, layout, sessions, self._downlink, counters)
-        self._relay = Relay(identity.node, ingest.open_collections, ingest.unrelayed_collections)
+        self._relay = Relay(identity.node)
         self._plans = plans = PlanBuilder(identity.node, sessions, ledger)
         self._proposer = FrameProposer(
             self._replica, settings, self._bundles, plans, ingest, counters
@@ -115,12 +115,7 @@ class SectorReplica:
             lag_ns = now.monotonic_ns - self._batch_deadline_ns
             self._plans.shedder.observe_lag(lag_ns)
             self._replica.observe_lag(lag_ns)
-            if self._plans.shedder.is_overloaded:
-                self._replica.report_congestion(now)
             self._process_batch(time_ns)
-        if time_ns >= self._relay.exchange_ns:
-            self._ingest.process_datagrams(time_ns, self.clock_offset_ns)
-            self._send_relays(self._relay.build_exchange(self._settings.members))
         if now.monotonic_ns >= self._replica.get_deadline_ns():
             self._replica.handle_timer(now)
             self._collect_effects(now)
@@ -168,11 +163,10 @@ class SectorReplica:
 
     def get_deadline_ns(self) -> int:
         """Return the monotonic time at which handle_timer is due, which may have passed."""
-        group_deadline_ns = min(self._proposer.deadline_ns, self._relay.exchange_ns)
         return min(
             self._replica.get_deadline_ns(),
             self._batch_deadline_ns,
-            group_deadline_ns - self.clock_offset_ns,
+            self._proposer.deadline_ns - self.clock_offset_ns,
         )
 
     @property
@@ -264,8 +258,13 @@ class SectorReplica:
             self._plans.receivers.observe_uploads(node)
         if message.hellos:
             self._plans.receivers.observe_hello(node, message.hellos[-1].frame)
-        if message.requested_batches_ns:
-            self._schedule_batch(time_ns)
+        for frame, batch_ns in message.requested_batches_ns.items():
+            collection = self._ingest.collections.get(frame)
+            if collection and not (collection.is_owned or collection.is_closed):
+                collection.batch_ns = max(batch_ns, collection.batch_ns, self._batch_ns + 1)
+                self._relay.redirect_frame(frame, node)
+                self._proposer.announce_close(collection)
+                self._schedule_batch(time_ns)
         self._proposer.update_deadline(time_ns)
 
     def _collect_effects(self, now: Instant) -> None:
@@ -295,9 +294,6 @@ class SectorReplica:
             pipeline = self._proposer.pipeline
             standbys = {*self._settings.members} - {self.identity.node}
             self._effects.messages += build_snapshot_messages(pipeline, decision.frame, standbys)
-        decided = self._ingest.collections.get(decision.frame)
-        if decided and decided.is_owned and not decided.plan.is_shed:
-            self._plans.close_predictor.observe_commit(time_ns - decided.batch_ns)
         frame, revision = decision.frame + PLAN_LEAD_FRAMES, self._settings.revision
         newest = self._proposer.get_settings(MAX_FRAME)
         if newest is not self._settings or not self._ingest.collections:
@@ -317,7 +313,6 @@ class SectorReplica:
                 self._plans.receivers.adopt_exclusions(frame, plan.excluded_nodes)
         elif decision.author is None:  # an outage; other plans may be valid at other replicas
             self._ledger.add_window(frame, b"")
-        self._relay.schedule_exchange(decision.frame)
 
     def _apply_plan(self, time_ns: int, frame: int, plan: FramePlan, owner: Owner) -> None:
         windows = self._ledger.list_windows(frame)
@@ -331,8 +326,7 @@ class SectorReplica:
             grant_sets=[plan.frame_grants, *[window.grants for window in windows]],
         )
         self._ingest.add_collection(collection)
-        if plan.receivers == (owner.node,) and self._settings.routing != "owner":
-            self._replica.defer_takeover(frame)
+        self._proposer.announce_close(collection)
         self._sessions.merge_boots(collection.pole_ids, plan.frame_grants.boots)
         windows.append(self._ledger.add_window(frame, plan.window_content))
         if windows[-1].is_changed:
@@ -340,23 +334,24 @@ class SectorReplica:
         self._downlink.queue_grants(time_ns, collection, windows)
 
     def _schedule_batch(self, time_ns: int) -> None:
-        previous_ns = min(self._batch_ns, time_ns)  # the group clock can step backwards
-        batch_ns = find_next_batch_ns(previous_ns, self._ingest.open_collections)
-        # Lag is measured from the deadline, so a plan that is learned late cannot backdate it.
-        earliest_ns = min(self._batch_deadline_ns, time_ns - self.clock_offset_ns)
-        self._batch_deadline_ns = max(batch_ns - self.clock_offset_ns, earliest_ns)
+        """Lag is measured from the deadline, so it is never backdated, and stays once it is due."""
+        if self._batch_deadline_ns > time_ns - self.clock_offset_ns:
+            previous_ns = min(self._batch_ns, time_ns)  # the group clock can step backwards
+            batch_ns = find_next_batch_ns(previous_ns, self._ingest.open_collections)
+            self._batch_deadline_ns = max(batch_ns, time_ns) - self.clock_offset_ns
 
     def _process_batch(self, time_ns: int) -> None:
         layout, ingest = self._settings.layout, self._ingest
-        self._batch_ns = get_newest_batch_ns(time_ns, layout.phase_ns)
+        self._batch_ns, self._batch_deadline_ns = time_ns, NEVER_NS
         self._schedule_batch(time_ns)
         self._downlink.repeat_replies()
         ingest.process_datagrams(time_ns, self.clock_offset_ns)
-        hellos, ingest.direct_hellos = ingest.direct_hellos, []
-        if hellos:
+        if hellos := ingest.take_direct_hellos():
             self._plans.receivers.observe_hello(self.identity.node, layout.get_frame(time_ns))
-        members = self._settings.members
-        self._send_relays(self._relay.build_batch(self._batch_ns, self.owner_node, members, hellos))
+        collections, members = ingest.collections.values(), self._settings.members
+        self._send_relays(
+            self._relay.build_batch(time_ns, collections, self.owner_node, members, hellos)
+        )
 
     def _send_relays(self, messages: Mapping[int, RelayMessage]) -> None:
         for node, message in messages.items():

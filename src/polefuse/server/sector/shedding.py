@@ -3,7 +3,7 @@
 from collections import deque
 from typing import Final
 
-from polefuse.constants import DEADLINE_NS, FIRST_TAKEOVER_NS, FRAMES_PER_SECOND, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.planner.modes import PlanMode
 
 # Queues grow from a CPU share of about 0.75, and a node's failure adds up to 0.2 to the others'.
@@ -36,7 +36,7 @@ _LATEST_OVERLOADED_FUSION_NS: Final = 170 * MILLISECOND_NS
 _DECREASE_FACTOR: Final = 0.8
 MAX_CAPACITY: Final = 2.0
 # The n-th consecutive punctual frame adds n times this.
-_INCREASE_STEP: Final = 0.0015
+_INCREASE_STEP: Final = 0.0018
 
 
 class LoadShedder:
@@ -101,7 +101,7 @@ class LoadShedder:
         )
         saving = _ECONOMY_CPU_SAVING if self._is_economy else 0.0
         self._is_economy = self._mean_cpu_share + saving > _ECONOMY_CPU_SHARE
-        is_at_risk = offset_ns > FIRST_TAKEOVER_NS or self._minimal_frame_count > 0
+        is_at_risk = offset_ns > DEADLINE_NS - FRAME_PERIOD_NS or self._minimal_frame_count > 0
         if cpu_share > _MINIMAL_CPU_SHARE or (self._is_lagging and is_at_risk):
             self._minimal_frame_count = _MINIMAL_HOLD_FRAMES
 

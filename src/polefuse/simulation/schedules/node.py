@@ -1,9 +1,16 @@
 """One run of a simulated node: the production Replica and Storage under a minimal application."""
 
 from collections.abc import Callable
+from random import Random
 from typing import Any, Final
 
-from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
+from polefuse.constants import (
+    FRAME_PERIOD_NS,
+    LATEST_CLOSE_NS,
+    MILLISECOND_NS,
+    PLAN_HORIZON_FRAMES,
+    PLAN_LEAD_FRAMES,
+)
 from polefuse.replication.interface import (
     Decision,
     Instant,
@@ -185,18 +192,24 @@ class NodeProcess:
         revision = epoch.configuration.revision if epoch else 0
         delivery = Delivery(environment.now_ns, *self.replica.identity, decision, revision)
         environment.trace.deliveries.append(delivery)
+        if epoch is not None and decision.next_owner is not None:
+            frame, members = decision.frame + PLAN_LEAD_FRAMES, epoch.configuration.members
+            self.replica.expect_close(frame, self._draw_close_offset_ns(frame), members)
         if rng.random() < _REREAD_PROBABILITY:
             oldest_age = min(environment.trace.schedule.retention_frames, _MAX_REREAD_AGE_FRAMES)
             age = rng.choice((oldest_age, int(_MAX_REREAD_AGE_FRAMES ** rng.random())))
             self.read_frames(decision.frame - age + rng.randint(-3, 3), rng.choice((1, 5)))
 
+    def _draw_close_offset_ns(self, frame: int) -> int:
+        """Return the same offset on every node, as if the plan of frame held it."""
+        rng = Random(self._environment.trace.schedule.seed * FIRST_FRAME + frame)
+        return rng.randint(_EARLIEST_CLOSE_NS, LATEST_CLOSE_NS)
+
     def _schedule_proposal(self, request: ProposalRequest) -> None:
         environment = self._environment
-        close_ns = environment.now_ns
-        if not request.is_takeover:
-            origin_ns = self._monotonic_origin_ns + self.replica.clock_offset_ns
-            offset_ns = environment.rng.randint(_EARLIEST_CLOSE_NS, LATEST_CLOSE_NS)
-            close_ns = max(close_ns, request.frame * FRAME_PERIOD_NS - origin_ns + offset_ns)
+        origin_ns = self._monotonic_origin_ns + self.replica.clock_offset_ns
+        close_ns = request.frame * FRAME_PERIOD_NS + self._draw_close_offset_ns(request.frame)
+        close_ns = max(close_ns - origin_ns, environment.now_ns)
         proposal_ns = close_ns + draw_duration_ns(environment.rng, *_FUSION_RANGE_MS)
         environment.call_at(proposal_ns, self.deliver_input, self._propose_frame, request)
 

@@ -1,0 +1,63 @@
+"""When frames close and are taken over, on near and on distant nodes."""
+
+import numpy as np
+import pytest
+
+from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from tests.sector.cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
+from tests.sector.test_ownership import assert_fresh_results
+
+
+def start_distant_cluster(monkeypatch, round_trip_ms):
+    monkeypatch.setattr("tests.sector.cluster.PEER_DELAY_NS", round_trip_ms * MILLISECOND_NS // 2)
+    cluster = start_cluster()
+    cluster.run_frames(20)
+    cluster.latencies_ns.clear()
+    return cluster
+
+
+def test_frame_closes_when_its_uploads_have_arrived():
+    cluster = start_cluster()
+    assert all(len(list_fused_poles([item])) == 8 for item in cluster.run_frames(20))
+    assert max(cluster.latencies_ns.values()) < 40 * MILLISECOND_NS
+
+
+def test_frame_waits_for_a_pole_that_is_always_slow_but_not_for_a_brief_spike():
+    cluster = start_cluster()
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS * (3 if item.pole == 5 else 1)
+    assert 5 not in list_fused_poles(cluster.run_frames(6)[1:])
+    assert max(cluster.latencies_ns.values()) < 45 * MILLISECOND_NS
+    assert all(len(list_fused_poles([item])) == 8 for item in cluster.run_frames(100)[-10:])
+
+
+@pytest.mark.parametrize("dead_rank", [0, 1])
+@pytest.mark.parametrize("offset_frames", [0.1, 0.31, 0.32, 0.33, 0.34, 0.9])
+def test_slowest_frame_of_a_failover_takes_under_100_ms(offset_frames, dead_rank):
+    cluster = start_cluster()
+    cluster.run_frames(offset_frames)
+    del cluster.replicas[cluster.settings.members[dead_rank]]
+    assert_fresh_results(cluster, cluster.run_frames(15))
+    assert len(cluster.latencies_ns) >= 15
+    assert max(cluster.latencies_ns.values()) < 100 * MILLISECOND_NS
+
+
+@pytest.mark.parametrize("dead_rank", [0, 1])
+@pytest.mark.parametrize("radio_delay_ms", [20, 90])
+@pytest.mark.parametrize("offset_frames", [0.1, 0.7])
+@pytest.mark.parametrize("round_trip_ms", [10, 30, 60])
+def test_distant_nodes_meet_the_deadline_through_a_failure_in_a_delay_spike(
+    monkeypatch, round_trip_ms, offset_frames, radio_delay_ms, dead_rank
+):
+    cluster = start_distant_cluster(monkeypatch, round_trip_ms)
+    cluster.filter_uplink = lambda _: radio_delay_ms * MILLISECOND_NS
+    cluster.run_frames(1 + offset_frames)
+    del cluster.replicas[cluster.settings.members[dead_rank]]
+    outcomes = cluster.run_frames(20)
+    assert len(outcomes) >= 19
+    assert not any(item.abstain_reasons.any() for item in outcomes)
+    assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+
+
+def test_status_reports_the_round_trips(monkeypatch):
+    peers = start_distant_cluster(monkeypatch, 30).get_status().replica.peers
+    assert np.allclose([peer.round_trip_ns for peer in peers], 30 * MILLISECOND_NS)
