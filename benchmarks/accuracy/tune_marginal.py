@@ -14,6 +14,7 @@ import numpy as np
 
 from benchmarks.accuracy.trials import TUNING_SEEDS, Trial, run_sector, summarize_results
 from polefuse.codec.bundle import load_bundle
+from polefuse.planner.hints import UNLIMITED_RANGE
 from polefuse.planner.parameters import PARAMETER_TYPES, Fraction, GrantRules, StandingRules
 
 FIXED_NAMES = {
@@ -48,6 +49,7 @@ def apply_step(values: dict, step: np.ndarray) -> dict:
     for name in sorted(values.keys() - FIXED_NAMES):
         value = values[name] * next(factors)
         value /= value + 1 - values[name] if name in FRACTION_NAMES else 1
+        value = min(value, UNLIMITED_RANGE) if name.endswith("range_m") else value
         changed[name] = float(f"{value:.3g}")
     return values | changed
 
