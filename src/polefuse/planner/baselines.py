@@ -147,6 +147,8 @@ class EqualSharePolicy(Policy):
         headers["query_mask"] = query_masks
         for name in ("max_range_m", "min_confidence_percent", "age_bonus_percent"):
             headers[name] = getattr(settings, name)
+        if settings.uploads_per_frame >= MAX_POLES_PER_INTERSECTION and not self.uses_forecast:
+            plan.is_repeatable[poles] = True
         if settings.has_repeats:
             add_repeats(plan, poles[plan.byte_limits[poles] > 0], request.budget_bytes)
         return plan, plan.byte_limits.copy()

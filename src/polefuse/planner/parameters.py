@@ -21,28 +21,28 @@ class LossWeights(NamedTuple):
     """What uncertainty costs. The unit is 1 m2 of position variance of a car for one frame."""
 
     # Rare classes weigh more, because each class has an equal share of mAP.
-    class_weights: tuple[float, float, float, float, float] = (1.0, 4.3, 5.1, 2.8, 1.4)
-    saturation_variance_m2: Positive = 1.2  # position loss grows less than linearly above it
-    variance_exponent: NonNegative = 0.21  # errors far below the matching distance cost little
-    hazard_weight: NonNegative = 8.7
+    class_weights: tuple[float, float, float, float, float] = (1.0, 2.2, 3.9, 1.8, 1.4)
+    saturation_variance_m2: Positive = 1.5  # position loss grows less than linearly above it
+    variance_exponent: NonNegative = 0.13  # errors far below the matching distance cost little
+    hazard_weight: NonNegative = 7.8
     # A slot's conflict is the sum of these two powers of its hazard forecast and proximity.
-    forecast_weight: NonNegative = 6.0
-    forecast_exponent: Positive = 0.95
+    forecast_weight: NonNegative = 4.3
+    forecast_exponent: Positive = 1.0
     proximity_weight: NonNegative = 0.07
-    proximity_exponent: Positive = 2.8
-    hazard_token_value: NonNegative = 0.28  # of its heading and speed, for a slot in a conflict
-    velocity_weight: NonNegative = 0.095  # the hazard term of a slot that is near no conflict
-    hazard_horizon_s: NonNegative = 0.4
-    velocity_correlation: Fraction = 0.6  # between a slot's errors in position and velocity
-    min_existence: Fraction = 0.18  # a less probable slot is left out of the plan
-    existence_exponent: NonNegative = 0.78  # every loss of a slot is scaled by this power of it
-    existence_weight: NonNegative = 2.2
-    class_weight: NonNegative = 0.85
-    staleness_weight: NonNegative = 0.02  # per frame since the slot's newest token
-    hazard_identity_weight: NonNegative = 2.8  # of a slot in a conflict, added to its class weight
-    pending_discount: Fraction = 0.74  # per frame, for tokens granted in the frames before
+    proximity_exponent: Positive = 2.9
+    hazard_token_value: NonNegative = 0.4  # of its heading and speed, for a slot in a conflict
+    velocity_weight: NonNegative = 0.12  # the hazard term of a slot that is near no conflict
+    hazard_horizon_s: NonNegative = 0.39
+    velocity_correlation: Fraction = 0.47  # between a slot's errors in position and velocity
+    min_existence: Fraction = 0.26  # a less probable slot is left out of the plan
+    existence_exponent: NonNegative = 1.5  # every loss of a slot is scaled by this power of it
+    existence_weight: NonNegative = 1.7
+    class_weight: NonNegative = 0.61
+    staleness_weight: NonNegative = 0.024  # per frame since the slot's newest token
+    hazard_identity_weight: NonNegative = 2.3  # of a slot in a conflict, added to its class weight
+    pending_discount: Fraction = 0.76  # per frame, for tokens granted in the frames before
     relevant_radius_m: NonNegative = 45.0  # from the intersection's centre
-    outside_weight: NonNegative = 0.1  # of a slot beyond that radius, now and in one second
+    outside_weight: NonNegative = 0.082  # of a slot beyond that radius, now and in one second
 
 
 class SensorPrior(NamedTuple):
@@ -50,10 +50,10 @@ class SensorPrior(NamedTuple):
 
     camera_range_m: Range = 70.0
     radar_range_m: Range = 105.0
-    detection_probability: Fraction = 0.5  # of a tracked token, long after the last report on it
-    sighting_memory_frames: Positive = 14.0  # time constant of a detection or a miss
-    error_memory_frames: Positive = 2.0  # time constant of a pole's errors
-    repeat_independence: Fraction = 0.34  # of two tokens of one pole with no time between them
+    detection_probability: Fraction = 0.63  # of a tracked token, long after the last report on it
+    sighting_memory_frames: Positive = 18.0  # time constant of a detection or a miss
+    error_memory_frames: Positive = 2.2  # time constant of a pole's errors
+    repeat_independence: Fraction = 0.33  # of two tokens of one pole with no time between them
 
     @property
     def max_range_m(self) -> int:
@@ -64,14 +64,14 @@ class SensorPrior(NamedTuple):
 class GrantRules(NamedTuple):
     """How values become grants."""
 
-    min_gain_per_byte: Positive = 2e-4  # budget is left unspent below it
-    identity_fraction: Fraction = 0.72  # of a slot's identity_loss that one token removes
+    min_gain_per_byte: Positive = 1e-4  # budget is left unspent below it
+    identity_fraction: Fraction = 0.66  # of a slot's identity_loss that one token removes
     # On a datagram's header, because poles that are already open could send many of its objects.
-    upload_cost_factor: Positive = 1.6
-    quantization_weight: NonNegative = 0.3  # on the position variance that a rate adds
-    min_retained_information: Fraction = 0.7  # of the lowest rate that is granted
+    upload_cost_factor: Positive = 3.2
+    quantization_weight: NonNegative = 0.1  # on the position variance that a rate adds
+    min_retained_information: Fraction = 0.75  # of the lowest rate that is granted
     negligible_variance_m2: NonNegative = 0.004  # a rate that adds less is not upgraded
-    novelty_value: NonNegative = 0.87  # of the first token of a real object that has no slot
+    novelty_value: NonNegative = 1.1  # of the first token of a real object that has no slot
     # Below this many tokens per intersection and frame, most objects have no slot, and
     # novelty_value grows in inverse proportion.
     scarce_token_count: NonNegative = 7.0
@@ -79,19 +79,19 @@ class GrantRules(NamedTuple):
     scarce_retained_information: Fraction = 0.5
     # Most objects then get one token, and one without a camera view loses this much of its value.
     scarce_radar_penalty: Fraction = 0.8
-    novelty_rate: NonNegative = 0.025  # such tokens per pole, frame and object of its intersection
+    novelty_rate: NonNegative = 0.027  # such tokens per pole, frame and object of its intersection
     discovery_value: NonNegative = (
-        0.0015  # of an upload, per object and squared frame since the last
+        0.0017  # of an upload, per object and squared frame since the last
     )
-    abstain_value: NonNegative = 2.7  # of avoiding an abstain, per object
-    novelty_range_m: Range = 55.0  # from the pole, at which novelty_value is halved
-    radar_penalty: Fraction = 0.4  # the same loss as scarce_radar_penalty, at larger budgets
-    age_bonus: NonNegative = 0.02  # relative value per frame since the pole sent the token
+    abstain_value: NonNegative = 4.0  # of avoiding an abstain, per object
+    novelty_range_m: Range = 160.0  # from the pole, at which novelty_value is halved
+    radar_penalty: Fraction = 0.38  # the same loss as scarce_radar_penalty, at larger budgets
+    age_bonus: NonNegative = 0.014  # relative value per frame since the pole sent the token
     # If an equal share of the budget holds this many tokens, grants cover windows of frames.
-    window_token_count: TokenCount = 15
+    window_token_count: TokenCount = 12
     window_retained_information: Fraction = 0.85  # of the one rate
-    window_age_bonus: NonNegative = 1.0
-    window_gain_factor: Positive = 3.0  # on min_gain_per_byte, as gains then ignore other poles
+    window_age_bonus: NonNegative = 0.6
+    window_gain_factor: Positive = 2.5  # on min_gain_per_byte, as gains then ignore other poles
 
 
 class StandingRules(NamedTuple):
@@ -114,19 +114,19 @@ class StandingRules(NamedTuple):
 class RankingWeights(NamedTuple):
     """How a pole adjusts the granted priorities with what it sees in the frame itself."""
 
-    speed_innovation_weight: NonNegative = 0.3  # relative value per (m/s)^2 of change in speed
-    camera_only_weight: NonNegative = 0.65
-    radar_only_weight: NonNegative = 0.71
-    quality_exponent: float = 0.22  # on the token's precision relative to the last one sent
-    datagram_cost: NonNegative = 5.0  # of each datagram after the first, in tokens at min_priority
-    doubted_weight: NonNegative = 0.4  # of a token whose object probably does not exist
+    speed_innovation_weight: NonNegative = 0.32  # relative value per (m/s)^2 of change in speed
+    camera_only_weight: NonNegative = 0.52
+    radar_only_weight: NonNegative = 0.47
+    quality_exponent: float = 0.26  # on the token's precision relative to the last one sent
+    datagram_cost: NonNegative = 10.0  # of each further datagram, in tokens at min_priority
+    doubted_weight: NonNegative = 0.28  # of a token whose object probably does not exist
     # Without a priority, a token's value is the frames since it was last sent, weighted by these.
-    staleness_novelty_weight: NonNegative = 2.5  # divided by how often its candidate has been sent
-    staleness_speed_weight: NonNegative = 0.4  # per m/s of radial speed
-    staleness_camera_only_weight: NonNegative = 0.55
-    tentative_view_count: NonNegative = 0.5  # of a track whose value is halved
-    range_exponent: NonNegative = 4.0
-    staleness_confidence_exponent: NonNegative = 1.2
+    staleness_novelty_weight: NonNegative = 2.2  # divided by how often its candidate has been sent
+    staleness_speed_weight: NonNegative = 0.43  # per m/s of radial speed
+    staleness_camera_only_weight: NonNegative = 1.0
+    tentative_view_count: NonNegative = 0.63  # of a track whose value is halved
+    range_exponent: NonNegative = 2.7
+    staleness_confidence_exponent: NonNegative = 3.1
 
 
 PARAMETER_TYPES: Final = (LossWeights, SensorPrior, GrantRules, StandingRules, RankingWeights)
