@@ -27,6 +27,7 @@ SENDER: Final = np.dtype(
         ("discovery_value", "f8"),  # of any upload, which shows new and ended candidates
         ("wildcard_value", "f8"),  # of the next wildcard
         ("wildcard_decay", "f8"),  # ratio of successive wildcards' values
+        ("max_wire_bytes", "i8"),  # 0 for no limit
         ("is_open", "?"),  # its datagram header is paid for
         ("expected_bytes", "f8"),  # token bytes, counting each token by its probability
         ("wire_bytes", "i8"),
@@ -40,6 +41,7 @@ DEMAND: Final = np.dtype(
     [
         ("floor_priority", "i8"),  # 0 if the floor is already met
         ("presence_value", "f8"),  # of one more upload from its own poles, against an abstain
+        ("max_floor_bytes", "i8"),  # of the upload that meets the floor; 0 for no limit
     ],
     align=True,
 )
@@ -219,6 +221,7 @@ def allocate_bytes(
             is_due = pole >= 0 and demands[row]["floor_priority"] == priority
             if is_due and opening_bytes <= remaining_bytes:
                 _open_sender(senders[pole], demands[row], opening_bytes)
+                senders[pole]["max_wire_bytes"] = demands[row]["max_floor_bytes"]
                 remaining_bytes -= opening_bytes
 
     threshold = MAX_GAIN_PER_BYTE
@@ -242,7 +245,10 @@ def allocate_bytes(
                     continue
                 _open_sender(sender, demand, opening_bytes)
                 remaining_bytes -= opening_bytes
-            remaining_bytes = _grant_tokens(
-                sender, targets, candidates, rates, threshold, prices, remaining_bytes
+            allowed_bytes = remaining_bytes
+            if sender["max_wire_bytes"]:
+                allowed_bytes = min(allowed_bytes, sender["max_wire_bytes"] - sender["wire_bytes"])
+            remaining_bytes -= allowed_bytes - _grant_tokens(
+                sender, targets, candidates, rates, threshold, prices, allowed_bytes
             )
     return threshold

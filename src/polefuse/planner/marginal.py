@@ -24,7 +24,7 @@ from polefuse.planner.hints import (
     UNLIMITED_RANGE,
     encode_priority,
 )
-from polefuse.planner.pacing import estimate_window_bytes
+from polefuse.planner.pacing import demand_early_uploads, estimate_window_bytes
 from polefuse.planner.parameters import (
     GrantRules,
     LossWeights,
@@ -184,7 +184,11 @@ class MarginalPolicy(Policy):
         self, plan: Plan, request: PlanRequest, terms: _Terms, allocation: _Allocation
     ) -> NDArray[np.int64]:
         """Grant the uploads and tokens of the highest gain per byte, for this frame alone."""
-        (senders, _, targets, candidates), rules, frame = allocation, terms.rules, request.frame
+        (senders, demands, targets, candidates), rules, frame = (
+            allocation,
+            terms.rules,
+            request.frame,
+        )
         prices = Prices(
             request.budget_bytes,
             HEADER_BYTES,
@@ -193,6 +197,7 @@ class MarginalPolicy(Policy):
             rules.identity_fraction,
             rules.upload_cost_factor,
         )
+        demand_early_uploads(demands, request.budget_bytes, frame)
         initial_targets = targets.view(np.uint8).copy().view(targets.dtype)
         self._gain_per_byte = allocate_bytes(*allocation, terms.rate_table, prices)
         record_pending(self._pending, initial_targets, targets, frame)

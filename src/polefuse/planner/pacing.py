@@ -7,9 +7,12 @@ from numpy.typing import NDArray
 
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import kernel
+from polefuse.planner.value import Records
 
 # Uploads are paced this much faster than the link's estimated rate, so that they can exceed it.
 PACING_GAIN: Final = 1.25
+_EARLY_BUDGET_FRACTION: Final = 0.15
+_MIN_EARLY_BYTES: Final = 400  # a smaller upload would spend too much on its header
 _NO_POLE: Final = -1
 _EVIDENCE_GROUP, _BEST_GROUP, _LAST_GROUP = range(3)
 
@@ -21,6 +24,17 @@ def estimate_window_bytes(byte_limit: int, pole_count: int) -> NDArray[np.int64]
     poles are ignored, so that one pole's change leaves the other send times equal.
     """
     return np.full(pole_count, min(byte_limit, MAX_DATAGRAM_WIRE_BYTES) // 2)
+
+
+@kernel
+def demand_early_uploads(demands: Records, budget_bytes: int, frame: int) -> None:
+    """If uploads are large, require a small one of each intersection that sends first in frame."""
+    mean_bytes = budget_bytes // len(demands)
+    max_bytes = int(_EARLY_BUDGET_FRACTION * EVIDENCE_WINDOW_FRAMES * mean_bytes)
+    for row, demand in enumerate(demands):
+        if max_bytes >= _MIN_EARLY_BYTES and (frame + row) % EVIDENCE_WINDOW_FRAMES == 0:
+            demand["floor_priority"] = max(demand["floor_priority"], 1)
+            demand["max_floor_bytes"] = max_bytes
 
 
 @kernel
