@@ -6,6 +6,7 @@ from polefuse.replication import copy_detection, proposer
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.replica import Replica
 from polefuse.replication.replica_directory import ReplicaDirectory
+from polefuse.replication.storage import Storage
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import AccidentKind, generate_accident
 from tests.replication.planted_faults import PlantedFault
@@ -17,12 +18,22 @@ PLANTED_FAULTS = {
         PlantedFault(copy_detection.detect_copy, "not fingerprints", "True", "check_agreement"),
     ),
     "the marker is ignored": (
-        AccidentKind.MARKED_SNAPSHOT,
+        AccidentKind.SNAPSHOT,
         PlantedFault(copy_detection.detect_copy, "return True", "pass", "check_agreement"),
+    ),
+    "volume snapshots are not recognized": (
+        AccidentKind.SNAPSHOT,
+        PlantedFault(
+            copy_detection.detect_rollback, "position < host.position", "False", "check_agreement"
+        ),
+    ),
+    "three returning disks ignore their host records": (
+        AccidentKind.UNMOUNTED,
+        PlantedFault(Storage._load_votes, "= host.confirmations", "= []", "check_agreement"),
     ),
     "a returning disk ignores its replacement": (
         AccidentKind.UNMOUNTED,
-        PlantedFault(DiskLosses.merge_confirmations, "lost.add_range", "max", "check_agreement"),
+        PlantedFault(DiskLosses.add_confirmations, "lost.add_range", "max", "check_agreement"),
     ),
     "a restore drops values that a majority accepted": (
         AccidentKind.FILE_COPY,

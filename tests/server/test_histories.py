@@ -120,6 +120,43 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
     cluster.run_command("site", "set-budget", 0, 2)
 
 
+def test_originals_that_return_after_a_restore_rewrite_no_result(cluster):
+    early_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    with restart_nodes(cluster):
+        for name in NAMES:
+            original_path = (cluster.path / name).rename(cluster.path / f"{name}.old")
+            shutil.copytree(original_path, cluster.path / name)
+    cluster.run_command("site", "restore", "--yes")
+    late_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    with restart_nodes(cluster):
+        for name in NAMES:
+            shutil.rmtree(cluster.path / name)
+            (cluster.path / f"{name}.old").rename(cluster.path / name)
+    wait_for_problem(cluster, "polefuse site restore")
+    assert reread_statuses(cluster, late_results) == {503}
+    cluster.run_command("site", "restore", "--yes")
+    wait_until(lambda: reread_statuses(cluster, early_results) == {200})
+    wait_until(lambda: reread_statuses(cluster, late_results) == {410})
+
+
+def test_volume_snapshots_are_recognized_without_the_marker(cluster):
+    early_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    with restart_nodes(cluster):
+        # Like a block-level rollback, this keeps the change time of each identity file.
+        snapshot = {path: path.read_bytes() for path in cluster.path.glob("n?/sector-*/*.*")}
+    cluster.wait_until_ready()
+    late_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    with restart_nodes(cluster):
+        for path in cluster.path.glob("n?/sector-*/*.*"):
+            path.unlink()
+        for path, content in snapshot.items():
+            path.write_bytes(content)
+    wait_for_problem(cluster, "the data directory is a copy")
+    cluster.run_command("site", "restore", "--yes")
+    wait_until(lambda: reread_statuses(cluster, early_results) == {200})
+    wait_until(lambda: reread_statuses(cluster, late_results) == {410})
+
+
 def test_swapped_sector_directories_are_refused_and_kept(cluster):
     results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
     first, second, spare = (cluster.path / "n0" / f"sector-{index}" for index in range(3))

@@ -1,13 +1,14 @@
 """Tells a replica's own directory from a copy of it, which may lack the later votes.
 
 No program can set a file's status change time, so a copy has another one than the original. A
-volume snapshot keeps it, and is recognized only by the marker file that an operator adds.
+volume snapshot keeps it, and is recognized by the HostRecord or by an operator's marker file.
 """
 
 from typing import Final
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.file_system import FileSystem
+from polefuse.replication.host_record import HostRecord
 from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
 from polefuse.replication.storage_requests import FingerprintRecord, LogRecord
 from polefuse.replication.vote_log import VOTE_FILE_PREFIX
@@ -18,6 +19,17 @@ RESTORED_MARKER_NAME: Final = "restored"
 def read_fingerprint(file_system: FileSystem) -> FingerprintRecord:
     """Return the record with which a checkpoint names this instance of the directory."""
     return FingerprintRecord(file_system.get_times(IDENTITY_FILE_NAME).changed_ns)
+
+
+def detect_rollback(
+    host: HostRecord, history_id: int, position: tuple[int, int], records: list[LogRecord]
+) -> bool:
+    """Return whether this machine has cast votes that the log of records, up to position, lacks."""
+    fingerprints = [record for record in records if isinstance(record, FingerprintRecord)]
+    if host.history_id != history_id or not fingerprints:
+        return True
+    # If another instance of the directory ran here, host.confirmations tell from which frame.
+    return fingerprints[-1].changed_ns == host.changed_ns and position < host.position
 
 
 def detect_copy(file_system: FileSystem, records: list[LogRecord]) -> bool:

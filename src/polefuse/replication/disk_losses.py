@@ -47,15 +47,21 @@ class DiskLosses:
 
     def merge_confirmations(self, peer_record: LossRecord) -> None:
         """Adopt the confirmations that a peer of the same history knows."""
+        if self.add_confirmations(peer_record.confirmations):
+            self._save_record(self.record)
+
+    def add_confirmations(self, confirmations: list[tuple[int, int]]) -> bool:
+        """Add confirmations to record without saving it, and return whether any was new."""
         known = self.record.confirmations
-        merged = _keep_newest([*known, *peer_record.confirmations])
+        merged = _keep_newest([*known, *confirmations])
         if not (missed := [item for item in merged if item not in known]):
-            return
+            return False
         lost = FrameSet(self.record.lost_bounds)
         if frames := [frame for frame, node in missed if node == self._membership.node]:
             # Before that frame the replacement was fenced, so both other members share its votes.
             lost.add_range(frames[0] if len(missed) < _MAX_CONFIRMATION_COUNT else 0, MAX_FRAME)
-        self._save_record(LossRecord(lost.bounds, merged))
+        self.record = LossRecord(lost.bounds, merged)
+        return True
 
     def confirm_disk(self, witness: LossRecord | None) -> None:
         """Limit this disk's loss to the frames on which an earlier run could have voted.

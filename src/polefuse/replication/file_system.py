@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
 from polefuse.durability import create_directory, sync_directory, sync_file
+from polefuse.replication.host_record import HostRecordFile
 
 _MAX_HEADROOM_BYTES: Final = 256 << 20
 _HEADROOM_SHARE: Final = 0.05
@@ -64,6 +65,12 @@ class FileSystem(Protocol):
     def delete(self, name: str) -> None:
         """Remove name if it exists."""
 
+    def read_host_record(self) -> bytes:
+        """Return what this machine still has of write_host_record, perhaps with trailing bytes."""
+
+    def write_host_record(self, data: bytes) -> None:
+        """Keep data outside this directory's volume if possible, without waiting for a disk."""
+
 
 @dataclass(slots=True)
 class _OpenFile:
@@ -75,8 +82,9 @@ class _OpenFile:
 class LocalFileSystem:
     """A FileSystem on directory, which is created if necessary."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, host_file: HostRecordFile | None = None) -> None:
         create_directory(directory)
+        self._host_file = host_file
         self._directory = directory.absolute()
         self._appended_files: dict[str, _OpenFile] = {}
         self._overwritten_files: dict[str, _OpenFile] = {}
@@ -142,6 +150,13 @@ class LocalFileSystem:
     def delete(self, name: str) -> None:
         self.close(name)
         (self._directory / name).unlink(missing_ok=True)
+
+    def read_host_record(self) -> bytes:
+        return self._host_file.read_content() if self._host_file else b""
+
+    def write_host_record(self, data: bytes) -> None:
+        if self._host_file:
+            self._host_file.write_content(data)
 
     def _get_path(self, name: str) -> str:
         # pathlib interns name, and that regularly rebuilds the 4 MB table of interned strings.

@@ -3,9 +3,17 @@
 import itertools
 from collections.abc import Callable, Sequence
 
-from polefuse.replication.copy_detection import RESTORED_MARKER_NAME, detect_copy, read_fingerprint
+import msgspec
+
+from polefuse.replication.copy_detection import (
+    RESTORED_MARKER_NAME,
+    detect_copy,
+    detect_rollback,
+    read_fingerprint,
+)
 from polefuse.replication.file_system import FileSystem
 from polefuse.replication.history_files import HistoryFiles
+from polefuse.replication.host_record import HostRecord
 from polefuse.replication.replica_directory import (
     MisplacedFileError,
     ReplicaDirectory,
@@ -17,6 +25,7 @@ from polefuse.replication.storage_requests import (
     FingerprintRecord,
     LoadVotes,
     LogRecord,
+    LossRecord,
     ReadHistory,
     StorageCompletion,
     StorageRequest,
@@ -45,6 +54,8 @@ class Storage:
         self._vote_log = VoteLog(self._directory)
         self._history_files = HistoryFiles(self._directory)
         self._is_copy = False
+        self._fingerprint = FingerprintRecord(0)
+        self._confirmations: list[tuple[int, int]] = []
 
     def execute_requests(self, requests: Sequence[StorageRequest]) -> list[StorageCompletion]:
         """Execute requests in order, blocking, and return one completion for each.
@@ -71,8 +82,10 @@ class Storage:
                 case WriteVotes() if not request.is_checkpoint:
                     self._update_history_id(request.records)
                     self._vote_log.append_records(request.records)
+                    self._update_host_record(request.records)
                 case WriteVotes(records):
                     self._write_checkpoint(records)
+                    self._update_host_record(records)
                 case WriteHistory(entries, is_copy):
                     self._history_files.write_entries(entries, skip_existing=is_copy)
                 case ReadHistory():
@@ -110,21 +123,46 @@ class Storage:
         if not has_identity and directory.history_id == 0:
             directory.adopt_headerless_files("")
         self._is_copy = detect_copy(self._file_system, records)
+        confirmations = []
+        payload = directory.record_format.decode_record(self._file_system.read_host_record())
+        if epochs and payload is not None:
+            host = msgspec.msgpack.decode(payload, type=HostRecord)
+            position = self._vote_log.position
+            self._is_copy |= detect_rollback(host, directory.history_id, position, records)
+            if host.history_id == directory.history_id:
+                confirmations = host.confirmations
         return StorageCompletion(
             request,
             records=[record for record in records if not isinstance(record, FingerprintRecord)],
             corrupt_record_count=damaged_file_count,
             is_copy=self._is_copy,
+            host_confirmations=confirmations,
         )
 
     def _write_checkpoint(self, records: list[LogRecord]) -> None:
         self._directory.save_identity()
         self._update_history_id(records)
-        self._vote_log.write_checkpoint([read_fingerprint(self._file_system), *records])
+        self._fingerprint = read_fingerprint(self._file_system)
+        self._vote_log.write_checkpoint([self._fingerprint, *records])
         if self._is_copy:
             # records now say that the directory is a copy.
             self._file_system.delete(RESTORED_MARKER_NAME)
             self._is_copy = False
+
+    def _update_host_record(self, written: list[LogRecord]) -> None:
+        for record in written:
+            if isinstance(record, LossRecord):
+                self._confirmations = record.confirmations
+        # A node that starts without its volume must not forget it.
+        if (history_id := self._directory.history_id) != NO_HISTORY:
+            host = HostRecord(
+                history_id,
+                self._fingerprint.changed_ns,
+                self._vote_log.position,
+                self._confirmations,
+            )
+            content = self._directory.record_format.encode_record(msgspec.msgpack.encode(host))
+            self._file_system.write_host_record(content)
 
     def _update_history_id(self, records: list[LogRecord]) -> list[Epoch]:
         """Let new files name the history of the newest epochs in records, and return those."""

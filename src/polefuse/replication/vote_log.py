@@ -36,6 +36,11 @@ class VoteLog:
         # restart or a failed write.
         self._append_error: OSError | None = OSError("the vote log needs a checkpoint")
 
+    @property
+    def position(self) -> tuple[int, int]:
+        """The generation and the offset at which the log ends. Every write increases it."""
+        return self._generation, self._offset
+
     def load_records(self) -> tuple[list[LogRecord], int]:
         """Return the records of the newest generation and the number of damaged files."""
         newest_records: list[LogRecord] = []
@@ -47,7 +52,7 @@ class VoteLog:
             )
             damaged_file_count += bool(data) and not data.startswith(_END_MARKER, offset)
             if generation > self._generation:
-                self._generation, newest_records = generation, records
+                self._generation, self._offset, newest_records = generation, offset, records
         return newest_records, damaged_file_count
 
     def append_records(self, records: list[LogRecord]) -> None:

@@ -1,10 +1,15 @@
 """The boundary between a node and its machine."""
 
+import hashlib
+import os
 import time
 from collections.abc import Callable
 from pathlib import Path
 
+import platformdirs
+
 from polefuse.replication.file_system import FileSystem, LocalFileSystem
+from polefuse.replication.host_record import HostRecordFile
 from polefuse.server.transport.channel import Burst
 
 
@@ -20,7 +25,10 @@ class NodeEnvironment:
 
     def open_file_system(self, directory: Path) -> FileSystem:
         """Return the files of one sector replica. Called from a disk thread."""
-        return LocalFileSystem(directory)
+        # systemd sets this variable.
+        cache = Path(os.environ.get("CACHE_DIRECTORY") or platformdirs.user_cache_dir("polefuse"))
+        name = hashlib.sha256(bytes(directory.absolute())).hexdigest()
+        return LocalFileSystem(directory, HostRecordFile(cache / "replicas" / name))
 
     def wrap_datagrams(self, node: int, send: Callable[[Burst], None]) -> Callable[[Burst], None]:
         """Return the function through which packets go to node, given that of the socket."""

@@ -15,6 +15,7 @@ class MemoryDisk:
     def __init__(self) -> None:
         self.is_full = False
         self._copy_count = 0
+        self._host_record = b""
         self._files: dict[str, bytearray] = {}
         self._synced_sizes: dict[str, int] = {}
         # The offsets and the previous bytes of each file's unsynced overwrites, newest first.
@@ -62,6 +63,12 @@ class MemoryDisk:
         self._synced_sizes.pop(name, None)
         self._undo_logs.pop(name, None)
 
+    def read_host_record(self) -> bytes:
+        return self._host_record
+
+    def write_host_record(self, data: bytes) -> None:
+        self._host_record = data
+
     def lose_power(self, rng: Random) -> None:
         """Drop each file's unsynced bytes, or keep a random part of them (a torn write)."""
         for name, content in self._files.items():
@@ -86,6 +93,11 @@ class MemoryDisk:
     def restore_snapshot(self, snapshot: DiskSnapshot) -> None:
         """Replace the files with copies from snapshot. An empty snapshot gives an empty disk."""
         self._copy_count += 1
+        self.roll_back_machine(snapshot)
+
+    def roll_back_machine(self, snapshot: DiskSnapshot) -> None:
+        """Return to snapshot without any trace, not even a host record."""
+        self._host_record = b""
         self.roll_back_volume(snapshot)
 
     def roll_back_volume(self, snapshot: DiskSnapshot) -> None:

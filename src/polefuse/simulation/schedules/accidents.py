@@ -51,11 +51,11 @@ class AccidentKind(Enum):
     FOREIGN_FILES = "foreign_files"  # with another sector's history files, until they are removed
     FOREIGN_HISTORY = "foreign_history"  # of a second bootstrap, until the original returns
     FILE_COPY = "file_copy"  # an earlier copy, for good
-    MARKED_SNAPSHOT = "marked_snapshot"  # an earlier volume snapshot with the marker, for good
+    SNAPSHOT = "snapshot"  # of the volume or, with the marker, of the whole machine; for good
 
     @property
     def is_permanent(self) -> bool:
-        return self in (AccidentKind.FILE_COPY, AccidentKind.MARKED_SNAPSHOT)
+        return self in (AccidentKind.FILE_COPY, AccidentKind.SNAPSHOT)
 
 
 @dataclass(frozen=True)
@@ -68,6 +68,7 @@ class Accident:
     ends: tuple[Fault, ...]
     # By node. No result that was delivered before all of them may be lost.
     copy_times_ns: dict[int, int]
+    keeps_host_records: bool  # otherwise, each replaced disk comes with a new machine
 
 
 def generate_accident(seed: int) -> Accident:
@@ -78,10 +79,7 @@ def generate_accident(seed: int) -> Accident:
     count = 1 if kind is AccidentKind.FOREIGN_HISTORY else rng.choice((1, 2, 2, 3, 3))
     nodes = rng.sample(INITIAL_MEMBERS, count)
     start_ns = rng.randrange(6 * SECOND_NS, 9 * SECOND_NS)
-    # If service moved to three empty disks, no original would know of them. Their joint return
-    # would equal a rollback of all volumes without the marker, which no node can recognize.
-    is_simultaneous = kind is AccidentKind.UNMOUNTED and count == len(INITIAL_MEMBERS)
-    faults = _draw_restarts(rng, start_ns, nodes, is_simultaneous)
+    faults = _draw_restarts(rng, start_ns, nodes)
     starts, ends = faults[:count], []
     if not kind.is_permanent:
         restarted_ns = max(fault.at_ns + fault.duration_ns for fault in faults)
@@ -103,15 +101,16 @@ def generate_accident(seed: int) -> Accident:
     schedule = Schedule(
         seed, tuple(faults), is_single_fault=False, loss_probability=rng.choice((0, 0, 0.1))
     )
-    return Accident(schedule, kind, tuple(starts), tuple(ends), copy_times_ns)
+    # If service moves to three empty disks, only the host records can tell the originals.
+    keeps_host_records = seed // len(AccidentKind) % 2 == 0 and kind is AccidentKind.SNAPSHOT
+    keeps_host_records |= kind is AccidentKind.UNMOUNTED and count == len(INITIAL_MEMBERS)
+    return Accident(schedule, kind, tuple(starts), tuple(ends), copy_times_ns, keeps_host_records)
 
 
-def _draw_restarts(
-    rng: Random, at_ns: int, nodes: list[int], is_simultaneous: bool = False
-) -> list[Fault]:
+def _draw_restarts(rng: Random, at_ns: int, nodes: list[int]) -> list[Fault]:
     """Return a crash for each of nodes, followed by one for some of the other members."""
     others = [node for node in INITIAL_MEMBERS if node not in nodes and rng.random() < 0.5]
-    spread_ns = 1 if is_simultaneous else rng.choice((1, SECOND_NS // 10, 4 * SECOND_NS))
+    spread_ns = rng.choice((1, SECOND_NS // 10, 4 * SECOND_NS))
     return [
         Fault(
             at_ns + rng.randrange(spread_ns), draw_duration_ns(rng, 50, 5000), FaultKind.CRASH, node
@@ -179,6 +178,7 @@ class AccidentCluster(Cluster):
 
     def _damage_disk(self, fault: Fault) -> None:
         super()._damage_disk(fault)
+        host_record = self.disks[fault.node].read_host_record()
         if fault in self._accident.starts:
             self._log_event(f"the disk of node {fault.node} becomes {self._accident.kind.value}")
             self._replace_disk(fault.node)
@@ -193,20 +193,25 @@ class AccidentCluster(Cluster):
             if self._accident.kind is AccidentKind.FOREIGN_FILES:
                 own_files = {name: self._copies[fault.node][name] for name in self._foreign_files}
                 disk.roll_back_volume(disk.take_snapshot() | own_files)
+        self.disks[fault.node].write_host_record(
+            host_record if self._accident.keeps_host_records else b""
+        )
 
     def _replace_disk(self, node: int) -> None:
         disk, kind = self.disks[node], self._accident.kind
         foreign = _build_foreign_disk(ReplicaLocation(sector=1), HISTORY_ID)
         if kind is AccidentKind.FILE_COPY:
             disk.restore_snapshot(self._copies[node])
-        elif kind is AccidentKind.MARKED_SNAPSHOT:
-            disk.roll_back_volume(self._copies[node] | {RESTORED_MARKER_NAME: b"\n"})
+        elif kind is AccidentKind.SNAPSHOT:
+            marker = {} if self._accident.keeps_host_records else {RESTORED_MARKER_NAME: b"\n"}
+            disk.roll_back_volume(self._copies[node] | marker)
         elif kind is AccidentKind.FOREIGN_FILES:
             self._take_copy(node)
             self._foreign_files = {name: foreign[name] for name in foreign if "history" in name}
             disk.roll_back_volume(self._copies[node] | self._foreign_files)
         else:
             disk = self.disks[node] = ObservedDisk(self.environment, node)
+            disk.restore_snapshot({})  # Its fingerprint differs from the original's.
             if kind is AccidentKind.FOREIGN_DIRECTORY:
                 self._foreign_files = foreign
                 disk.roll_back_volume(foreign)

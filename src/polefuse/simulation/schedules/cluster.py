@@ -166,7 +166,9 @@ class Cluster:
             for _ in range(rng.randint(1, 5)):
                 disk.corrupt_byte(rng)
         else:
-            disk.restore_snapshot(self._snapshots.get(fault, {}))
+            # Only the fence protects against a rollback that leaves no trace.
+            roll_back = disk.roll_back_machine if fault.at_ns % 2 else disk.restore_snapshot
+            roll_back(self._snapshots.get(fault, {}))
             self._roll_back_site(fault.node)
             self._poll_recovery(fault.node, None, 0)
 
