@@ -17,6 +17,7 @@ import random
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from datetime import timedelta
 from pathlib import Path
@@ -101,11 +102,15 @@ class Benchmark:
     def run_nodes(self):
         start_s, client = time.monotonic(), ClusterClient(self.directory, "subscriber")
         with contextlib.ExitStack() as stack:
+            # With their host records, the nodes would refuse the history that fill_sector writes.
+            cache_path = stack.enter_context(tempfile.TemporaryDirectory())
+            environment = os.environ | {"CACHE_DIRECTORY": cache_path}
             for node in self.site.nodes:
                 options = ["--site", self.directory.path, "--data", self.path / node.name]
                 log = stack.enter_context((self.path / f"{node.name}.log").open("w"))
                 command = [*POLEFUSE, "serve", "--node", node.name, *options]
-                stack.callback(stack.enter_context(subprocess.Popen(command, stderr=log)).terminate)
+                process = subprocess.Popen(command, stderr=log, env=environment)
+                stack.callback(stack.enter_context(process).terminate)
             bootstrap_site(self.directory, timeout_s=300)
             statuses = [None]
             while not all(getattr(status, "is_ready", False) for status in statuses):
