@@ -14,6 +14,7 @@ from polefuse.constants import FRAMES_PER_SECOND, IP_UDP_HEADER_BYTES
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.messages import decode_message
+from polefuse.server.sector.datagram_batch import iterate_entries
 from polefuse.server.sector.replica import _RELAY_PREFIX, SectorReplica
 from polefuse.server.sector.shedding import LoadShedder
 from polefuse.simulation.faults import NodeFaults
@@ -54,13 +55,13 @@ def count_traffic():
         receive_message(replica, now, node, payload)
 
     def count_uplink(replica, datagrams):
-        for datagram, _, _ in datagrams:
+        for datagram, _, _ in iterate_entries(datagrams):
             count_datagram("hello" if parse_hello(datagram) else "upload", datagram)
         receive_datagrams(replica, datagrams)
 
     def count_downlink(replica):
         datagrams = take_datagrams(replica)
-        for datagram, _ in datagrams:
+        for datagram, _, _ in iterate_entries(datagrams):
             count_datagram("grant" if datagram[0] == GRANT_TYPE else "hello reply", datagram)
         return datagrams
 

@@ -25,6 +25,7 @@ from polefuse.results.packing import unpack_outcome
 from polefuse.server.sector.replica import SectorReplica
 from polefuse.server.sector.settings import build_sector_settings
 from polefuse.simulation.memory_disk import MemoryDisk
+from polefuse.simulation.pole_addresses import pack_uplink, unpack_downlink
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.wire.inspector import WireInspector
@@ -156,7 +157,9 @@ class Cluster:
 
     def deliver_uplink(self, node, datagram, address):
         if replica := self.replicas.get(node):
-            replica.receive_datagrams([(datagram, address, self.read_clocks().monotonic_ns)])
+            replica.receive_datagrams(
+                pack_uplink(datagram, address, self.read_clocks().monotonic_ns)
+            )
 
     def deliver_downlink(self, pole, datagram):
         if pole in self.agents:
@@ -217,7 +220,9 @@ class Cluster:
         node = replica.identity.node
         if self.replicas.get(node) is replica:
             method(replica, self.read_clocks(), *arguments)
-            self._apply_effects(replica, replica.take_effects(), replica.take_datagrams())
+            self._apply_effects(
+                replica, replica.take_effects(), unpack_downlink(replica.take_datagrams())
+            )
             lag_ns = self.timer_lags_ns[node]
             self._set_timer(
                 replica, lag_ns, self._drive_replica, replica, SectorReplica.handle_timer

@@ -7,6 +7,7 @@ from polefuse.config.site import Replica
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.results.packing import unpack_outcome
 from polefuse.server.sector.replica import SectorReplica
+from polefuse.simulation.pole_addresses import unpack_downlink
 from tests.sector.cluster import START_NS, Cluster
 
 # The proportions of a 2-core server's profile, for sectors of eight poles. A frame costs about
@@ -51,7 +52,7 @@ class QueuedCluster(Cluster):
         counters = replica._counters
         granted_bytes = counters.granted_bytes
         method(replica, self.read_clocks(), *arguments)
-        effects, datagrams = replica.take_effects(), replica.take_datagrams()
+        effects, datagrams = replica.take_effects(), unpack_downlink(replica.take_datagrams())
         counts = {
             "input": 1,
             "sent_message": len(effects.messages),

@@ -4,6 +4,7 @@ import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.pole.upload_builder import UploadBuilder
+from polefuse.simulation.pole_addresses import pack_uplink
 from polefuse.wire.downlink import GRANT_TYPE
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
@@ -154,7 +155,7 @@ def test_standby_with_another_bundle_does_not_become_the_owner():
 
 def test_datagrams_beyond_the_limit_per_batch_are_not_examined():
     cluster = start_cluster()
-    cluster.replicas[1].receive_datagrams([(b"?", OTHER_ADDRESS, 0)] * 10_000)
+    cluster.replicas[1].receive_datagrams(pack_uplink(b"?", OTHER_ADDRESS, 0) * 10_000)
     cluster.run_frames(1)
     assert cluster.count_drops(DropReason.MALFORMED) <= 8 * 64
     assert cluster.count_drops(DropReason.MALFORMED, DropReason.OVERLOAD) >= 10_000

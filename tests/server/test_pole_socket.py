@@ -6,6 +6,7 @@ import pytest
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
 from polefuse.server.pole_socket import PoleSocket
+from polefuse.server.sector.datagram_batch import iterate_entries, pack_entry
 
 
 @pytest.fixture(params=[(socket.AF_INET, "127.0.0.1"), (socket.AF_INET6, "::1")], ids=["v4", "v6"])
@@ -29,7 +30,7 @@ def receive_datagrams(server, count):
     received, deadline_s = [], time.monotonic() + 30
     while len(received) < count:
         assert time.monotonic() < deadline_s
-        received += server.receive_datagrams()
+        received += iterate_entries(server.receive_batch())
     return received
 
 
@@ -38,7 +39,7 @@ def test_datagrams_keep_their_content_and_arrival_time_across_calls(sockets):
     for count in (300, 3):
         sent = [bytes([index % 256]) * (index % 40) for index in range(count)] + [bytes(2000)]
         start_ns = time.monotonic_ns()
-        assert server.receive_datagrams() == []
+        assert server.receive_batch() == b""
         time.sleep(0.1)  # the kernel enables timestamps asynchronously
         for datagram in sent:
             pole.send(datagram)
@@ -52,6 +53,7 @@ def test_reply_reaches_the_source_of_each_datagram(sockets):
     server, poles = sockets
     for index, pole in enumerate(poles):
         pole.send(bytes([index]))
-    server.send_datagrams(item[:2] for item in receive_datagrams(server, 2))
+    first, second = (pack_entry(*item) for item in receive_datagrams(server, 2))
+    server.send_batch(first + pack_entry(b"unroutable", b"\xff" * 32) + second)
     assert [pole.recv(10) for pole in poles] == [b"\0", b"\1"]
-    assert server.send_error_count == 0
+    assert server.send_error_count == 1

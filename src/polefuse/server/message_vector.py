@@ -4,25 +4,31 @@ import contextlib
 import ctypes
 import mmap
 import socket
-from typing import Final
+from typing import Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 
+from polefuse.server.native_calls import declare_function
+from polefuse.server.sector.datagram_batch import ADDRESS_BYTES
 from polefuse.server.sockets import bind_socket
 
 # Holds several frames of a 20 Mbit/s sector. Linux caps the request at net.core.rmem_max.
 _BUFFER_BYTES: Final = 2 << 20
-ADDRESS_BYTES: Final = 32  # a struct sockaddr_in6, aligned
 
 # The call does not block, so it keeps the GIL.
 _recvmmsg: Final = ctypes.PyDLL(None).recvmmsg
-_SPAN: Final = np.dtype([("pointer", np.uintp), ("length", np.uintp)])
-# struct mmsghdr.
-_HEADER: Final = np.dtype(
+call_recvmmsg: Final = declare_function("recvmmsg", _recvmmsg, 5)
+SPAN: Final = np.dtype([("pointer", np.uintp), ("length", np.uintp)])  # struct iovec
+# struct mmsghdr
+MESSAGE_HEADER: Final = np.dtype(
     [
-        ("name", np.dtype([("pointer", np.uintp), ("length", np.uint32)], align=True)),
-        ("iovecs", _SPAN),
-        ("control", _SPAN),
+        ("name", np.uintp),
+        ("name_length", np.uint32),
+        ("iovecs", np.uintp),
+        ("iovecs_length", np.uintp),
+        ("control", np.uintp),
+        ("control_length", np.uintp),
         ("flags", np.uintp),
         ("length", np.uint32),
     ],
@@ -37,6 +43,7 @@ _METADATA: Final = np.dtype(
         ("nanoseconds", np.int64),
     ]
 )
+CONTROL_BYTES: Final = _METADATA.itemsize - ADDRESS_BYTES
 
 
 def bind_datagram_socket(host: str, port: int) -> tuple[socket.socket, int]:
@@ -48,31 +55,26 @@ def bind_datagram_socket(host: str, port: int) -> tuple[socket.socket, int]:
     return bound, bound.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
 
 
-class MessageVector:
-    """The buffers for count datagrams of up to slot_bytes each.
+def _list_row_pointers(table: NDArray[Any]) -> NDArray[np.int64]:
+    return table.ctypes.data + table.strides[0] * np.arange(len(table))
 
-    The headers need no reset: every datagram of a socket has the same name and control lengths.
-    """
+
+class MessageVector:
+    """The buffers for count datagrams of up to slot_bytes each."""
 
     def __init__(self, count: int, slot_bytes: int) -> None:
         self.payloads = mmap.mmap(-1, count * slot_bytes, mmap.MAP_PRIVATE)
         self.metadata = np.zeros(count, _METADATA)
-        self._iovecs, headers = np.zeros(count, _SPAN), np.zeros(count, _HEADER)
-        self.lengths = headers["length"]
-        self._count, self._pointer = count, ctypes.c_void_p(headers.ctypes.data)
-        slots = np.frombuffer(self.payloads, np.uint8).reshape(count, slot_bytes)
-        for spans, target, length in (
-            (self._iovecs, slots, slot_bytes),
-            (headers["name"], self.metadata["address"], ADDRESS_BYTES),
-            (headers["iovecs"], self._iovecs, 1),
-            (
-                headers["control"],
-                self.metadata["control_header"],
-                _METADATA.itemsize - ADDRESS_BYTES,
-            ),
+        self.slots = np.frombuffer(self.payloads, np.uint8).reshape(count, slot_bytes)
+        self.headers, self._iovecs = np.zeros(count, MESSAGE_HEADER), np.zeros(count, SPAN)
+        self._count, self._pointer = count, ctypes.c_void_p(self.headers.ctypes.data)
+        self._iovecs["pointer"], self._iovecs["length"] = _list_row_pointers(self.slots), slot_bytes
+        for name, target, length in (
+            ("name", self.metadata["address"], ADDRESS_BYTES),
+            ("iovecs", self._iovecs, 1),
+            ("control", self.metadata["control_header"], CONTROL_BYTES),
         ):
-            spans["pointer"] = target.ctypes.data + target.strides[0] * np.arange(count)
-            spans["length"] = length
+            self.headers[name], self.headers[f"{name}_length"] = _list_row_pointers(target), length
 
     def receive_datagrams(self, descriptor: int) -> int:
         """Fill the buffers from a non-blocking socket, and return the number of datagrams."""

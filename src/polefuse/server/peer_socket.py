@@ -31,7 +31,7 @@ class PeerSocket:
         self.max_block_bytes = buffer_bytes // _BUFFER_BYTES_PER_BLOCK_BYTE
         self._descriptor, self._handle_buffers = self._socket.fileno(), handle_buffers
         self._messages = MessageVector(_BUFFERS_PER_CALL, _MAX_BUFFER_BYTES)
-        self._lengths = self._messages.lengths.data
+        self._lengths = self._messages.headers["length"].data
         self._has_offload = False
         with contextlib.suppress(OSError):
             self._socket.setsockopt(socket.SOL_UDP, _UDP_SEGMENT, 0)

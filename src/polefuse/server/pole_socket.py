@@ -1,33 +1,97 @@
 """The UDP socket of one sector replica."""
 
-import functools
+import ctypes
 import socket
-import struct
 import time
-from collections.abc import Iterable
-from typing import Any, Final
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES, SECOND_NS
-from polefuse.server.message_vector import ADDRESS_BYTES, MessageVector, bind_datagram_socket
+from polefuse.jit import kernel
+from polefuse.server.message_vector import (
+    CONTROL_BYTES,
+    MESSAGE_HEADER,
+    SPAN,
+    MessageVector,
+    bind_datagram_socket,
+    call_recvmmsg,
+)
+from polefuse.server.native_calls import declare_function
+from polefuse.server.sector.datagram_batch import (
+    ADDRESS_BYTES,
+    ADDRESS_OFFSET,
+    ENTRY_HEADER_BYTES,
+    LENGTH_WORD,
+    WORD_BYTES,
+    compute_entry_bytes,
+    write_entry,
+)
 
 _DATAGRAMS_PER_CALL: Final = 256
 # Bounds the time that one poll can take under a flood.
 _MAX_CALLS_PER_POLL: Final = 4
-_CACHED_ADDRESS_COUNT: Final = 1 << 14
-
 _SO_TIMESTAMPNS: Final = 35
-# A datagram's source address, then its control message, whose data is a struct timespec.
-_METADATA: Final = struct.Struct(f"@{ADDRESS_BYTES}s{socket.CMSG_LEN(0)}xll")
+
+_call_sendmmsg: Final = declare_function("sendmmsg", ctypes.CDLL(None).sendmmsg, 4)
+# All sockets of a process share these, so that they stay in the processor's cache.
+_MESSAGES: Final = MessageVector(_DATAGRAMS_PER_CALL, MAX_DATAGRAM_WIRE_BYTES)
+_BATCH: Final = np.empty(_DATAGRAMS_PER_CALL * (ENTRY_HEADER_BYTES + MAX_DATAGRAM_WIRE_BYTES), "u1")
+_BATCH_VIEW: Final = _BATCH.data
+_BUFFERS: Final = _MESSAGES.headers, _MESSAGES.metadata, _MESSAGES.slots, _BATCH
 
 
-@functools.lru_cache(_CACHED_ADDRESS_COUNT)
-def _decode_address(address: bytes) -> tuple[Any, ...]:
-    """Convert a struct sockaddr_in or sockaddr_in6 to the form of the socket module."""
-    family, port = struct.unpack_from("@HH", address)
-    if family == socket.AF_INET:
-        return socket.inet_ntop(family, address[4:8]), socket.ntohs(port)
-    host, scope_id = struct.unpack_from("@8x16sI", address)
-    return socket.inet_ntop(family, host), socket.ntohs(port), 0, scope_id
+@kernel
+def _receive_entries(
+    descriptor: int,
+    headers: NDArray[np.void],
+    metadata: NDArray[np.void],
+    payloads: NDArray[np.uint8],
+    batch: NDArray[np.uint8],
+    drained_ns: int,
+    now_ns: int,
+    wall_offset_ns: int,
+) -> tuple[int, bool]:
+    """Fill batch from the socket. Return its size, and whether the socket is now empty."""
+    count = call_recvmmsg(descriptor, headers.ctypes.data, len(headers), 0, 0)
+    position = 0
+    for index in range(count):
+        item, datagram = metadata[index], payloads[index][: headers[index]["length"]]
+        arrival_ns = item["seconds"] * SECOND_NS + item["nanoseconds"] - wall_offset_ns
+        # Timestamps are on the wall clock; this bounds the error after that was stepped.
+        if not drained_ns <= arrival_ns <= now_ns:
+            arrival_ns = now_ns
+        # The kernel has replaced these capacities by this datagram's lengths.
+        item["address"][headers[index]["name_length"] :] = 0
+        headers[index]["name_length"], headers[index]["control_length"] = (
+            ADDRESS_BYTES,
+            CONTROL_BYTES,
+        )
+        position = write_entry(batch, position, datagram, item["address"][:], arrival_ns)
+    return position, count < len(headers)
+
+
+@kernel
+def _send_entries(descriptor: int, batch: bytes) -> int:
+    """Send every entry of batch, and return the number of failures."""
+    words, capacity = np.frombuffer(batch, np.int64), len(batch) // ENTRY_HEADER_BYTES
+    headers, iovecs = np.empty(capacity, MESSAGE_HEADER), np.empty(capacity, SPAN)
+    base, count, position = np.int64(words.ctypes.data), 0, 0
+    while position < len(batch):
+        header, length = headers[count], words[position // WORD_BYTES + LENGTH_WORD]
+        iovecs[count]["pointer"] = base + position + ENTRY_HEADER_BYTES
+        iovecs[count]["length"] = length
+        header["name"], header["name_length"] = base + position + ADDRESS_OFFSET, ADDRESS_BYTES
+        header["iovecs"], header["iovecs_length"] = iovecs[count:].ctypes.data, 1
+        header["control"] = header["control_length"] = header["flags"] = 0
+        count, position = count + 1, position + compute_entry_bytes(length)
+    index = failure_count = 0
+    while index < count:
+        sent_count = _call_sendmmsg(descriptor, headers[index:].ctypes.data, count - index, 0)
+        failure_count += sent_count < 1
+        index += max(sent_count, 1)
+    return failure_count
 
 
 class PoleSocket:
@@ -41,43 +105,30 @@ class PoleSocket:
         self.port: int = self._socket.getsockname()[1]
         self.send_error_count = 0
         self._socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
-        self._messages = MessageVector(_DATAGRAMS_PER_CALL, MAX_DATAGRAM_WIRE_BYTES)
         self._drained_ns = time.monotonic_ns()
 
-    def receive_datagrams(self) -> list[tuple[bytes, bytes, int]]:
-        """Return each queued datagram, its opaque source address and its monotonic arrival time."""
-        datagrams: list[tuple[bytes, bytes, int]] = []
-        messages, payloads = self._messages, self._messages.payloads
-        drained_ns, now_ns = self._drained_ns, time.monotonic_ns()
-        wall_offset_ns = time.time_ns() - now_ns
+    def receive_batch(self) -> bytes:
+        """Return the queued datagrams."""
+        batch, now_ns = b"", time.monotonic_ns()
+        times_ns = self._drained_ns, now_ns, time.time_ns() - now_ns
         for _ in range(_MAX_CALLS_PER_POLL):
-            count = messages.receive_datagrams(self._socket.fileno())
-            starts = range(0, count * MAX_DATAGRAM_WIRE_BYTES, MAX_DATAGRAM_WIRE_BYTES)
-            for start, length, (address, seconds, nanoseconds) in zip(
-                starts,
-                messages.lengths.data,
-                _METADATA.iter_unpack(messages.metadata.data),
-                strict=False,
-            ):
-                arrival_ns = seconds * SECOND_NS + nanoseconds - wall_offset_ns
-                # Timestamps are on the wall clock; this bounds the error after that was stepped.
-                if not drained_ns <= arrival_ns <= now_ns:
-                    arrival_ns = now_ns
-                datagrams.append((payloads[start : start + length], address, arrival_ns))
-            if count < _DATAGRAMS_PER_CALL:
+            size, is_empty = _receive_entries(self._socket.fileno(), *_BUFFERS, *times_ns)
+            batch += _BATCH_VIEW[:size]
+            if is_empty:
                 self._drained_ns = now_ns
                 break
-        return datagrams
+        return batch
 
-    def send_datagrams(self, datagrams: Iterable[tuple[bytes, bytes]]) -> None:
-        """Send each datagram to an address from receive_datagrams; a failure counts as a loss."""
-        send = self._socket.sendto
-        for datagram, address in datagrams:
-            try:
-                send(datagram, _decode_address(address))
-            except OSError:
-                self.send_error_count += 1
+    def send_batch(self, batch: bytes) -> None:
+        """Send each datagram to an address from receive_batch; a failure counts as a loss."""
+        self.send_error_count += _send_entries(self._socket.fileno(), batch)
 
     def close(self) -> None:
         """Release the port."""
         self._socket.close()
+
+
+def compile_socket_kernels() -> None:
+    """Compile the kernels, or load them from the cache."""
+    _receive_entries(-1, *_BUFFERS, 0, 0, 0)
+    _send_entries(-1, b"")

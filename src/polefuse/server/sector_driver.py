@@ -199,7 +199,7 @@ class SectorDriver:
 
     def _poll_inputs(self, now: Instant) -> None:
         self._poll_ns = now.monotonic_ns + self._poll_interval_ns
-        self._replica.receive_datagrams(self._pole_socket.receive_datagrams())
+        self._replica.receive_datagrams(self._pole_socket.receive_batch())
         if self._replica.get_deadline_ns() <= now.monotonic_ns:
             self._replica.handle_timer(now)
 
@@ -234,7 +234,7 @@ class SectorDriver:
             for decision in effects.decisions:
                 self._publish_decision(decision)
         if datagrams := self._replica.take_datagrams():
-            self._pole_socket.send_datagrams(datagrams)
+            self._pole_socket.send_batch(datagrams)
         for effects in unapplied:
             for answer in effects.read_answers:
                 future = self._reads.get(answer.request_id)

@@ -34,11 +34,11 @@ from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.logs import configure_logging, log_error, log_info
+from polefuse.server.network_warm_up import compile_network_kernels
 from polefuse.server.node_context import NodeContext
 from polefuse.server.sector.warm_up import compile_kernels
 from polefuse.server.sockets import WorkerListeners, bind_listeners, bind_socket, get_listen_host
 from polefuse.server.status_exchange import StatusExchange
-from polefuse.server.transport.erasure_code import compile_erasure_code
 from polefuse.server.worker import run_worker
 from polefuse.server.worker_configuration import (
     WorkerConfiguration,
@@ -214,7 +214,7 @@ def run_node(
         model=bundles.site_bundle.hash,
     )
     compile_kernels(bundles.site_bundle, configuration.site.policy)
-    compile_erasure_code()
+    compile_network_kernels()
     supervisor = _Supervisor(context, store, listeners)
     # Keeps the collector from visiting, and thereby copying, the pages shared with the workers.
     gc.freeze()
@@ -228,7 +228,7 @@ def prepare_node(site_directory: Path, node: str | int) -> None:
     site = directory.load_site()
     InstalledCredentials(directory, site.get_node(node)).select_credentials(directory.load_access())
     compile_kernels(load_bundle(directory.resolve_bundle(site)), site.policy)
-    compile_erasure_code()
+    compile_network_kernels()
 
 
 def raise_descriptor_limit() -> None:

@@ -8,6 +8,7 @@ from polefuse.codec.sensor_calibration import read_sensor_settings
 from polefuse.errors import InputError
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.sector_planner import POLICY_NAMES
+from polefuse.server.network_warm_up import compile_network_kernels
 from polefuse.server.sector.warm_up import compile_kernels
 from polefuse.simulation.compilation import compile_in_background
 from polefuse.simulation.nonlinear_encoder import NonlinearEncoder
@@ -56,6 +57,7 @@ def prepare_scenario(scenario: Scenario, progress: ProgressDisplay) -> ModelBund
             f"model.bundle: its token_width is {bundle.token_width}, "
             f"but that of model.encoder = {scenario.model.encoder!r} is {token_width}"
         )
+    compile_network_kernels()
     compile_kernels(bundle, scenario.planner.policy)
     _play_one_intersection(scenario, bundle)
     return bundle

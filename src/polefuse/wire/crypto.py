@@ -63,7 +63,15 @@ class PoleKey:
 
     def derive_upload_cipher(self, boot_id: int) -> AESCCM:
         """Return the cipher of the uploads of boot_id. Unlike GCM, CCM tolerates a short tag."""
-        return AESCCM(self._derive_key((_UPLOAD, boot_id, 0)), UPLOAD_TAG_BYTES)
+        return AESCCM(self.derive_upload_key(boot_id), UPLOAD_TAG_BYTES)
+
+    def derive_upload_key(self, boot_id: int) -> bytes:
+        """Return the key of derive_upload_cipher."""
+        return self._derive_key((_UPLOAD, boot_id, 0))
+
+    def derive_downlink_key(self, boot_id: int, incarnation: int) -> bytes:
+        """Return the key of get_downlink_cipher."""
+        return self._derive_key((_DOWNLINK, boot_id, incarnation))
 
     def _derive_key(self, context: tuple[int, int, int]) -> bytes:
         message = _DERIVATION_PREFIX + _DERIVATION_INPUT.pack(*context)

@@ -14,6 +14,8 @@ GRANT_TYPE: Final = 0x22
 HELLO_REPLY_TYPE: Final = 0x32
 
 _HEADER: Final = struct.Struct(">BqIHqQ")  # a DownlinkHeader; its last NONCE_BYTES are the nonce
+DOWNLINK_HEADER_BYTES: Final = _HEADER.size
+COUNTER_BYTES: Final = 8
 _MIN_DATAGRAM_BYTES: Final = _HEADER.size + FULL_TAG_BYTES
 MAX_DOWNLINK_BODY_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES - _MIN_DATAGRAM_BYTES
 
@@ -66,18 +68,26 @@ class DownlinkSealer:
     """Encrypts the datagrams of one replica run, whose incarnation is random."""
 
     def __init__(self, incarnation: int) -> None:
-        self._incarnation = incarnation
+        self.incarnation = incarnation
         self._counter = 0
+
+    def reserve_counters(self, count: int) -> int:
+        """Return the first of count counters that no other datagram will have."""
+        self._counter += count
+        return self._counter - count + 1
+
+    def pack_header(
+        self, datagram_type: int, boot_id: int, pole: int, pole_row: int, counter: int
+    ) -> bytes:
+        """Return the header of a datagram of this run."""
+        return _HEADER.pack(datagram_type, boot_id, pole, pole_row, self.incarnation, counter)
 
     def seal_datagram(
         self, key: PoleKey, datagram_type: int, boot_id: int, pole: int, pole_row: int, body: bytes
     ) -> bytes:
         """Return the datagram of body, which comes from encode_downlink_body."""
-        self._counter += 1
-        header = _HEADER.pack(
-            datagram_type, boot_id, pole, pole_row, self._incarnation, self._counter
-        )
-        cipher = key.get_downlink_cipher(boot_id, self._incarnation)
+        header = self.pack_header(datagram_type, boot_id, pole, pole_row, self.reserve_counters(1))
+        cipher = key.get_downlink_cipher(boot_id, self.incarnation)
         return header + cipher.encrypt(header[-NONCE_BYTES:], body, header)
 
 

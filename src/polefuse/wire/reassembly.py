@@ -95,6 +95,17 @@ def _read_entry(log: NDArray[np.uint8], position: int) -> Any:
     return log[position + UPLOAD_HEADER_BYTES : position + _ENTRY_BYTES].view(_ENTRY)[0]
 
 
+@inline_kernel
+def write_entry_header(
+    log: NDArray[np.uint8], position: int, datagram: NDArray[np.uint8], offset_ns: int, length: int
+) -> None:
+    """Write the ENTRY_HEADER of datagram, whose body has length bytes, at position in log."""
+    for index in range(UPLOAD_HEADER_BYTES):
+        log[position + index] = datagram[index]
+    entry = _read_entry(log, position)
+    entry["offset_ns"], entry["length"] = offset_ns, length
+
+
 @kernel
 def _count_entries(log: NDArray[np.uint8], pole_count: int) -> int:
     """Return the number of entries before the first one that is truncated or out of range."""

@@ -44,11 +44,6 @@ ROW_MASK: Final = (1 << _FRAME_SHIFT) - 1
 _LAST_FLAG: Final = MAX_ORDINAL + 1
 NEEDS_GRANT_FLAG: Final = 2 * _LAST_FLAG
 NOT_AN_UPLOAD: Final = -1
-# By a datagram's first byte: its frame modulo FRAME_WINDOW.
-_FRAME_RESIDUES: Final = [
-    (word >> _FRAME_SHIFT) % FRAME_WINDOW if word & _UPLOAD_FLAG else NOT_AN_UPLOAD
-    for word in range(0, 1 << 16, 1 << 8)
-]
 _MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + UPLOAD_TAG_BYTES
 _MAX_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
 
@@ -82,10 +77,13 @@ def seal_upload(
     return header + cipher.encrypt(nonce, body, encode_destination(node))
 
 
-def get_frame_residue(datagram: bytes) -> int:
+def get_frame_residue(datagram: bytes | NDArray[np.uint8]) -> int:
     """Return the unauthenticated frame of datagram modulo FRAME_WINDOW, or NOT_AN_UPLOAD."""
-    has_valid_length = _MIN_BYTES <= len(datagram) <= _MAX_BYTES
-    return _FRAME_RESIDUES[datagram[0]] if has_valid_length else NOT_AN_UPLOAD
+    word = 256 * int(datagram[0]) if _MIN_BYTES <= len(datagram) <= _MAX_BYTES else 0
+    return (word >> _FRAME_SHIFT) % FRAME_WINDOW if word & _UPLOAD_FLAG else NOT_AN_UPLOAD
+
+
+read_frame_residue: Final = inline_kernel(get_frame_residue)
 
 
 def resolve_frame(residue: int, current_frame: int) -> int:
@@ -99,6 +97,12 @@ def read_upload_header(content: NDArray[np.uint8], start: int) -> tuple[int, int
     """Return the pole row, the ordinal and is_last of the header at start in content."""
     word, flags = 256 * content[start] + content[start + 1], int(np.int64(content[start + 2]))
     return word & ROW_MASK, flags & MAX_ORDINAL, flags & _LAST_FLAG != 0
+
+
+@inline_kernel
+def read_needs_grant(datagram: NDArray[np.uint8]) -> bool:
+    """Return whether the sender of datagram lacks its next grant."""
+    return bool(datagram[2] & NEEDS_GRANT_FLAG)
 
 
 @inline_kernel

@@ -24,7 +24,8 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     batch_ns: int = 0  # the batch after which the owner next considers closing the frame
     is_closed: bool = False  # this replica has proposed the frame, or learned its decision
     log: bytearray = msgspec.field(default_factory=bytearray)
-    received_masks: list[int] = msgspec.field(default_factory=list)  # by row, a bit per ordinal
+    # Per row, a 64-bit word with a bit per ordinal.
+    received_masks: bytearray = msgspec.field(default_factory=bytearray)
     # The parts of log that came from poles.
     direct_logs: list[bytes] = msgspec.field(default_factory=list)
     relaying_nodes: set[int] = msgspec.field(default_factory=set)  # through which an upload came
@@ -33,7 +34,7 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
 
     def __post_init__(self) -> None:
         self.batch_ns = self.capture_ns + (not self.plan.is_shed) * self.plan.first_batch_offset_ns
-        self.received_masks = [0] * len(self.pole_ids)
+        self.received_masks = bytearray(8 * len(self.pole_ids))
 
     @property
     def has_arrivals(self) -> bool:

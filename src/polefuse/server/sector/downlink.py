@@ -1,20 +1,25 @@
 """Seals decided grants and hello replies, and collects the datagrams to send to poles."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.values import NO_FRAME, Owner
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
+from polefuse.server.sector.datagram_batch import Address, pack_entry
 from polefuse.server.sector.frame_plan import GrantSet, decode_boots
 from polefuse.server.sector.grant_ledger import GrantLedger, Window
-from polefuse.server.sector.sessions import Address, SessionTable
+from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
+from polefuse.server.sector.native_ciphers import NativeCipher
+from polefuse.server.sector.sessions import PoleSession, SessionTable
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     HELLO_REPLY_TYPE,
-    MAX_DOWNLINK_BODY_BYTES,
     DownlinkSealer,
     GrantRecord,
     HelloReply,
@@ -24,22 +29,11 @@ from polefuse.wire.hello import Hello
 
 # A boot's first grant is planned for at most this many frames after its hello.
 _NEW_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + GRANT_WINDOW_FRAMES
+_MAX_CACHED_TARGET_TABLES: Final = 4 * GRANT_WINDOW_FRAMES
 
-Datagrams = list[tuple[bytes, Address]]
-# Frames, their grants, the pole rows to include, and the collection whose receivers apply.
-_Part = tuple[range, GrantSet, Container[int], FrameCollection]
-
-
-def _collect_records(parts: list[_Part]) -> dict[tuple[int, int], list[GrantRecord]]:
-    """Return the records of parts by pole row and boot ID."""
-    records: dict[tuple[int, int], list[GrantRecord]] = {}
-    for frames, grants, pole_rows, routed_like in parts:
-        boots, first_frame, frame_count = decode_boots(grants.boots), frames.start, len(frames)
-        receivers_frame, receivers = routed_like.frame, routed_like.plan.receivers
-        for row, body in grants.select_grants(pole_rows):
-            record = GrantRecord(first_frame, frame_count, receivers_frame, receivers, body)
-            records.setdefault((row, boots[row].boot_id), []).append(record)
-    return records
+# Frames, their grants, the pole rows to include (None: all), and the collection whose receivers
+# apply.
+_Part = tuple[range, GrantSet, Container[int] | None, FrameCollection]
 
 
 class Downlink:
@@ -56,15 +50,20 @@ class Downlink:
         self._node, self._sessions, self._ledger = identity.node, sessions, ledger
         self._settings, self._bundles = settings, bundles
         self._sealer = DownlinkSealer(identity.incarnation)
-        self._datagrams: Datagrams = []
-        self._repeated_replies: Datagrams = []
+        self._drafts = GrantDrafts()
+        self._datagrams: list[bytes] = []  # batches, like the next
+        self._repeated_replies: list[bytes] = []
+        # GRANT_TARGET tables with their ciphers by encoded boots, and what they were built from.
+        self._targets: dict[bytes, tuple[NDArray[np.void], list[NativeCipher]]] = {}
+        self._target_pole_ids: Sequence[int] = ()
+        self._target_sessions: dict[int, PoleSession] = {}
         self._newest: FrameCollection | None = None
         self._rerouted_frame = NO_FRAME  # the newest whose plan changed the receivers
 
-    def take_datagrams(self) -> Datagrams:
-        """Return the datagrams queued since the previous call."""
+    def take_datagrams(self) -> bytes:
+        """Return the batch of the datagrams queued since the previous call."""
         datagrams, self._datagrams = self._datagrams, []
-        return datagrams
+        return b"".join(datagrams)
 
     def queue_grants(
         self, time_ns: int, collection: FrameCollection, windows: Sequence[Window]
@@ -83,22 +82,27 @@ class Downlink:
         if parts and time_ns < collection.capture_ns + LATEST_CLOSE_NS:
             self._queue_parts(parts, collection.pole_ids)
 
-    def repeat_window(self, pole_row: int, upload_frame: int) -> None:
-        """Queue the window grant after upload_frame, which the pole reports as missing."""
-        window, newest = self._ledger.get_newest_window(pole_row), self._newest
-        if not (window and newest):
+    def repeat_windows(self, upload_frames: Mapping[int, int]) -> None:
+        """Queue, by pole row, the window grant after the frame in which a pole has missed it."""
+        if not (newest := self._newest):
             return
-        if upload_frame < window.frames.start and newest.frame < window.frames.stop:
-            self._queue_parts([(window.frames, window.grants, {pole_row}, newest)], newest.pole_ids)
+        parts: dict[int, tuple[range, GrantSet, set[int], FrameCollection]] = {}  # by first frame
+        for row, upload_frame in upload_frames.items():
+            window = self._ledger.get_newest_window(row)
+            if window and upload_frame < window.frames.start and newest.frame < window.frames.stop:
+                part = window.frames, window.grants, set[int](), newest
+                parts.setdefault(window.frames.start, part)[2].add(row)
+        if parts:
+            self._queue_parts([*parts.values()], newest.pole_ids)
 
     def queue_hello_reply(
         self, arrival_ns: int, time_ns: int, hello: Hello, address: Address
     ) -> None:
         """Queue the reply to hello. A pole that cannot upload until it has one gets it twice."""
         reply = self._seal_reply(hello.pole, hello.boot_id, hello.frame, arrival_ns, time_ns)
-        self._datagrams.append((reply, address))
+        self._datagrams.append(pack_entry(reply, address))
         if not hello.is_clock_verified:
-            self._repeated_replies.append((reply, address))
+            self._repeated_replies.append(self._datagrams[-1])
 
     def repeat_replies(self) -> None:
         """Queue the second copies of the replies since the previous call."""
@@ -112,9 +116,9 @@ class Downlink:
         if has_same_bundles and settings.addresses == previous.addresses:
             return
         announcements = [
-            (self._seal_reply(pole, session.boot_id, None, 0, 0), session.address)
+            pack_entry(self._seal_reply(pole, session.boot_id, None, 0, 0), address)
             for pole, session in self._sessions.by_pole.items()
-            if session.address is not None
+            if (address := self._sessions.get_address(session))
         ]
         self._datagrams += announcements
         self._repeated_replies += announcements
@@ -148,31 +152,42 @@ class Downlink:
 
         After a change of receivers, two plans also repeat the windows that are in effect.
         """
-        frame, all_rows = collection.frame, range(len(collection.pole_ids))
+        frame = collection.frame
         parts = [(range(frame, frame + 1), collection.plan.frame_grants, collection)]
         if previous and previous.frame == frame - 1 and previous.pole_ids == collection.pole_ids:
             parts.append((range(frame - 1, frame), previous.plan.frame_grants, previous))
         for window in windows if frame <= self._rerouted_frame + 1 else windows[-1:]:
             frames = range(max(window.frames.start, frame), window.frames.stop)
             parts.append((frames, window.grants, collection))
-        return [
-            (frames, grants, all_rows, item) for frames, grants, item in parts if grants.pole_rows
-        ]
+        return [(frames, grants, None, item) for frames, grants, item in parts if grants.pole_rows]
 
     def _queue_parts(self, parts: list[_Part], pole_ids: Sequence[int]) -> None:
         """Queue one datagram per pole with grants in parts; more if they do not fit."""
-        sessions = self._sessions.get_row_sessions(pole_ids)
-        for (row, boot_id), records in _collect_records(parts).items():
-            if (session := sessions[row]) is None or session.address is None:
-                continue
-            bodies = [encode_downlink_body(records)]
-            if len(bodies[0]) > MAX_DOWNLINK_BODY_BYTES:
-                bodies = [encode_downlink_body([record]) for record in records]
-            for body in bodies:
-                datagram = self._sealer.seal_datagram(
-                    session.key, GRANT_TYPE, boot_id, pole_ids[row], row, body
-                )
-                self._datagrams.append((datagram, session.address))
+        if (
+            pole_ids is not self._target_pole_ids
+            or self._sessions.by_pole is not self._target_sessions
+            or len(self._targets) > _MAX_CACHED_TARGET_TABLES
+        ):
+            self._targets.clear()
+            self._target_pole_ids, self._target_sessions = pole_ids, self._sessions.by_pole
+        for frames, grants, rows, routed_like in parts:
+            if grants.boots not in self._targets:
+                self._targets[grants.boots] = self._build_targets(grants.boots, pole_ids)
+            routing = routed_like.frame, routed_like.plan.receivers
+            template = GrantRecord(frames.start, len(frames), *routing, b"")
+            self._drafts.add_records(template, grants, rows, self._targets[grants.boots][0])
+        self._datagrams.append(self._drafts.seal_batch(self._sealer, self._sessions.addresses))
+
+    def _build_targets(
+        self, encoded_boots: bytes, pole_ids: Sequence[int]
+    ) -> tuple[NDArray[np.void], list[NativeCipher]]:
+        targets, ciphers = np.zeros(len(pole_ids), GRANT_TARGET), []
+        for row, boot in decode_boots(encoded_boots).items():
+            if session := self._sessions.by_pole.get(pole_ids[row]):
+                ciphers.append(session.get_downlink_cipher(boot.boot_id, self._sealer.incarnation))
+                header = self._sealer.pack_header(GRANT_TYPE, boot.boot_id, pole_ids[row], row, 0)
+                targets[row] = session.index, ciphers[-1].handle, np.frombuffer(header, np.uint8)
+        return targets, ciphers
 
     def _seal_reply(
         self, pole: int, boot_id: int, hello_frame: int | None, arrival_ns: int, time_ns: int

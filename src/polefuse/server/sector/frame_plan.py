@@ -1,7 +1,6 @@
 """The plan that a register holds: grants, the boots that may spend them, and their receivers."""
 
 import functools
-from collections.abc import Container, Iterator
 from typing import Final
 
 import msgspec
@@ -29,12 +28,6 @@ class GrantSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
     total_bytes: int  # the sum of the byte limits
     # Boots by pole row, from encode_plan_part. They rarely change, and may include other rows.
     boots: bytes
-
-    def select_grants(self, pole_rows: Container[int]) -> Iterator[tuple[int, bytes]]:
-        """Yield the row and the body of each grant to one of pole_rows."""
-        for index, row in enumerate(self.pole_rows):
-            if row in pole_rows:
-                yield row, self.content[self.offsets[index] : self.offsets[index + 1]]
 
 
 encode_plan_part: Final = msgspec.msgpack.Encoder().encode

@@ -1,28 +1,30 @@
 """Authenticates uplink datagrams, and files them and peers' relays under their frames."""
 
-from collections import defaultdict
-from collections.abc import Sequence
 from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.server.sector.collection import FrameCollection
+from polefuse.server.sector.datagram_batch import ENTRY_HEADER_BYTES, Address, unpack_entry
 from polefuse.server.sector.downlink import Downlink
 from polefuse.server.sector.relay import RelayMessage
-from polefuse.server.sector.sessions import Address, SessionTable, is_current_hello
+from polefuse.server.sector.sessions import SessionTable, is_current_hello
 from polefuse.server.sector.status import SectorCounters
+from polefuse.server.sector.upload_opening import (
+    DROP_REASONS,
+    NEEDS_GRANT,
+    index_batch,
+    open_uploads,
+)
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import Hello, parse_foreign_hello, parse_hello, verify_hello
-from polefuse.wire.reassembly import ENTRY_HEADER
+from polefuse.wire.sizes import UPLOAD_HEADER_BYTES
 from polefuse.wire.upload import (
-    MAX_ORDINAL,
-    NEEDS_GRANT_FLAG,
     NOT_AN_UPLOAD,
-    ROW_MASK,
-    UPLOAD_HEADER,
     encode_destination,
     encode_nonce_prefix,
-    get_frame_residue,
-    open_upload,
     resolve_frame,
 )
 
@@ -30,9 +32,6 @@ from polefuse.wire.upload import (
 _RETAINED_FRAME_COUNT: Final = 12
 # Several times what a pole sends in a frame with 64 float16 tokens of 128 values.
 _MAX_QUEUED_DATAGRAMS_PER_POLE: Final = 64
-
-# A datagram, its source address, and its arrival time on the monotonic clock.
-ReceivedDatagram = tuple[bytes, Address, int]
 
 
 class Ingest:
@@ -56,9 +55,10 @@ class Ingest:
         self.open_collections: list[FrameCollection] = []
         self._direct_hellos: list[Hello] = []
         self.relayed_batches_ns: dict[int, int] = {}
-        self._queue: list[ReceivedDatagram] = []
+        self._queue: list[bytes] = []  # batches
         self._node, self._get_frame = node, layout.get_frame
-        self._destination = encode_destination(node)
+        # What follows the prefix of a nonce: space for the header, and the associated data.
+        self._context_suffix = bytes(UPLOAD_HEADER_BYTES) + encode_destination(node)
         self._sessions, self._downlink, self._counters = sessions, downlink, counters
 
     def add_collection(self, collection: FrameCollection) -> None:
@@ -73,37 +73,43 @@ class Ingest:
         while self.open_collections and self.open_collections[0].frame <= decided_frame:
             self.open_collections.pop(0).is_closed = True
 
-    def queue_datagrams(self, datagrams: Sequence[ReceivedDatagram]) -> None:
-        """Keep untrusted datagrams until process_datagrams."""
-        capacity = _MAX_QUEUED_DATAGRAMS_PER_POLE * max(len(self._sessions.by_pole), 1)
-        self._counters.datagram_count += len(datagrams)
-        self._queue += datagrams
-        if len(self._queue) > capacity:
-            self._counters.drop_counts[DropReason.OVERLOAD] += len(self._queue) - capacity
-            del self._queue[capacity:]
+    def queue_datagrams(self, batch: bytes) -> None:
+        """Keep a batch of untrusted datagrams until process_datagrams."""
+        self._queue.append(batch)
 
     def process_datagrams(self, time_ns: int, clock_offset_ns: int) -> None:
         """Authenticate and apply the queued datagrams, at time_ns on the group clock."""
         if not self._queue:
             return
         current_frame, drop_counts = self._get_frame(time_ns), self._counters.drop_counts
-        groups: dict[int, list[ReceivedDatagram]] = defaultdict(list)
-        for received in self._queue:
-            groups[get_frame_residue(received[0])].append(received)
-        self._queue.clear()
-        others = groups.pop(NOT_AN_UPLOAD, ())
+        batch, self._queue = b"".join(self._queue), []
+        capacity = _MAX_QUEUED_DATAGRAMS_PER_POLE * (len(self._sessions.by_pole) or 1)
+        entries = np.empty((4, min(capacity, len(batch) // ENTRY_HEADER_BYTES)), np.int64)
+        count = index_batch(batch, entries)
+        self._counters.datagram_count += count
+        if count > capacity:
+            drop_counts[DropReason.OVERLOAD] += count - capacity
+        positions, residues = entries[:2, :count].tolist()
         request_frames: dict[int, int] = {}  # by the row of each pole that lacks its next grant
-        for residue, uploads in groups.items():
+        for residue in dict.fromkeys(residues):
+            if residue == NOT_AN_UPLOAD:
+                continue
             if collection := self.collections.get(resolve_frame(residue, current_frame)):
-                self._receive_uploads(collection, uploads, clock_offset_ns, request_frames)
+                for row in self._receive_uploads(
+                    collection, batch, entries, len(residues), clock_offset_ns
+                ):
+                    request_frames[row] = collection.frame
             else:
-                drop_counts[DropReason.UNGRANTED] += len(uploads)
-        for datagram, address, monotonic_ns in others:
+                drop_counts[DropReason.UNGRANTED] += residues.count(residue)
+        index = -1
+        for _ in range(residues.count(NOT_AN_UPLOAD)):
+            index = residues.index(NOT_AN_UPLOAD, index + 1)
+            datagram, address, monotonic_ns = unpack_entry(batch, positions[index])
             arrival_ns = monotonic_ns + clock_offset_ns
             if reason := self._receive_hello(arrival_ns, time_ns, datagram, address):
                 drop_counts[reason] += 1
-        for row, frame in request_frames.items():
-            self._downlink.repeat_window(row, frame)
+        if request_frames:
+            self._downlink.repeat_windows(request_frames)
 
     def take_direct_hellos(self) -> list[Hello]:
         """Return the hellos that were accepted from poles since the previous call."""
@@ -125,40 +131,34 @@ class Ingest:
     def _receive_uploads(
         self,
         collection: FrameCollection,
-        uploads: list[ReceivedDatagram],
+        batch: bytes,
+        entries: NDArray[np.int64],
+        entry_count: int,
         clock_offset_ns: int,
-        request_frames: dict[int, int],
-    ) -> None:
-        """Log the new, authentic ones of uploads, and add their requests to request_frames."""
-        sessions = self._sessions.get_row_sessions(collection.pole_ids)
-        masks, drop_counts = collection.received_masks, self._counters.drop_counts
-        nonce_prefix, destination = encode_nonce_prefix(collection.frame), self._destination
-        capture_ns, pole_count = collection.capture_ns - clock_offset_ns, len(sessions)
-        unpack_header, pack_entry = UPLOAD_HEADER.unpack_from, ENTRY_HEADER.pack
-        parts: list[bytes] = []
-        for datagram, address, monotonic_ns in uploads:
-            word, flags, _ = unpack_header(datagram)
-            row, bit = word & ROW_MASK, 1 << (flags & MAX_ORDINAL)
-            if row >= pole_count or (session := sessions[row]) is None:
-                drop_counts[DropReason.UNKNOWN_POLE] += 1
-            elif (cipher := session.upload_cipher) is None:
-                drop_counts[DropReason.UNGRANTED] += 1
-            elif (body := open_upload(cipher, datagram, nonce_prefix, destination)) is None and (
-                (cipher := session.get_previous_cipher(collection.frame)) is None
-                or (body := open_upload(cipher, datagram, nonce_prefix, destination)) is None
-            ):
-                drop_counts[DropReason.UNAUTHENTICATED] += 1
-            elif masks[row] & bit:
-                drop_counts[DropReason.REPLAYED] += 1
+    ) -> list[int]:
+        """Log the new, authentic uploads of collection. Return the rows that ask for a grant."""
+        buffer, requesting_rows = np.empty(len(batch), np.uint8), []
+        log_bytes, verdict_count = open_uploads(
+            batch,
+            entries,
+            entry_count,
+            collection.frame,
+            collection.capture_ns - clock_offset_ns,
+            encode_nonce_prefix(collection.frame) + self._context_suffix,
+            self._sessions.get_upload_keys(collection.pole_ids),
+            self._sessions.addresses,
+            collection.received_masks,
+            buffer,
+        )
+        for verdict, row in entries[2:, :verdict_count].T.tolist() if verdict_count else ():
+            if verdict == NEEDS_GRANT:
+                requesting_rows.append(row)
             else:
-                masks[row] |= bit
-                session.address = address
-                parts += pack_entry(datagram, monotonic_ns - capture_ns, len(body)), body
-                if flags & NEEDS_GRANT_FLAG:
-                    request_frames[row] = collection.frame
-        if log := b"".join(parts):
+                self._counters.drop_counts[DROP_REASONS[verdict]] += 1
+        if log := buffer[:log_bytes].tobytes():
             collection.direct_logs.append(log)
             collection.log += log
+        return requesting_rows
 
     def _receive_hello(
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address

@@ -17,10 +17,10 @@ from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.sector.batching import find_next_batch_ns
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
-from polefuse.server.sector.downlink import Datagrams, Downlink
+from polefuse.server.sector.downlink import Downlink
 from polefuse.server.sector.frame_plan import FramePlan, decode_frame_plan
 from polefuse.server.sector.grant_ledger import GrantLedger
-from polefuse.server.sector.ingest import Ingest, ReceivedDatagram
+from polefuse.server.sector.ingest import Ingest
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.plan_builder import PlanBuilder
 from polefuse.server.sector.pole_calibration import (
@@ -83,8 +83,8 @@ class SectorReplica:
         self._batch_deadline_ns = now.monotonic_ns
         self.set_pole_keys(pole_keys)
 
-    def receive_datagrams(self, datagrams: Sequence[ReceivedDatagram]) -> None:
-        """Queue datagrams until the next batch. There are no effects, and no new deadline."""
+    def receive_datagrams(self, datagrams: bytes) -> None:
+        """Queue datagrams, which datagram_batch.py describes. It has no effects or deadline."""
         # Before the first decision, the group clock may be this node's wrong one.
         if datagrams and self._ingest.collections:
             self._ingest.queue_datagrams(datagrams)
@@ -157,7 +157,7 @@ class SectorReplica:
         effects, self._effects = self._effects, None
         return effects or Effects()
 
-    def take_datagrams(self) -> Datagrams:
+    def take_datagrams(self) -> bytes:
         """Return the datagrams to send from the sector's UDP socket, each with its address."""
         return self._downlink.take_datagrams()
 

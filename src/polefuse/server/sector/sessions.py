@@ -1,22 +1,21 @@
 """What a replica knows about each pole: its key, its boot and its address."""
 
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, Final, NamedTuple
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from numpy.typing import NDArray
 
 from polefuse.constants import PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
 from polefuse.server.logs import log_warning
+from polefuse.server.sector.datagram_batch import ADDRESS_BYTES, Address
 from polefuse.server.sector.frame_plan import Boot, decode_boots, encode_plan_part
+from polefuse.server.sector.native_ciphers import NativeCipher
+from polefuse.server.sector.upload_opening import NO_SESSION, UPLOAD_KEY
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import Hello, compute_bundle_tag
-
-# Whatever the runtime uses to identify a datagram's source.
-Address = Any
 
 NO_BOOT_ID: Final = 0
 # Ages, in frames, at which a hello is current.
@@ -29,13 +28,14 @@ class PoleSession:
     """The state of one pole that has a key."""
 
     key: PoleKey
+    index: int = 0  # in SessionTable.addresses
     boot_id: int = NO_BOOT_ID
     boot_frame: int = 0
-    upload_cipher: AESCCM | None = None  # of boot_id
-    # The boot before boot_id. After a change of key, the pole still spends its grants.
     previous_boot_id: int = NO_BOOT_ID
+    # Of boot_id, then of previous_boot_id, whose grants a pole spends after a change of key.
+    upload_ciphers: tuple[NativeCipher, ...] = ()
+    downlink_ciphers: dict[int, NativeCipher] = field(default_factory=dict)  # by boot ID
     bundle_tag: int = 0
-    address: Address = None
     heard_frame: int = 0  # of the newest hello, received directly or through a peer
     has_wrong_bundle: bool = False
     # The newest accepted hello, and the newest of all authentic hellos with an unverified clock.
@@ -43,11 +43,21 @@ class PoleSession:
     unverified_hello_frame: int = 0
     reply_frame: int = 0
 
-    def get_previous_cipher(self, frame: int) -> AESCCM | None:
-        """Return the upload cipher of the previous boot, if that may have a grant for frame."""
-        if self.previous_boot_id == NO_BOOT_ID or frame > self.boot_frame + _PREVIOUS_BOOT_FRAMES:
-            return None
-        return self.key.derive_upload_cipher(self.previous_boot_id)
+    def get_downlink_cipher(self, boot_id: int, incarnation: int) -> NativeCipher:
+        """Return the cipher for boot_id. incarnation must be the same in every call."""
+        if boot_id not in self.downlink_ciphers:
+            cipher = NativeCipher(self.key.derive_downlink_key(boot_id, incarnation), is_gcm=True)
+            self.downlink_ciphers = dict([*self.downlink_ciphers.items(), (boot_id, cipher)][-2:])
+        return self.downlink_ciphers[boot_id]
+
+    def has_same_secret(self, key: PoleKey, boot_id: int) -> bool:
+        """Return whether key leaves the ciphers of boot_id as they are."""
+        return key.get_boot_secret(boot_id) == self.key.get_boot_secret(boot_id)
+
+    def build_upload_key(self) -> tuple[int, ...]:
+        """Return this session's UPLOAD_KEY."""
+        handles = [*(cipher.handle for cipher in self.upload_ciphers), 0, 0]
+        return self.index, *handles[:2], self.boot_frame + _PREVIOUS_BOOT_FRAMES
 
     @property
     def boot_secret(self) -> bytes:
@@ -71,29 +81,47 @@ def is_current_hello(hello: Hello, current_frame: int) -> bool:
 
 
 class SessionTable:
-    """The sessions of a sector's poles, by pole ID."""
+    """The sessions of a sector's poles, by pole ID. set_keys replaces by_pole and addresses.
+
+    addresses holds each session's newest authentic source address, or zeros.
+    """
 
     def __init__(self) -> None:
         self.by_pole: dict[int, PoleSession] = {}
         self.foreign_versions: dict[int, int] = {}  # by pole ID
+        self.addresses = bytearray()
         self.newest_boot_frame = 0
         self._accepted_tags: set[int] = set()
         self._hello_poles: set[int] = set()
         self._roster: Roster | None = None
-        self._row_sessions: tuple[Sequence[int], list[PoleSession | None]] | None = None
+        self._upload_keys: tuple[Sequence[int], NDArray[np.void]] | None = None
         self._merged_boots = b""
 
     def set_keys(
         self, pole_keys: Mapping[int, bytes], previous_keys: Mapping[int, Sequence[bytes]] = {}
     ) -> None:
         """Replace the valid keys. A pole whose key in use stays valid keeps its session."""
-        self._roster, self._row_sessions, self._merged_boots = None, None, b""
+        self._roster, self._upload_keys, self._merged_boots = None, None, b""
         sessions, self.by_pole = self.by_pole, {}
-        for pole, secret in pole_keys.items():
+        addresses = bytearray()
+        for index, (pole, secret) in enumerate(pole_keys.items()):
             key, session = PoleKey(secret, previous_keys.get(pole, ())), sessions.get(pole)
-            if not session or session.boot_secret != key.get_boot_secret(session.boot_id):
+            if session and session.has_same_secret(key, session.boot_id):
+                addresses += self.get_address(session) or bytes(ADDRESS_BYTES)
+                if not session.has_same_secret(key, session.previous_boot_id):
+                    session.upload_ciphers = session.upload_ciphers[:1]
+                session.downlink_ciphers = {}
+            else:
                 session = PoleSession(key)
-            session.key, self.by_pole[pole] = key, session
+                addresses += bytes(ADDRESS_BYTES)
+            session.key, session.index, self.by_pole[pole] = key, index, session
+        self.addresses = addresses
+
+    def get_address(self, session: PoleSession) -> Address | None:
+        """Return the address of session, if one is known."""
+        start = session.index * ADDRESS_BYTES
+        address = self.addresses[start : start + ADDRESS_BYTES]
+        return bytes(address) if any(address) else None
 
     def set_bundle_hashes(self, bundle_hashes: Iterable[str]) -> None:
         """Grant only the poles that use one of bundle_hashes."""
@@ -134,7 +162,8 @@ class SessionTable:
             return DropReason.WRONG_CLOCK
         if hello.frame < session.boot_frame:
             return DropReason.REPLAYED
-        session.hello_frame, session.address = hello.frame, address
+        session.hello_frame, start = hello.frame, session.index * ADDRESS_BYTES
+        self.addresses[start : start + ADDRESS_BYTES] = address
         self.apply_hello(hello)
         return None
 
@@ -172,11 +201,15 @@ class SessionTable:
             )
         return self._roster
 
-    def get_row_sessions(self, pole_ids: Sequence[int]) -> list[PoleSession | None]:
-        """Return the session of each of pole_ids, or None for a pole without a key."""
-        if self._row_sessions is None or self._row_sessions[0] is not pole_ids:
-            self._row_sessions = pole_ids, list(map(self.by_pole.get, pole_ids))
-        return self._row_sessions[1]
+    def get_upload_keys(self, pole_ids: Sequence[int]) -> NDArray[np.void]:
+        """Return the UPLOAD_KEY of each of pole_ids. Any change of a boot or key invalidates it."""
+        if self._upload_keys is None or self._upload_keys[0] is not pole_ids:
+            rows = [
+                session.build_upload_key() if session else (NO_SESSION, 0, 0, 0)
+                for session in map(self.by_pole.get, pole_ids)
+            ]
+            self._upload_keys = pole_ids, np.array(rows, UPLOAD_KEY)
+        return self._upload_keys[1]
 
     def merge_boots(self, pole_ids: Sequence[int], encoded_boots: bytes) -> None:
         """Adopt the boots of decided grants, unless newer ones are known."""
@@ -193,7 +226,9 @@ class SessionTable:
             return
         if boot.boot_id != session.boot_id:
             session.previous_boot_id, session.boot_id = session.boot_id, boot.boot_id
-            session.upload_cipher = session.key.derive_upload_cipher(boot.boot_id)
+            cipher = NativeCipher(session.key.derive_upload_key(boot.boot_id), is_gcm=False)
+            session.upload_ciphers = cipher, *session.upload_ciphers[:1]
+        self._upload_keys = None
         session.boot_frame, session.bundle_tag = boot.boot_frame, boot.bundle_tag
         self.newest_boot_frame, self._roster = max(self.newest_boot_frame, boot.boot_frame), None
         self._check_bundle(pole, session)

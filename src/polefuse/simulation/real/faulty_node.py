@@ -18,6 +18,7 @@ from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
 from polefuse.replication.file_system import FileSystem
 from polefuse.server.environment import NodeEnvironment
+from polefuse.server.network_warm_up import compile_network_kernels
 from polefuse.server.sector.warm_up import compile_kernels
 from polefuse.server.supervisor import run_node
 from polefuse.server.transport.channel import Burst
@@ -76,6 +77,7 @@ class FaultyEnvironment(NodeEnvironment):
 
 def _run_faulty_node(directory: ClusterDirectory) -> None:
     site = SiteDirectory(directory.site_path).load_site()
+    compile_network_kernels()
     compile_kernels(load_bundle(site.bundle), site.policy)
     if not (line := sys.stdin.readline()):
         return

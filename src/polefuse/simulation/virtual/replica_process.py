@@ -12,6 +12,7 @@ from polefuse.replication.values import Owner
 from polefuse.server.sector.replica import SectorReplica
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.simulation.faults import NodeFaults
+from polefuse.simulation.pole_addresses import pack_uplink, unpack_downlink
 from polefuse.simulation.scheduler import NEVER_NS, Scheduler
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.virtual.disk import InterruptibleDisk, StorageQueues
@@ -52,7 +53,7 @@ class ReplicaProcess:
         self._boot_ns = scheduler.now_ns - random.randrange(1 << 40, 1 << 50)
         self._storage = StorageQueues(scheduler, disk, self._complete_storage)
         self._inputs: deque[tuple[Callable[..., None], tuple[Any, ...]]] = deque()
-        self._datagrams: list[tuple[bytes, int, int]] = []
+        self._datagrams: list[bytes] = []
         self._busy_until_ns = 0
         self._timer_ns = NEVER_NS
         identity = Owner(node, random.getrandbits(63))
@@ -91,7 +92,9 @@ class ReplicaProcess:
 
     def receive_datagram(self, payload: bytes, pole_row: int) -> None:
         if len(self._datagrams) < _SOCKET_BUFFER_DATAGRAMS:
-            self._datagrams.append((payload, pole_row, self._scheduler.now_ns - self._boot_ns))
+            self._datagrams.append(
+                pack_uplink(payload, pole_row, self._scheduler.now_ns - self._boot_ns)
+            )
 
     def receive_message(self, node: int, payload: bytes) -> None:
         if not self.faults.drops_from_peers:
@@ -106,7 +109,7 @@ class ReplicaProcess:
             self.submit_input(self._handle_timer)
 
     def _handle_timer(self, now: Instant) -> None:
-        self.replica.receive_datagrams(self._datagrams)
+        self.replica.receive_datagrams(b"".join(self._datagrams))
         self._datagrams.clear()
         self.replica.handle_timer(now)
 
@@ -134,7 +137,7 @@ class ReplicaProcess:
         effects = self.replica.take_effects()
         for request in effects.storage_requests:
             self._storage.submit_request(request)
-        self._send_output(self, effects, self.replica.take_datagrams())
+        self._send_output(self, effects, unpack_downlink(self.replica.take_datagrams()))
         timer_ns = max(
             self.replica.get_deadline_ns() + self._boot_ns,
             self._scheduler.now_ns + _MIN_TIMER_INTERVAL_NS,

@@ -1,0 +1,23 @@
+"""Compiles the kernels that handle datagrams, or loads them, before any deadline applies."""
+
+import numpy as np
+
+from polefuse.server.pole_socket import compile_socket_kernels
+from polefuse.server.sector.frame_plan import NO_GRANTS
+from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
+from polefuse.server.sector.upload_opening import UPLOAD_KEY, index_batch, open_uploads
+from polefuse.server.transport.erasure_code import compile_erasure_code
+from polefuse.wire.downlink import DownlinkSealer, GrantRecord
+
+
+def compile_network_kernels() -> None:
+    """Call each kernel with empty arguments of the types that a worker passes."""
+    compile_erasure_code()
+    compile_socket_kernels()
+    entries, keys, log = np.empty((4, 0), np.int64), np.empty(0, UPLOAD_KEY), np.empty(0, np.uint8)
+    open_uploads(
+        b"", entries, index_batch(b"", entries), 0, 0, b"", keys, bytearray(), bytearray(), log
+    )
+    drafts = GrantDrafts()
+    drafts.add_records(GrantRecord(0, 0, 0, (), b""), NO_GRANTS, None, np.empty(0, GRANT_TARGET))
+    drafts.seal_batch(DownlinkSealer(0), bytearray())

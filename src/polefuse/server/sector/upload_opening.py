@@ -1,0 +1,134 @@
+"""The compiled loops that sort a batch of datagrams by frame, and authenticate its uploads."""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.jit import inline_kernel, kernel
+from polefuse.server.sector.datagram_batch import (
+    ADDRESS_BYTES,
+    ARRIVAL_WORD,
+    ENTRY_HEADER_BYTES,
+    LENGTH_WORD,
+    WORD_BYTES,
+    compute_entry_bytes,
+    copy_bytes,
+)
+from polefuse.server.sector.native_ciphers import Bytes, decrypt_ccm
+from polefuse.wire.crypto import NONCE_BYTES
+from polefuse.wire.drops import DropReason
+from polefuse.wire.reassembly import ENTRY_HEADER, write_entry_header
+from polefuse.wire.sizes import UPLOAD_HEADER_BYTES, UPLOAD_TAG_BYTES
+from polefuse.wire.upload import (
+    FRAME_WINDOW,
+    read_frame_residue,
+    read_needs_grant,
+    read_upload_header,
+)
+
+NO_SESSION: Final = -1
+# Per pole row. The ciphers are handles of NativeCipher, or 0.
+UPLOAD_KEY: Final = np.dtype(
+    [
+        ("session_index", "i8"),
+        ("cipher", "i8"),
+        ("previous_cipher", "i8"),
+        ("previous_last_frame", "i8"),  # for which the previous boot may have a grant
+    ]
+)
+# The verdict on an upload is one of the first two, or a key of DROP_REASONS.
+ACCEPTED, NEEDS_GRANT, _UNKNOWN_POLE, _UNGRANTED, _UNAUTHENTICATED, _REPLAYED = range(6)
+DROP_REASONS: Final = {
+    _UNKNOWN_POLE: DropReason.UNKNOWN_POLE,
+    _UNGRANTED: DropReason.UNGRANTED,
+    _UNAUTHENTICATED: DropReason.UNAUTHENTICATED,
+    _REPLAYED: DropReason.REPLAYED,
+}
+_LOG_HEADER_BYTES: Final = ENTRY_HEADER.size
+_NONCE_PREFIX_BYTES: Final = NONCE_BYTES - UPLOAD_HEADER_BYTES
+
+
+@kernel
+def index_batch(batch: bytes, entries: NDArray[np.int64]) -> int:
+    """Return the number of entries. Fill two rows of entries with their positions and residues."""
+    positions, residues = entries[0], entries[1]
+    content, words = np.frombuffer(batch, np.uint8), np.frombuffer(batch, np.int64)
+    count = position = 0
+    while position < len(content):
+        start, length = position + ENTRY_HEADER_BYTES, words[position // WORD_BYTES + LENGTH_WORD]
+        if count < len(positions):
+            positions[count] = position
+            residues[count] = read_frame_residue(content[start : start + length])
+        count, position = count + 1, position + compute_entry_bytes(length)
+    return count
+
+
+@inline_kernel
+def _authenticate_upload(
+    datagram: Bytes, frame: int, key: np.void, context: Bytes, body: Bytes
+) -> int:
+    """Return the verdict on datagram. context holds the nonce, the destination and a C int."""
+    if key["session_index"] == NO_SESSION:
+        return _UNKNOWN_POLE
+    if not key["cipher"]:
+        return _UNGRANTED
+    copy_bytes(context, _NONCE_PREFIX_BYTES, datagram[:UPLOAD_HEADER_BYTES])
+    destination, sealed = context[NONCE_BYTES : NONCE_BYTES + 2], datagram[UPLOAD_HEADER_BYTES:]
+    for cipher in (key["cipher"], key["previous_cipher"] * (frame <= key["previous_last_frame"])):
+        if cipher and decrypt_ccm(cipher, context, destination, sealed, body, context[-4:]):
+            return ACCEPTED
+    return _UNAUTHENTICATED
+
+
+@kernel
+def open_uploads(
+    batch: bytes,
+    entries: NDArray[np.int64],
+    entry_count: int,
+    frame: int,
+    capture_ns: int,
+    nonce_and_destination: bytes,
+    keys: NDArray[np.void],
+    addresses: bytearray,
+    received_masks: bytearray,
+    log: Bytes,
+) -> tuple[int, int]:
+    """Write the new, authentic uploads of frame to log, and record their senders' addresses.
+
+    entries is [4, entry]: the two results of index_batch, then space for the verdict and the pole
+    row of each upload that is not just ACCEPTED. Returns the bytes in log and the verdict count.
+    """
+    content, words = np.frombuffer(batch, np.uint8), np.frombuffer(batch, np.int64)
+    masks, address_table = (
+        np.frombuffer(received_masks, np.int64),
+        np.frombuffer(addresses, np.uint8),
+    )
+    context = np.empty(NONCE_BYTES + 8, np.uint8)
+    copy_bytes(context, 0, np.frombuffer(nonce_and_destination, np.uint8))
+    positions, residues, verdicts, verdict_rows = entries[0], entries[1], entries[2], entries[3]
+    log_bytes = verdict_count = 0
+    for index in range(entry_count):
+        if residues[index] != frame % FRAME_WINDOW:
+            continue
+        start, header_word = positions[index] + ENTRY_HEADER_BYTES, positions[index] // WORD_BYTES
+        datagram = content[start : start + words[header_word + LENGTH_WORD]]
+        row, ordinal, _ = read_upload_header(datagram, 0)
+        verdict, body = _UNKNOWN_POLE, log[log_bytes + _LOG_HEADER_BYTES :]
+        if row < len(keys):
+            verdict = _authenticate_upload(datagram, frame, keys[row], context, body)
+        if verdict == ACCEPTED and masks[row] >> ordinal & 1:
+            verdict = _REPLAYED
+        if verdict == ACCEPTED:
+            masks[row] |= 1 << ordinal
+            address = content[start - ADDRESS_BYTES : start]
+            copy_bytes(address_table, keys[row]["session_index"] * ADDRESS_BYTES, address)
+            body_bytes = len(datagram) - UPLOAD_HEADER_BYTES - UPLOAD_TAG_BYTES
+            offset_ns = words[header_word + ARRIVAL_WORD] - capture_ns
+            write_entry_header(log, log_bytes, datagram, offset_ns, body_bytes)
+            log_bytes += _LOG_HEADER_BYTES + body_bytes
+            verdict = NEEDS_GRANT if read_needs_grant(datagram) else ACCEPTED
+        if verdict != ACCEPTED:
+            verdicts[verdict_count], verdict_rows[verdict_count] = verdict, row
+            verdict_count += 1
+    return log_bytes, verdict_count
