@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 from typing import Final, Protocol
 
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.server.deadline_timer import DeadlineTimer
 from polefuse.server.logs import abort_worker
 
 CHECK_INTERVAL_NS: Final = 250 * MILLISECOND_NS
@@ -13,6 +14,8 @@ CHECK_INTERVAL_NS: Final = 250 * MILLISECOND_NS
 _CHECK_SLACK_NS: Final = FRAME_PERIOD_NS
 # Once timers have run this long, their messages are sent and the sockets are read.
 _MAX_TIMER_RUN_NS: Final = 3 * MILLISECOND_NS // 2
+# Each sector has its own group clock, so the deadlines of one phase differ by a little.
+_TIMER_SLACK_NS: Final = MILLISECOND_NS // 2
 # A standby's timer precedes an owner's that is up to this much older. More could starve owners.
 _STANDBY_PRIORITY_NS: Final = 5 * MILLISECOND_NS
 
@@ -57,28 +60,34 @@ class Scheduler:
         self._run_checks = run_checks
         self._loop = asyncio.get_running_loop()
         self._check_ns = self._timer_ns = time.monotonic_ns()
-        self._timer = self._loop.call_soon(self._run_timers)
+        self._timer = DeadlineTimer(self._handle_timeout)
+        self._loop.call_soon(self._run_timers)
         self._is_run_queued = True
 
-    def finish_inputs(self) -> None:
-        """Carry out the effects of the inputs since the previous call, and set the timer."""
+    def finish_inputs(self, has_read_peers: bool = False) -> None:
+        """Carry out the effects of the inputs since the previous call, and set the timer.
+
+        A vote that has arrived must precede a takeover. Timers that are due thus run at once
+        only with has_read_peers, and otherwise after the loop has polled its sockets.
+        """
         deadline_ns = min(self._apply_effects(), self._check_ns + _CHECK_SLACK_NS)
         if self._is_run_queued:
             return
         for replica in self._replicas:
             if replica.deadline_ns < deadline_ns:
                 deadline_ns = replica.deadline_ns
-        now_ns = time.monotonic_ns()
-        if deadline_ns <= now_ns:
-            # The loop polls between the two callbacks, so a waiting vote precedes a takeover.
-            self._loop.call_soon(self._loop.call_soon, self._run_timers)
-            self._is_run_queued = True
-        elif not 0 <= deadline_ns - self._timer_ns < MILLISECOND_NS:
-            self._timer.cancel()
-            # libuv counts whole milliseconds, and an early timer is a wasted wake-up.
-            delay_ms = -(-deadline_ns // MILLISECOND_NS) - now_ns // MILLISECOND_NS
-            self._timer = self._loop.call_later(delay_ms / 1000, self._handle_timeout)
-            self._timer_ns = deadline_ns
+        if deadline_ns > time.monotonic_ns():
+            if not 0 <= self._timer_ns - deadline_ns < _TIMER_SLACK_NS:
+                self._timer_ns = deadline_ns + _TIMER_SLACK_NS // 2
+                self._timer.set_deadline(self._timer_ns)
+        elif has_read_peers:
+            self._run_timers()
+        else:
+            self._queue_run()
+
+    def _queue_run(self) -> None:
+        self._loop.call_soon(self._loop.call_soon, self._run_timers)  # The loop polls in between.
+        self._is_run_queued = True
 
     def _apply_effects(self) -> int:
         try:
@@ -91,9 +100,13 @@ class Scheduler:
         return flush_ns
 
     def _handle_timeout(self) -> None:
-        self._timer_ns = 0
-        if not self._is_run_queued:
+        lag_ns, self._timer_ns = time.monotonic_ns() - self._timer_ns, 0
+        if self._is_run_queued:
+            return
+        if lag_ns < _MAX_TIMER_RUN_NS:
             self._run_timers()
+        else:
+            self._queue_run()
 
     def _run_timers(self) -> None:
         """Run due timers for _MAX_TIMER_RUN_NS; standbys first, as owners await their relays."""

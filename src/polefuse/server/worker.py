@@ -125,7 +125,7 @@ class _Worker:
                 for sector, payload in messages:
                     if sector in self._drivers:
                         self._drivers[sector].receive_message(node, worker, payload)
-        self._scheduler.finish_inputs()
+        self._scheduler.finish_inputs(has_read_peers=True)
 
     async def _maintain_sectors(self) -> None:
         """Keep the running replicas equal to those that the configuration assigns."""
