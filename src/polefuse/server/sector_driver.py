@@ -18,6 +18,7 @@ from polefuse.replication.interface import (
     Permit,
     ReadAnswer,
     ReadStatus,
+    ReplicaStatus,
 )
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica_directory import ReplicaLocation
@@ -165,6 +166,10 @@ class SectorDriver:
             finally:
                 del self._reads[read_id]
         return answer or ReadAnswer(read_id, first_frame, ReadStatus.UNKNOWN, [])
+
+    def get_replication_status(self) -> ReplicaStatus:
+        """Return the part of get_status that is cheap."""
+        return self._replica.get_replication_status(self._read_clocks())
 
     def get_status(self) -> HostedSectorStatus:
         """Return the replica's status and counters."""

@@ -1,6 +1,7 @@
 """Assembly of a node's status from the reports of its processes."""
 
 import contextlib
+import os
 import resource
 import shutil
 import time
@@ -34,6 +35,11 @@ class WorkerReport(msgspec.Struct, frozen=True):
     credentials: CredentialStatus
     worker: WorkerStatus
     sectors: list[HostedSectorStatus]
+    time_s: float = msgspec.field(default_factory=time.monotonic)
+
+
+class _ReportTime(msgspec.Struct):
+    time_s: float
 
 
 class _SupervisorReport(msgspec.Struct, frozen=True):
@@ -43,6 +49,7 @@ class _SupervisorReport(msgspec.Struct, frozen=True):
 
 
 _decode_worker_report = msgspec.msgpack.Decoder(WorkerReport).decode
+_decode_report_time = msgspec.msgpack.Decoder(_ReportTime).decode
 _decode_supervisor_report = msgspec.msgpack.Decoder(_SupervisorReport).decode
 
 
@@ -64,6 +71,8 @@ class StatusExchange:
         self._model_hash = model_hash
         self._start_s = time.monotonic()
         self._board = StatusBoard(node.workers + 1)
+        # By worker, an eventfd(2) that is readable while a new report is requested.
+        self.request_descriptors = [os.eventfd(0) for _ in range(node.workers)]
         self._worker_restart_count = 0
         self._silent_checks: dict[int, tuple[bytes, int]] = {}
         self.publish_supervisor_usage()
@@ -95,6 +104,18 @@ class StatusExchange:
     def publish_report(self, report: WorkerReport) -> None:
         """Update the calling worker's report."""
         self._board.write_slot(report.worker.index, msgspec.msgpack.encode(report))
+
+    def request_reports(self, oldest_s: float) -> bool:
+        """Ask for each report that predates the monotonic time oldest_s; False if there is none."""
+        payloads = map(self._board.read_slot, range(self._node.workers))
+        descriptors = [
+            descriptor
+            for descriptor, payload in zip(self.request_descriptors, payloads, strict=True)
+            if payload and _decode_report_time(payload).time_s < oldest_s
+        ]
+        for descriptor in descriptors:
+            os.eventfd_write(descriptor, 1)
+        return bool(descriptors)
 
     def read_node_status(self) -> NodeStatus:
         """Combine the latest reports. The calling worker must have published one."""

@@ -1,8 +1,10 @@
 """Collection of a worker's status, and logging of the changes that matter to an operator."""
 
+import asyncio
 import os
 import time
-from collections.abc import Container, Mapping
+from collections.abc import Mapping
+from operator import attrgetter
 from typing import Final
 
 from polefuse.constants import SECOND_NS
@@ -12,11 +14,17 @@ from polefuse.server.peer_links import PeerLinks
 from polefuse.server.rate_meter import RateMeter
 from polefuse.server.scheduler import CHECK_INTERVAL_NS
 from polefuse.server.sector_driver import SectorDriver
-from polefuse.server.status import HostedSectorStatus, NodeStatus, WorkerStatus
+from polefuse.server.status import NodeStatus, WorkerStatus
 from polefuse.server.status_exchange import StatusExchange, WorkerReport, measure_usage
 from polefuse.server.worker_configuration import WorkerConfiguration
 
 _CHECKS_PER_SECOND: Final = SECOND_NS // CHECK_INTERVAL_NS
+# An unrequested report shows the supervisor that the worker runs, and gives rates their samples.
+_CHECKS_PER_REPORT: Final = 5 * _CHECKS_PER_SECOND
+_MAX_REPORT_AGE_S: Final = 1.0
+# A reader waits for other workers' reports for this many intervals.
+_POLL_COUNT, _POLL_INTERVAL_S = 20, 0.005
+_get_logged_fields: Final = attrgetter("unready_reason", "owner_node", "disk_error")
 
 
 class StatusReporter:
@@ -32,28 +40,39 @@ class StatusReporter:
         self._cpu_meter = RateMeter()
         self._links = links
         self._drivers = drivers
-        self._statuses: dict[int, HostedSectorStatus] = {}
+        self._logged_statuses: dict[int, ReplicaStatus] = {}  # by sector ID
+        self._published_configuration: WorkerConfiguration | None = None
+        self._request_descriptor = exchange.request_descriptors[links.local.worker]
+        asyncio.get_running_loop().add_reader(self._request_descriptor, self._answer_request)
 
     def refresh_status(self, check_count: int) -> None:
-        """Publish the status, with each sector updated once a second, in turn."""
-        sector_ids = list(self._drivers)
-        if self._is_ready:
-            sector_ids = sector_ids[check_count % _CHECKS_PER_SECOND :: _CHECKS_PER_SECOND]
-        self._publish_status(sector_ids)
+        """Log and publish changes. A steady status is costly and seldom read, so it is not."""
+        if (
+            not self._is_ready
+            or self.configuration is not self._published_configuration
+            or check_count % _CHECKS_PER_REPORT == 0
+            or (check_count % _CHECKS_PER_SECOND == 0 and self._has_changes())
+        ):
+            self._publish_status()
 
-    def _publish_status(self, updated_ids: Container[int]) -> None:
+    def _has_changes(self) -> bool:
+        statuses = (driver.get_replication_status() for driver in self._drivers.values())
+        previous = self._logged_statuses.values()
+        return [*map(_get_logged_fields, statuses)] != [*map(_get_logged_fields, previous)]
+
+    def _answer_request(self) -> None:
+        os.eventfd_read(self._request_descriptor)
+        self._publish_status()
+
+    def _publish_status(self) -> None:
         """Make this worker's status visible to the whole node."""
+        self._published_configuration = self.configuration
         site, access = self.configuration.site, self.configuration.access
-        statuses = {}
-        for sector_id, driver in self._drivers.items():
-            status = previous = self._statuses.get(sector_id)
-            if status is None or sector_id in updated_ids:
-                status = driver.get_status()
-                _log_changes(
-                    sector_id, previous.replication if previous else None, status.replication
-                )
-            statuses[sector_id] = status
-        self._statuses, sectors = statuses, list(statuses.values())
+        statuses = {sector_id: driver.get_status() for sector_id, driver in self._drivers.items()}
+        sectors = list(statuses.values())
+        for status in sectors:
+            _log_changes(status.id, self._logged_statuses.get(status.id), status.replication)
+        self._logged_statuses = {status.id: status.replication for status in sectors}
         checksum, credentials = self.configuration.checksum, self.configuration.credentials.status
         has_credentials = not credentials.error and time.time() < credentials.expires_at.timestamp()
         usage = measure_usage()
@@ -80,9 +99,14 @@ class StatusReporter:
             WorkerReport(site.revision, access.revision, checksum, credentials, worker, sectors)
         )
 
-    def read_node_status(self) -> NodeStatus:
-        """Return this worker's current status with the other workers' last reports."""
-        self._publish_status(self._drivers)
+    async def read_node_status(self) -> NodeStatus:
+        """Return this worker's current status with the other workers' recent reports."""
+        self._publish_status()
+        oldest_s = time.monotonic() - _MAX_REPORT_AGE_S
+        for _ in range(_POLL_COUNT):
+            if not self._exchange.request_reports(oldest_s):
+                break
+            await asyncio.sleep(_POLL_INTERVAL_S)
         return self._exchange.read_node_status()
 
 

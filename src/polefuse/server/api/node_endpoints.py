@@ -45,7 +45,7 @@ class NodeEndpoints:
 
     async def get_readiness(self, request: web.Request) -> web.Response:
         """Answer 200 if every replica on this node votes and learns current frames."""
-        status = self._status.read_node_status()
+        status = await self._status.read_node_status()
         if not status.is_ready:
             sectors = [sector.id for sector in status.sectors if not sector.replication.is_ready]
             raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "node is not ready", sectors=sectors)
@@ -53,12 +53,12 @@ class NodeEndpoints:
 
     async def get_status(self, request: web.Request) -> web.Response:
         """Answer with the status of this node's workers and sector replicas."""
-        return build_json_response(self._status.read_node_status())
+        return build_json_response(await self._status.read_node_status())
 
     async def get_metrics(self, request: web.Request) -> web.Response:
         """Answer with the node's status in the Prometheus text format."""
         parts = []
-        for part in format_metrics(self._status.read_node_status()):
+        for part in format_metrics(await self._status.read_node_status()):
             parts.append(part)
             await self._throttle.acquire_slice()
         return web.Response(body=b"".join(parts), headers={"Content-Type": METRICS_CONTENT_TYPE})

@@ -8,7 +8,14 @@ from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
-from polefuse.replication.interface import Decision, Effects, Instant, PeerMessage, Permit
+from polefuse.replication.interface import (
+    Decision,
+    Effects,
+    Instant,
+    PeerMessage,
+    Permit,
+    ReplicaStatus,
+)
 from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage_requests import StorageCompletion
@@ -197,6 +204,10 @@ class SectorReplica:
     @property
     def outcomes(self) -> DecidedOutcomes:
         return self._proposer.outcomes
+
+    def get_replication_status(self, now: Instant) -> ReplicaStatus:
+        """Return get_status(now).replica."""
+        return self._replica.get_status(now)
 
     def get_collection(self, frame: int) -> FrameCollection | None:
         """Return the plan and the uploads of a recent frame, if it has a plan."""
