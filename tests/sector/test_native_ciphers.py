@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
-from polefuse.server.sector import native_ciphers
+from polefuse.server import native_ciphers
+from polefuse.server.native_ciphers import NativeCipher, Operation, decrypt_ccm
 from polefuse.server.sector.datagram_batch import iterate_entries
 from polefuse.server.sector.frame_plan import GrantSet
 from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
-from polefuse.server.sector.native_ciphers import NativeCipher, decrypt_ccm
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
@@ -29,7 +29,7 @@ def select_library(request, monkeypatch):
 def test_ccm_accepts_exactly_what_the_cryptography_package_has_sealed():
     random = Random(1)
     key, output, scratch = random.randbytes(16), np.empty(1200, np.uint8), np.empty(4, np.uint8)
-    cipher = NativeCipher(key, is_gcm=False)
+    cipher = NativeCipher(key, Operation.DECRYPT_CCM)
     for _ in range(300):
         nonce, header, body = map(random.randbytes, (12, 2, random.randint(1, 1160)))
         sealed = AESCCM(key, 8).encrypt(nonce, body, header)
@@ -46,7 +46,9 @@ def test_ccm_accepts_exactly_what_the_cryptography_package_has_sealed():
 @pytest.mark.parametrize("sizes", [[0], [255, 256], [3] * 20, [1000, 20, 1000, 1000]])
 def test_pole_decodes_the_records_of_compiled_datagrams(sizes):
     key, sealer, drafts = PoleKey(bytes(16)), DownlinkSealer(77), GrantDrafts()
-    ciphers = [NativeCipher(key.derive_downlink_key(boot, 77), is_gcm=True) for boot in range(3)]
+    ciphers = [
+        NativeCipher(key.derive_downlink_key(boot, 77), Operation.ENCRYPT_GCM) for boot in range(3)
+    ]
     targets, expected = np.zeros(4, GRANT_TARGET), []
     for row, cipher in enumerate(ciphers):
         targets[row] = row, cipher.handle, list(sealer.pack_header(GRANT_TYPE, row, 9, row, 0))

@@ -5,12 +5,17 @@ from random import Random
 import pytest
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES, MILLISECOND_NS
+from polefuse.server.native_ciphers import NativeCipher, Operation
 from polefuse.server.transport.blocks import (
+    COMPLETE,
+    CONTENT_OFFSET,
+    INCOMPLETE,
     MAX_BLOCK_BYTES,
     PACKET_HEADER,
-    BlockAssembler,
-    compute_shard_layout,
-    split_block,
+    REPAIRED,
+    add_packets,
+    create_assembly,
+    seal_block,
 )
 from polefuse.server.transport.channel import ChannelOffer
 from polefuse.server.transport.endpoint import Endpoint
@@ -66,20 +71,26 @@ class Link:
             heapq.heappush(self._in_flight, (arrival_ns, next(self._order), end, packet))
 
 
-@pytest.mark.parametrize("size", [1, 1151, 1152, 16_000, 120_000, MAX_BLOCK_BYTES])
-def test_any_data_count_of_the_shards_restore_a_block(size):
+@pytest.mark.parametrize("has_openssl", [True, False])
+@pytest.mark.parametrize("size", [1, 1135, 1136, 16_000, 36_816, 120_000, MAX_BLOCK_BYTES])
+def test_any_data_count_of_the_shards_restore_a_block(monkeypatch, size, has_openssl):
     random = Random(size)
-    block, data_count = random.randbytes(size), compute_shard_layout(size)[0]
-    packets = split_burst(split_block(1, 1, block, is_protected=True))
+    content, key, data_count = random.randbytes(size), random.randbytes(16), -(-(size + 16) // 1151)
+    sender = NativeCipher(key, Operation.ENCRYPT_GCM)
+    if not has_openssl:
+        monkeypatch.setattr("polefuse.server.native_ciphers._openssl", None)
+    receiver = NativeCipher(key, Operation.DECRYPT_GCM)
+    packets = split_burst(seal_block(sender.handle, 1, 1, content, is_protected=True))
     assert len(packets[0]) + IP_UDP_HEADER_BYTES <= MAX_DATAGRAM_WIRE_BYTES
     for _ in range(20):
-        assembler = BlockAssembler()
+        assembly = create_assembly(size)
         results = [
-            assembler.add_shards(1, size, {index: packets[index][PACKET_HEADER.size :]})
-            for index in random.sample(range(len(packets)), data_count)
+            add_packets(receiver.handle, assembly, size, packet, 0)[1]
+            for packet in random.sample(packets, data_count)
         ]
-        assert results[:-1] == [None] * (data_count - 1)
-        assert results[-1][0] == block
+        assert results[:-1] == [INCOMPLETE] * (data_count - 1)
+        assert results[-1] in (COMPLETE, REPAIRED)
+        assert assembly[CONTENT_OFFSET:][:size] == content
 
 
 @pytest.mark.parametrize(("size", "index"), [(50, 0), (16_000, 0), (16_000, 7), (16_000, 13)])
@@ -161,7 +172,7 @@ def test_malformed_packets_deliver_nothing_and_leave_the_channel_working():
     link = Link()
     random = link.random
     for _ in range(3000):
-        size = random.choice((0, 1, 16, 17, 1151, 2000, MAX_BLOCK_BYTES, 2**32 - 1))
+        size = random.choice((0, 1, 16, 1135, 1984, MAX_BLOCK_BYTES, 2**32 - 1))
         header = PACKET_HEADER.pack(8, random.randrange(200), size, random.randrange(256))
         packet = header + random.randbytes(random.choice((0, 1, 16, 17, 1000, 1151)))
         link.deliver_packet(1, packet[: random.choice((5, 21, 2000, 2000))])

@@ -2,17 +2,20 @@
 
 import numpy as np
 
+from polefuse.server.native_ciphers import NativeCipher, Operation
 from polefuse.server.pole_socket import compile_socket_kernels
 from polefuse.server.sector.frame_plan import NO_GRANTS
 from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
 from polefuse.server.sector.upload_opening import UPLOAD_KEY, index_batch, open_uploads
-from polefuse.server.transport.erasure_code import compile_erasure_code
+from polefuse.server.transport.blocks import add_packets, create_assembly, seal_block
 from polefuse.wire.downlink import DownlinkSealer, GrantRecord
 
 
 def compile_network_kernels() -> None:
     """Call each kernel with empty arguments of the types that a worker passes."""
-    compile_erasure_code()
+    cipher = NativeCipher(bytes(16), Operation.ENCRYPT_GCM)
+    seal_block(cipher.handle, 0, 0, b"", False)
+    add_packets(0, create_assembly(0), 0, b"", 0)
     compile_socket_kernels()
     entries, keys, log = np.empty((4, 0), np.int64), np.empty(0, UPLOAD_KEY), np.empty(0, np.uint8)
     open_uploads(

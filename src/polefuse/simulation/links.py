@@ -25,7 +25,7 @@ class LinkState(NamedTuple):
         """Return the packets of burst that are not lost."""
         packets, size = burst
         if not self.loss:
-            return bytes(packets)
+            return packets
         starts = [at for at in range(0, len(packets), size) if random.random() >= self.loss]
         return b"".join([packets[start : start + size] for start in starts])
 

@@ -8,13 +8,13 @@ from numpy.typing import NDArray
 
 from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.values import NO_FRAME, Owner
+from polefuse.server.native_ciphers import NativeCipher
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.datagram_batch import Address, pack_entry
 from polefuse.server.sector.frame_plan import GrantSet, decode_boots
 from polefuse.server.sector.grant_ledger import GrantLedger, Window
 from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
-from polefuse.server.sector.native_ciphers import NativeCipher
 from polefuse.server.sector.sessions import PoleSession, SessionTable
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.downlink import (

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel, kernel
+from polefuse.server.native_ciphers import Bytes, encrypt_gcm
 from polefuse.server.sector.datagram_batch import (
     ADDRESS_BYTES,
     ENTRY_HEADER_BYTES,
@@ -15,7 +16,6 @@ from polefuse.server.sector.datagram_batch import (
     write_entry,
 )
 from polefuse.server.sector.frame_plan import GrantSet
-from polefuse.server.sector.native_ciphers import Bytes, encrypt_gcm
 from polefuse.wire.crypto import FULL_TAG_BYTES
 from polefuse.wire.downlink import (
     COUNTER_BYTES,

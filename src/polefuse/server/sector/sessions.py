@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 
 from polefuse.constants import PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
 from polefuse.server.logs import log_warning
+from polefuse.server.native_ciphers import NativeCipher, Operation
 from polefuse.server.sector.datagram_batch import ADDRESS_BYTES, Address
 from polefuse.server.sector.frame_plan import Boot, decode_boots, encode_plan_part
-from polefuse.server.sector.native_ciphers import NativeCipher
 from polefuse.server.sector.upload_opening import NO_SESSION, UPLOAD_KEY
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.drops import DropReason
@@ -46,7 +46,9 @@ class PoleSession:
     def get_downlink_cipher(self, boot_id: int, incarnation: int) -> NativeCipher:
         """Return the cipher for boot_id. incarnation must be the same in every call."""
         if boot_id not in self.downlink_ciphers:
-            cipher = NativeCipher(self.key.derive_downlink_key(boot_id, incarnation), is_gcm=True)
+            cipher = NativeCipher(
+                self.key.derive_downlink_key(boot_id, incarnation), Operation.ENCRYPT_GCM
+            )
             self.downlink_ciphers = dict([*self.downlink_ciphers.items(), (boot_id, cipher)][-2:])
         return self.downlink_ciphers[boot_id]
 
@@ -226,7 +228,9 @@ class SessionTable:
             return
         if boot.boot_id != session.boot_id:
             session.previous_boot_id, session.boot_id = session.boot_id, boot.boot_id
-            cipher = NativeCipher(session.key.derive_upload_key(boot.boot_id), is_gcm=False)
+            cipher = NativeCipher(
+                session.key.derive_upload_key(boot.boot_id), Operation.DECRYPT_CCM
+            )
             session.upload_ciphers = cipher, *session.upload_ciphers[:1]
         self._upload_keys = None
         session.boot_frame, session.bundle_tag = boot.boot_frame, boot.bundle_tag

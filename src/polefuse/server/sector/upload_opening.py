@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import inline_kernel, kernel
+from polefuse.server.native_ciphers import Bytes, decrypt_ccm
 from polefuse.server.sector.datagram_batch import (
     ADDRESS_BYTES,
     ARRIVAL_WORD,
@@ -15,7 +16,6 @@ from polefuse.server.sector.datagram_batch import (
     compute_entry_bytes,
     copy_bytes,
 )
-from polefuse.server.sector.native_ciphers import Bytes, decrypt_ccm
 from polefuse.wire.crypto import NONCE_BYTES
 from polefuse.wire.drops import DropReason
 from polefuse.wire.reassembly import ENTRY_HEADER, write_entry_header

@@ -1,4 +1,4 @@
-"""Splits a sealed block into packets with parity, and reassembles it.
+"""Seals a block into packets with parity, and reassembles and opens it.
 
 A packet holds PACKET_HEADER and one shard. Like a TCP segment under TLS, it is authenticated only
 as a part of its block, and a random channel ID keeps senders off the path from corrupting blocks.
@@ -7,66 +7,104 @@ as a part of its block, and a random channel ID keeps senders off the path from 
 import struct
 from typing import Final
 
-from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
-from polefuse.server.transport.erasure_code import MAX_SHARD_COUNT, encode_packets, restore_data
+import numpy as np
 
-# Channel ID, sequence number and size of the block; then the index of the shard.
-_BLOCK_HEADER: Final = struct.Struct("<QQI")
-PACKET_HEADER: Final = struct.Struct(_BLOCK_HEADER.format + "B")
-_MAX_SHARD_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES - PACKET_HEADER.size
+from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
+from polefuse.jit import inline_kernel, kernel
+from polefuse.server.native_ciphers import Bytes, decrypt_gcm, encrypt_gcm
+from polefuse.server.sector.datagram_batch import copy_bytes
+from polefuse.server.transport.erasure_code import MAX_SHARD_COUNT, compute_parity, restore_data
+from polefuse.wire.crypto import FULL_TAG_BYTES
+
+# The channel ID, then the nonce: the block's sequence number and the size of its content.
+BLOCK_HEADER: Final = struct.Struct("<QQI")
+PACKET_HEADER: Final = struct.Struct(BLOCK_HEADER.format + "B")  # with the index of the shard
+_HEADER_BYTES: Final = BLOCK_HEADER.size
+_MAX_PACKET_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
+_MAX_SHARD_BYTES: Final = _MAX_PACKET_BYTES - PACKET_HEADER.size
 # A protected block has two parity shards, and one more for this many data shards.
 _DATA_SHARDS_PER_PARITY: Final = 32
 _MAX_DATA_SHARDS: Final = 224
 assert _MAX_DATA_SHARDS + _MAX_DATA_SHARDS // _DATA_SHARDS_PER_PARITY + 2 <= MAX_SHARD_COUNT
-MAX_BLOCK_BYTES: Final = _MAX_DATA_SHARDS * _MAX_SHARD_BYTES
-# Bounds the memory that unauthenticated packets can hold.
-_MAX_PARTIAL_BLOCKS: Final = 64
+MAX_BLOCK_BYTES: Final = _MAX_DATA_SHARDS * _MAX_SHARD_BYTES - FULL_TAG_BYTES
+
+# An assembly holds a flag for each shard that has arrived, the block's header, and the shards.
+CONTENT_OFFSET: Final = MAX_SHARD_COUNT + _HEADER_BYTES
+# The results of add_packets. With the last two, the assembly holds the decrypted content.
+INCOMPLETE, FORGED, COMPLETE, REPAIRED = range(4)
+
+_PACKETS: Final = np.empty(MAX_SHARD_COUNT * _MAX_PACKET_BYTES, np.uint8)
+_PACKETS_VIEW: Final = _PACKETS.data
 
 
-def compute_shard_layout(block_bytes: int) -> tuple[int, int]:
-    """Return the number of data shards of a block, and their size."""
-    data_count = -(-block_bytes // _MAX_SHARD_BYTES)
-    return data_count, -(-block_bytes // data_count)
+@inline_kernel
+def _compute_layout(content_bytes: int) -> tuple[int, int, int]:
+    """Return the number of data shards, that of all shards if protected, and their size."""
+    data_count = -(-(content_bytes + FULL_TAG_BYTES) // _MAX_SHARD_BYTES)
+    shard_bytes = -(-(content_bytes + FULL_TAG_BYTES) // data_count)
+    return data_count, data_count + 2 + data_count // _DATA_SHARDS_PER_PARITY, shard_bytes
 
 
-def split_block(
-    channel_id: int, sequence: int, block: bytes, is_protected: bool
-) -> tuple[bytearray, int]:
-    """Return the concatenated packets of block, which include parity, and the size of each."""
-    data_count, shard_bytes = compute_shard_layout(len(block))
-    parity_count = 2 + data_count // _DATA_SHARDS_PER_PARITY if is_protected else 1
-    packet_bytes = PACKET_HEADER.size + shard_bytes
-    packets = bytearray((data_count + parity_count) * packet_bytes)
-    encode_packets(
-        _BLOCK_HEADER.pack(channel_id, sequence, len(block)), block, shard_bytes, packets
-    )
-    return packets, packet_bytes
+@kernel
+def _seal_packets(cipher: int, block: bytes, is_protected: bool, packets: Bytes) -> tuple[int, int]:
+    data_count, count, shard_bytes = _compute_layout(len(block) - _HEADER_BYTES)
+    count = count if is_protected else data_count + 1
+    sealed, position = np.zeros(_HEADER_BYTES + count * shard_bytes, np.uint8), 0
+    copy_bytes(sealed, 0, np.frombuffer(block, np.uint8))
+    encrypt_gcm(cipher, sealed[: len(block) + FULL_TAG_BYTES], _HEADER_BYTES, packets)
+    shards = sealed[_HEADER_BYTES:].reshape(count, shard_bytes)
+    compute_parity(shards, data_count)
+    for index in range(count):
+        position = copy_bytes(packets, position, sealed[:_HEADER_BYTES])
+        packets[position] = index
+        position = copy_bytes(packets, position + 1, shards[index])
+    return position, position // count
 
 
-class BlockAssembler:
-    """Collects the shards of the incomplete blocks of one channel."""
+def seal_block(
+    cipher: int, channel_id: int, sequence: int, content: bytes, is_protected: bool
+) -> tuple[bytes, int]:
+    """Return the concatenated packets of up to MAX_BLOCK_BYTES of content, and the size of each."""
+    if len(content) > MAX_BLOCK_BYTES:
+        raise ValueError(f"content has {len(content)} bytes, expected at most {MAX_BLOCK_BYTES}")
+    block = BLOCK_HEADER.pack(channel_id, sequence, len(content)) + content
+    size, packet_bytes = _seal_packets(cipher, block, is_protected, _PACKETS)
+    return bytes(_PACKETS_VIEW[:size]), packet_bytes
 
-    def __init__(self) -> None:
-        # By sequence number: the block's size, and its shards by index.
-        self._partial_blocks: dict[int, tuple[int, dict[int, bytes]]] = {}
 
-    def add_shards(
-        self, sequence: int, block_bytes: int, new_shards: dict[int, bytes]
-    ) -> tuple[bytes, bool] | None:
-        """Return the block if it is now complete, and whether parity replaced a lost shard."""
-        known_bytes, shards = self._partial_blocks.pop(sequence, (0, new_shards))
-        shards = shards | new_shards if known_bytes == block_bytes else new_shards
-        data_count = -(-block_bytes // _MAX_SHARD_BYTES)
-        if len(shards) < data_count:
-            self._partial_blocks[sequence] = block_bytes, shards
-            if len(self._partial_blocks) > _MAX_PARTIAL_BLOCKS:
-                del self._partial_blocks[next(iter(self._partial_blocks))]
-            return None
-        indices = sorted(shards)[:data_count]
-        if indices[-1] < data_count:
-            return b"".join(map(shards.__getitem__, indices))[:block_bytes], False
-        return restore_data({index: shards[index] for index in indices})[:block_bytes], True
+def create_assembly(content_bytes: int) -> bytearray:
+    """Return the buffer in which add_packets collects a block."""
+    sealed_bytes = content_bytes + FULL_TAG_BYTES
+    parity_bytes = sealed_bytes // _DATA_SHARDS_PER_PARITY + 2 * min(sealed_bytes, _MAX_SHARD_BYTES)
+    # Rounding adds less than a byte to each shard.
+    return bytearray(CONTENT_OFFSET + sealed_bytes + parity_bytes + MAX_SHARD_COUNT)
 
-    def list_shard_indices(self, sequence: int) -> bytes:
-        """Return the indices of the shards that have arrived of an incomplete block."""
-        return bytes(self._partial_blocks[sequence][1]) if sequence in self._partial_blocks else b""
+
+@kernel
+def add_packets(
+    cipher: int, assembly: bytearray, content_bytes: int, buffer: bytes, start: int
+) -> tuple[int, int]:
+    """Add the packets from start that have the same header. Return their end, and the result."""
+    state, packets = np.frombuffer(assembly, np.uint8), np.frombuffer(buffer, np.uint8)
+    data_count, count, shard_bytes = _compute_layout(content_bytes)
+    is_present, header = state[:count], packets[start : start + _HEADER_BYTES]
+    shards = state[CONTENT_OFFSET:][: count * shard_bytes].reshape(count, shard_bytes)
+    while start + _HEADER_BYTES + 1 + shard_bytes <= len(packets):
+        difference, index = 0, packets[start + _HEADER_BYTES]
+        for offset in range(_HEADER_BYTES):
+            difference += packets[start + offset] != header[offset]
+        if difference:
+            break
+        start += _HEADER_BYTES + 1 + shard_bytes
+        if index < count:
+            is_present[index] = 1
+            copy_bytes(shards[index], 0, packets[start - shard_bytes : start])
+    if is_present.sum() < data_count:
+        return start, INCOMPLETE
+    result = COMPLETE
+    if is_present[:data_count].sum() < data_count:
+        restore_data(shards, is_present, data_count)
+        result = REPAIRED
+    copy_bytes(state, MAX_SHARD_COUNT, header)
+    sealed = state[MAX_SHARD_COUNT : CONTENT_OFFSET + content_bytes + FULL_TAG_BYTES]
+    return start, result if decrypt_gcm(cipher, sealed, _HEADER_BYTES, state) else FORGED

@@ -8,12 +8,21 @@ again once the peer has received a later one, so recovery needs no estimate of t
 from typing import Final, NamedTuple
 
 import msgspec
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.replication.limits import NEVER_NS
-from polefuse.server.transport.blocks import MAX_BLOCK_BYTES, BlockAssembler, split_block
-from polefuse.wire.crypto import NONCE_BYTES, decrypt_full_tag
+from polefuse.server.native_ciphers import NativeCipher, Operation
+from polefuse.server.transport.blocks import (
+    CONTENT_OFFSET,
+    FORGED,
+    INCOMPLETE,
+    MAX_BLOCK_BYTES,
+    REPAIRED,
+    add_packets,
+    create_assembly,
+    seal_block,
+)
+from polefuse.server.transport.erasure_code import MAX_SHARD_COUNT
 
 # An empty block follows the last unacknowledged one, so that the peer notices its complete loss.
 # The delay starts at the minimum while the transport is protected, and doubles with each probe.
@@ -27,11 +36,13 @@ _MAX_UNACKNOWLEDGED_BYTES: Final = 2 << 20
 _MAX_SEQUENCE_SPAN: Final = 512
 _MAX_REPORT_BYTES: Final = 24 << 10
 _MESSAGE_OVERHEAD_BYTES: Final = 16
+# Bounds the memory that unauthenticated packets can hold.
+_MAX_INCOMPLETE_BLOCKS: Final = 64
 
 # A sector ID and a payload.
 SectorMessage = tuple[int, bytes]
 # Concatenated packets, and the size of each.
-Burst = tuple[bytes | bytearray, int]
+Burst = tuple[bytes, int]
 
 
 class ChannelOffer(NamedTuple):
@@ -76,7 +87,8 @@ class Channel:
         self.deadline_ns = self.loss_count = 0
         self.sent_sequence = self.received_sequence = 0
         self.local_id, self._remote_id = local.channel_id, remote.channel_id
-        self._encrypt, self._remote_cipher = AESGCM(local.key).encrypt, AESGCM(remote.key)
+        self._local_cipher = NativeCipher(local.key, Operation.ENCRYPT_GCM)
+        self._remote_cipher = NativeCipher(remote.key, Operation.DECRYPT_GCM)
         self._max_block_bytes = min(remote.max_block_bytes, MAX_BLOCK_BYTES - _MAX_REPORT_BYTES)
         self._queued_blocks: list[list[SectorMessage]] = []
         self._free_bytes = 0  # in the last of them
@@ -86,7 +98,8 @@ class Channel:
         self._failed_sequence = 0  # the highest in use when the channel last timed out
         self._probe_ns, self._probe_delay_ns = 0, _MIN_PROBE_DELAY_NS
         self._owes_reply = False
-        self._assembler = BlockAssembler()
+        # By sequence number, the content size and the assembly of each incomplete block.
+        self._assemblies: dict[int, tuple[int, bytearray]] = {}
         self._missing_sequences: set[int] = set()
 
     @property
@@ -134,20 +147,30 @@ class Channel:
         self.deadline_ns = self._probe_ns
         return bursts
 
-    def receive_shards(
-        self, sequence: int, block_bytes: int, shards: dict[int, bytes]
-    ) -> list[SectorMessage]:
-        """Return the messages of the block if the untrusted shards complete it, exactly once."""
-        if sequence <= self.received_sequence and sequence not in self._missing_sequences:
-            return []
-        if (assembled := self._assembler.add_shards(sequence, block_bytes, shards)) is None:
-            return []
-        sealed, is_repaired = assembled
-        content = decrypt_full_tag(self._remote_cipher, sequence.to_bytes(NONCE_BYTES), sealed, b"")
-        if content is None:
-            return []
-        block = _decode_block(content)
-        self.loss_count += is_repaired
+    def receive_packets(
+        self, sequence: int, content_bytes: int, buffer: bytes, start: int
+    ) -> tuple[int, list[SectorMessage]]:
+        """Take the untrusted packets of one block from start in buffer.
+
+        Returns their end and, exactly once, the messages of the block if they complete it.
+        """
+        known = self._assemblies.pop(sequence, None)
+        assembly = (
+            known[1] if known and known[0] == content_bytes else create_assembly(content_bytes)
+        )
+        end, result = add_packets(
+            self._remote_cipher.handle, assembly, content_bytes, buffer, start
+        )
+        is_new = sequence > self.received_sequence or sequence in self._missing_sequences
+        if result == FORGED or not is_new:
+            return end, []
+        if result == INCOMPLETE:
+            self._assemblies[sequence] = content_bytes, assembly
+            if len(self._assemblies) > _MAX_INCOMPLETE_BLOCKS:
+                del self._assemblies[next(iter(self._assemblies))]
+            return end, []
+        block = _decode_block(memoryview(assembly)[CONTENT_OFFSET : CONTENT_OFFSET + content_bytes])
+        self.loss_count += result == REPAIRED
         if sequence > self.received_sequence:
             self._advance_sequence(sequence, block)
             self._apply_report(block)
@@ -155,7 +178,7 @@ class Channel:
             self._missing_sequences.remove(sequence)
         has_output = self._owes_reply or self._repeated_bursts or self._queued_blocks
         self.deadline_ns = 0 if has_output else self._probe_ns
-        return block.messages
+        return end, block.messages
 
     def _seal_block(
         self, messages: list[SectorMessage], needs_reply: bool, has_loss: bool, is_protected: bool
@@ -163,11 +186,14 @@ class Channel:
         self.sent_sequence = sequence = self.sent_sequence + 1
         self._owes_reply, missing = False, {}
         for number in self._missing_sequences:
-            missing[number] = self._assembler.list_shard_indices(number)
+            flags = self._assemblies.get(number, (0, b""))[1][:MAX_SHARD_COUNT]
+            missing[number] = bytes([index for index, flag in enumerate(flags) if flag])
         oldest = next(iter(self._unacknowledged), sequence)
         block = _Block(messages, oldest, self.received_sequence, missing, needs_reply, has_loss)
-        sealed = self._encrypt(sequence.to_bytes(NONCE_BYTES), _encode_block(block), b"")
-        return split_block(self._remote_id, sequence, sealed, is_protected)
+        content = _encode_block(block)
+        return seal_block(
+            self._local_cipher.handle, self._remote_id, sequence, content, is_protected
+        )
 
     def _expire_blocks(self, now_ns: int) -> bool:
         """Give up on a silent peer. Return whether an acknowledgement should be requested."""

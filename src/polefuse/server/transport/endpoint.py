@@ -5,11 +5,11 @@ from typing import Final, Generic, TypeVar
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.limits import NEVER_NS
-from polefuse.server.transport.blocks import MAX_BLOCK_BYTES, PACKET_HEADER, compute_shard_layout
+from polefuse.server.transport.blocks import BLOCK_HEADER, MAX_BLOCK_BYTES
 from polefuse.server.transport.channel import Burst, Channel, ChannelOffer, SectorMessage
 
 _LOSS_MEMORY_NS: Final = 60 * SECOND_NS
-_HEADER_BYTES: Final = PACKET_HEADER.size
+_HEADER_BYTES: Final = BLOCK_HEADER.size
 
 Peer = TypeVar("Peer", bound=Hashable)
 
@@ -62,23 +62,15 @@ class Endpoint(Generic[Peer]):
         self, now_ns: int, packets: bytes
     ) -> list[tuple[Peer, list[SectorMessage]]]:
         """Return the messages that the untrusted, concatenated packets complete."""
-        received, start = [], 0
-        while start + _HEADER_BYTES < len(packets):
-            channel_id, sequence, block_bytes, _ = PACKET_HEADER.unpack_from(packets, start)
-            if channel_id not in self._peers or not 0 < block_bytes <= MAX_BLOCK_BYTES:
-                break
-            packet_bytes = _HEADER_BYTES + compute_shard_layout(block_bytes)[1]
-            prefix, shards = packets[start : start + _HEADER_BYTES - 1], {}
-            while (end := start + packet_bytes) <= len(packets) and packets.startswith(
-                prefix, start
-            ):
-                shards[packets[start + _HEADER_BYTES - 1]] = packets[start + _HEADER_BYTES : end]
-                start = end
-            if not shards:
+        received, start, end = [], -1, 0
+        while start < end < len(packets) - _HEADER_BYTES:
+            channel_id, sequence, content_bytes = BLOCK_HEADER.unpack_from(packets, start := end)
+            if channel_id not in self._peers or not 0 < content_bytes <= MAX_BLOCK_BYTES:
                 break
             channel = self.channels[peer := self._peers[channel_id]]
             previous_count = channel.loss_count
-            if messages := channel.receive_shards(sequence, block_bytes, shards):
+            end, messages = channel.receive_packets(sequence, content_bytes, packets, start)
+            if messages:
                 received.append((peer, messages))
             if channel.loss_count != previous_count:
                 self.loss_count += channel.loss_count - previous_count

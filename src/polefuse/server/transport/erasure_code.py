@@ -48,53 +48,33 @@ def _add_multiple(target: NDArray[np.uint8], factor: np.uint8, source: NDArray[n
 
 
 @kernel
-def encode_packets(header: bytes, content: bytes, shard_bytes: int, output: bytearray) -> None:
-    """Fill output, which holds zeros, with packets: header, the shard's index, and the shard."""
-    prefix, data = np.frombuffer(header, np.uint8), np.frombuffer(content, np.uint8)
-    packets, packet_bytes = np.frombuffer(output, np.uint8), len(prefix) + 1 + shard_bytes
-    data_count, one = -(-len(data) // shard_bytes), np.uint8(1)
-    for index in range(len(packets) // packet_bytes):
-        packet = packets[index * packet_bytes : (index + 1) * packet_bytes]
-        _add_multiple(packet, one, prefix)
-        packet[len(prefix)] = index
-        is_data = index < data_count
-        for source in range(index if is_data else 0, index + 1 if is_data else data_count):
-            factor = one if is_data else _get_coefficient(index - data_count, source)
-            shard = data[source * shard_bytes : (source + 1) * shard_bytes]
-            _add_multiple(packet[len(prefix) + 1 :], factor, shard)
+def compute_parity(shards: Shards, data_count: int) -> None:
+    """Fill the rows after data_count, which hold zeros."""
+    for row in range(data_count, len(shards)):
+        for column in range(data_count):
+            _add_multiple(shards[row], _get_coefficient(row - data_count, column), shards[column])
 
 
 @kernel
-def _solve_missing_rows(shards: Shards, indices: NDArray[np.int64]) -> None:
-    """Replace each parity shard by the data shard of its row. indices names each row's shard."""
-    count = len(indices)
-    matrix = np.zeros((count, count), np.uint8)
-    for row in range(count):
+def restore_data(shards: Shards, is_present: NDArray[np.uint8], data_count: int) -> None:
+    """Fill the missing data shards, which hold zeros. At least data_count shards are present."""
+    matrix, parity_row = np.zeros((data_count, data_count), np.uint8), data_count
+    for row in range(data_count):
         matrix[row, row] = 1
-        for column in range(count if indices[row] != row else 0):
-            matrix[row, column] = _get_coefficient(indices[row] - count, column)
+        if not is_present[row]:
+            while not is_present[parity_row]:
+                parity_row += 1
+            _add_multiple(shards[row], np.uint8(1), shards[parity_row])
+            for column in range(data_count):
+                matrix[row, column] = _get_coefficient(parity_row - data_count, column)
+            parity_row += 1
     # Gauss-Jordan elimination. No pivot is zero, since every minor of a Cauchy matrix is nonzero.
-    for pivot in range(count):
+    for pivot in range(data_count):
         # Adding this multiple of a row to itself divides it by the pivot.
         scale = np.uint8(_INVERSES[matrix[pivot, pivot]] ^ 1)
         _add_multiple(shards[pivot], scale, shards[pivot])
         _add_multiple(matrix[pivot], scale, matrix[pivot])
-        for row in range(count):
+        for row in range(data_count):
             if row != pivot:
                 _add_multiple(shards[row], matrix[row, pivot], shards[pivot])
                 _add_multiple(matrix[row], matrix[row, pivot], matrix[pivot])
-
-
-def restore_data(shards: dict[int, bytes]) -> bytes:
-    """Return the padded data of a block, given exactly data_count of its shards by index."""
-    parity_indices = (index for index in shards if index >= len(shards))
-    indices = [row if row in shards else next(parity_indices) for row in range(len(shards))]
-    data = bytearray().join([shards[index] for index in indices])
-    _solve_missing_rows(np.frombuffer(data, np.uint8).reshape(len(shards), -1), np.array(indices))
-    return bytes(data)
-
-
-def compile_erasure_code() -> None:
-    """Compile the kernels, or load them from the cache."""
-    encode_packets(b"h", b"c", 1, bytearray(6))
-    restore_data({1: b"c"})

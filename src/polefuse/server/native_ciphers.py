@@ -7,6 +7,8 @@ cryptography package, which is several times slower.
 import _hashlib
 import ctypes
 import weakref
+from collections.abc import Callable
+from enum import Enum, auto
 from typing import Any, Final
 
 import numpy as np
@@ -14,7 +16,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import inline_kernel, kernel
 from polefuse.server.native_calls import declare_function
 from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES
 from polefuse.wire.sizes import UPLOAD_TAG_BYTES
@@ -37,14 +39,13 @@ def _load_openssl() -> Any:
 
 
 _openssl = _load_openssl()
-_fallback_ciphers: Final[dict[int, AESCCM | AESGCM]] = {}  # by handle
+_fallback_functions: Final[dict[int, Callable[[bytes, bytes, bytes], bytes]]] = {}  # by handle
 
 
 def _run_fallback(
     handle: int, nonce: int, header: int, header_bytes: int, source: int, length: int, output: int
 ) -> int:
-    cipher, read = _fallback_ciphers[handle], ctypes.string_at
-    transform = cipher.decrypt if isinstance(cipher, AESCCM) else cipher.encrypt
+    transform, read = _fallback_functions[handle], ctypes.string_at
     try:
         data = transform(read(nonce, NONCE_BYTES), read(source, length), read(header, header_bytes))
     except InvalidTag:
@@ -69,21 +70,26 @@ _control: Final = _declare_openssl_function("EVP_CIPHER_CTX_ctrl", 4)
 _clear_errors: Final = _declare_openssl_function("ERR_clear_error", 0)
 
 
-class NativeCipher:
-    """A 16-byte key for decrypt_ccm or, with is_gcm, for encrypt_gcm.
+class Operation(Enum):
+    """The kernel for which a NativeCipher is set up."""
 
-    handle is nonzero, and valid only while this object is referenced.
-    """
+    DECRYPT_CCM = auto()
+    ENCRYPT_GCM = auto()
+    DECRYPT_GCM = auto()
+
+
+class NativeCipher:
+    """A 16-byte key. handle is nonzero, and valid only while this object is referenced."""
 
     __slots__ = ("__weakref__", "handle")
 
-    def __init__(self, key: bytes, is_gcm: bool) -> None:
+    def __init__(self, key: bytes, operation: Operation) -> None:
+        is_gcm, encrypts = operation != Operation.DECRYPT_CCM, operation == Operation.ENCRYPT_GCM
         if _openssl is None:
             self.handle = -id(self)
-            _fallback_ciphers[self.handle] = (
-                AESGCM(key) if is_gcm else AESCCM(key, UPLOAD_TAG_BYTES)
-            )
-            weakref.finalize(self, _fallback_ciphers.pop, self.handle)
+            cipher = AESGCM(key) if is_gcm else AESCCM(key, UPLOAD_TAG_BYTES)
+            _fallback_functions[self.handle] = cipher.encrypt if encrypts else cipher.decrypt
+            weakref.finalize(self, _fallback_functions.pop, self.handle)
             return
         self.handle = _openssl.EVP_CIPHER_CTX_new()
         context = ctypes.c_void_p(self.handle)
@@ -91,10 +97,12 @@ class NativeCipher:
         mode = _openssl.EVP_aes_128_gcm() if is_gcm else _openssl.EVP_aes_128_ccm()
         if not (
             self.handle
-            and _openssl.EVP_CipherInit_ex(context, ctypes.c_void_p(mode), None, None, None, is_gcm)
+            and _openssl.EVP_CipherInit_ex(
+                context, ctypes.c_void_p(mode), None, None, None, encrypts
+            )
             and _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_NONCE_LENGTH, NONCE_BYTES, None)
             and (is_gcm or _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_TAG, UPLOAD_TAG_BYTES, None))
-            and _openssl.EVP_CipherInit_ex(context, None, None, key, None, is_gcm)
+            and _openssl.EVP_CipherInit_ex(context, None, None, key, None, encrypts)
         ):
             raise OSError("OpenSSL cannot create an AES-128 context")
 
@@ -130,21 +138,32 @@ def decrypt_ccm(
 
 
 @kernel
-def encrypt_gcm(handle: int, datagram: Bytes, header_bytes: int, scratch: Bytes) -> None:
-    """Seal datagram in place. Its header ends with the nonce, and the tag replaces its end."""
-    header, body = datagram.ctypes.data, datagram[header_bytes:].ctypes.data
-    nonce, count = datagram[header_bytes - NONCE_BYTES :].ctypes.data, scratch.ctypes.data
-    length = len(datagram) - header_bytes - FULL_TAG_BYTES
-    tag = datagram[header_bytes + length :].ctypes.data
+def _run_gcm(handle: int, sealed: Bytes, header_bytes: int, scratch: Bytes, encrypts: bool) -> bool:
+    header, body = sealed.ctypes.data, sealed[header_bytes:].ctypes.data
+    nonce, count = sealed[header_bytes - NONCE_BYTES :].ctypes.data, scratch.ctypes.data
+    length = len(sealed) - header_bytes - FULL_TAG_BYTES
+    tag = sealed[header_bytes + length :].ctypes.data
     if handle < 0:
-        is_sealed = _call_fallback(handle, nonce, header, header_bytes, body, length, body) == 1
-    else:
-        is_sealed = (
-            _initialize(handle, 0, 0, 0, nonce, _KEEP_DIRECTION) == 1
-            and _update(handle, 0, count, header, header_bytes) == 1
-            and _update(handle, body, count, body, length) == 1
-            and _finalize(handle, tag, count) == 1
-            and _control(handle, _GET_TAG, FULL_TAG_BYTES, tag) == 1
-        )
-    if not is_sealed:
+        length += 0 if encrypts else FULL_TAG_BYTES
+        return bool(_call_fallback(handle, nonce, header, header_bytes, body, length, body) == 1)
+    return bool(
+        _initialize(handle, 0, 0, 0, nonce, _KEEP_DIRECTION) == 1
+        and _update(handle, 0, count, header, header_bytes) == 1
+        and _update(handle, body, count, body, length) == 1
+        and (encrypts or _control(handle, _SET_TAG, FULL_TAG_BYTES, tag) == 1)
+        and _finalize(handle, tag, count) == 1
+        and (not encrypts or _control(handle, _GET_TAG, FULL_TAG_BYTES, tag) == 1)
+    )
+
+
+@inline_kernel
+def encrypt_gcm(handle: int, sealed: Bytes, header_bytes: int, scratch: Bytes) -> None:
+    """Encrypt in place. sealed has a header that ends with the nonce, a body and a tag."""
+    if not _run_gcm(handle, sealed, header_bytes, scratch, True):
         raise OSError("AES-GCM encryption failed")
+
+
+@inline_kernel
+def decrypt_gcm(handle: int, sealed: Bytes, header_bytes: int, scratch: Bytes) -> bool:
+    """Invert encrypt_gcm, and return whether sealed was authentic."""
+    return _run_gcm(handle, sealed, header_bytes, scratch, False)
