@@ -21,7 +21,7 @@ from polefuse.pole import upload_builder
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.selection import TokenSelector
 from polefuse.replication.replica import Replica
-from polefuse.server.sector import collection, pipeline
+from polefuse.server.sector import bundles, collection, pipeline
 from polefuse.server.sector.downlink import Downlink
 from polefuse.server.sector.ingest import Ingest
 from polefuse.server.sector.outcomes import DecidedOutcomes
@@ -48,7 +48,7 @@ STAGES = {
         "receive_datagrams receive_message complete_storage handle_timer",
     ),
     "server: close rule": (RadioEstimate, "is_nearly_complete predict_batch_offsets_ns"),
-    "server: decode tokens": (pipeline, "decode_measurements"),
+    "server: decode tokens": (bundles, "decode_measurements"),
     "server: fusion": (SectorFusion, "fuse_frame"),
     "server: planner": (SectorPlanner, "compute_coverage observe_frame observe_late plan_frame"),
     "server: pack outcome": (pipeline, "pack_outcome"),

@@ -76,5 +76,6 @@ def test_explanation_names_a_missing_owner_and_the_abstains():
     trace = FrameTrace(7, 0, 1, published_ms=90, abstain_counts={"failover": 2})
     assert explain_frame(3, 7, {2: trace}).causes == [
         "node 1 took over: node 0 has no record of the frame, so it was down, paused or cut off",
+        "the stages are unknown, because node 1 is down or has restarted",
         "2 abstained (failover): a standby decided the frame without its uploads",
     ]

@@ -67,7 +67,13 @@ async def _list_notable_frames(
         print(f"warning: {error}", file=sys.stderr)
         return []
     # A frame that only one replica streamed late has reached its subscribers through another.
-    return [item for item in items if item.causes or (item.latency_ms or 0) >= min_latency_ms]
+    return [
+        item
+        for item in items
+        if (item.latency_ms or min_latency_ms) >= min_latency_ms
+        or item.owner_node != item.author_node
+        or any(trace.abstain_counts for trace in item.traces.values())
+    ]
 
 
 def run_command(

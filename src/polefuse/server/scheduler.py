@@ -14,8 +14,8 @@ CHECK_INTERVAL_NS: Final = 250 * MILLISECOND_NS
 _CHECK_SLACK_NS: Final = FRAME_PERIOD_NS
 # Once timers have run this long, their messages are sent and the sockets are read.
 _MAX_TIMER_RUN_NS: Final = 3 * MILLISECOND_NS // 2
-# Each sector has its own group clock, so the deadlines of one phase differ by a little.
-_TIMER_SLACK_NS: Final = MILLISECOND_NS // 2
+# A timer waits up to this long for another, whose wake-up it then shares.
+_TIMER_SLACK_NS: Final = 3 * MILLISECOND_NS // 2
 # A standby's timer precedes an owner's that is up to this much older. More could starve owners.
 _STANDBY_PRIORITY_NS: Final = 5 * MILLISECOND_NS
 
@@ -77,9 +77,13 @@ class Scheduler:
             if replica.deadline_ns < deadline_ns:
                 deadline_ns = replica.deadline_ns
         if deadline_ns > time.monotonic_ns():
-            if not 0 <= self._timer_ns - deadline_ns < _TIMER_SLACK_NS:
-                self._timer_ns = deadline_ns + _TIMER_SLACK_NS // 2
-                self._timer.set_deadline(self._timer_ns)
+            latest_ns = deadline_ns + _TIMER_SLACK_NS
+            for replica in self._replicas:
+                if deadline_ns < replica.deadline_ns < latest_ns:
+                    deadline_ns = replica.deadline_ns
+            if deadline_ns != self._timer_ns:
+                self._timer_ns = deadline_ns
+                self._timer.set_deadline(deadline_ns)
         elif has_read_peers:
             self._run_timers()
         else:

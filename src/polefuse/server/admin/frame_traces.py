@@ -50,7 +50,10 @@ def explain_frame(sector: int, frame: int, traces: Mapping[int, FrameTrace]) -> 
         causes.append(f"node {author} took over: {_describe_owner(owner, traces.get(owner))}")
     if author is not None and author in traces:
         stages_ms = _compute_stages_ms(traces[author], first)
-        causes += _describe_slow_stages(author, stages_ms, traces) if stages_ms else []
+    if author is not None and stages_ms:
+        causes += _describe_slow_stages(author, stages_ms, traces)
+    elif author is not None:
+        causes.append(f"the stages are unknown, because node {author} is down or has restarted")
     causes += [
         f"{count} abstained ({reason}): {_ABSTAIN_CAUSES.get(reason, 'see the result')}"
         for reason, count in first.abstain_counts.items()
