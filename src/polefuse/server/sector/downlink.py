@@ -1,6 +1,6 @@
 """Seals decided grants and hello replies, and collects the datagrams to send to poles."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Container, Sequence
 from typing import Final
 
 import numpy as np
@@ -13,7 +13,7 @@ from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.datagram_batch import Address, pack_entry
 from polefuse.server.sector.frame_plan import GrantSet, decode_boots
-from polefuse.server.sector.grant_ledger import GrantLedger, Window
+from polefuse.server.sector.grant_ledger import Window
 from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
 from polefuse.server.sector.sessions import PoleSession, SessionTable
 from polefuse.server.sector.settings import SectorSettings
@@ -43,11 +43,10 @@ class Downlink:
         self,
         identity: Owner,
         sessions: SessionTable,
-        ledger: GrantLedger,
         settings: SectorSettings,
         bundles: SectorBundles,
     ) -> None:
-        self._node, self._sessions, self._ledger = identity.node, sessions, ledger
+        self._node, self._sessions = identity.node, sessions
         self._settings, self._bundles = settings, bundles
         self._sealer = DownlinkSealer(identity.incarnation)
         self._drafts = GrantDrafts()
@@ -57,6 +56,7 @@ class Downlink:
         self._targets: dict[bytes, tuple[NDArray[np.void], list[NativeCipher]]] = {}
         self._target_pole_ids: Sequence[int] = ()
         self._target_sessions: dict[int, PoleSession] = {}
+        self._request_frames: dict[int, int] = {}  # by pole row
         self._newest: FrameCollection | None = None
         self._rerouted_frame = NO_FRAME  # the newest whose plan changed the receivers
 
@@ -79,21 +79,14 @@ class Downlink:
         parts = self._list_new_boot_parts(collection, windows)
         if receivers[frame % len(receivers)] == self._node:
             parts += self._list_regular_parts(collection, previous, windows)
+        if self._request_frames:
+            parts += self._take_requested_parts(collection, windows)
         if parts and time_ns < collection.capture_ns + LATEST_CLOSE_NS:
             self._queue_parts(parts, collection.pole_ids)
 
-    def repeat_windows(self, upload_frames: Mapping[int, int]) -> None:
-        """Queue, by pole row, the window grant after the frame in which a pole has missed it."""
-        if not (newest := self._newest):
-            return
-        parts: dict[int, tuple[range, GrantSet, set[int], FrameCollection]] = {}  # by first frame
-        for row, upload_frame in upload_frames.items():
-            window = self._ledger.get_newest_window(row)
-            if window and upload_frame < window.frames.start and newest.frame < window.frames.stop:
-                part = window.frames, window.grants, set[int](), newest
-                parts.setdefault(window.frames.start, part)[2].add(row)
-        if parts:
-            self._queue_parts([*parts.values()], newest.pole_ids)
+    def request_window(self, pole_row: int, upload_frame: int) -> None:
+        """Repeat, with the next grants, the window grant that a pole lacks after upload_frame."""
+        self._request_frames[pole_row] = upload_frame
 
     def queue_hello_reply(
         self, arrival_ns: int, time_ns: int, hello: Hello, address: Address
@@ -140,6 +133,18 @@ class Downlink:
             boots = decode_boots(grants.boots).items()
             rows = {row for row, boot in boots if boot.boot_frame > oldest_frame}
             parts.append((frames, grants, rows, collection))
+        return parts
+
+    def _take_requested_parts(
+        self, collection: FrameCollection, windows: Sequence[Window]
+    ) -> list[_Part]:
+        """Return the grants of windows, which cover collection, that poles have asked for."""
+        requests, self._request_frames = self._request_frames.items(), {}
+        parts: list[_Part] = []
+        for window in windows[:-1]:
+            rows = [row for row, frame in requests if frame < window.frames.start]
+            if rows := [row for row in rows if row in window.grants.pole_rows]:
+                parts.append((window.frames, window.grants, rows, collection))
         return parts
 
     def _list_regular_parts(

@@ -58,10 +58,6 @@ class GrantLedger:
         self._windows[cohort] = window
         return window
 
-    def get_newest_window(self, pole_row: int) -> Window | None:
-        """Return the newest window of the cohort of pole_row."""
-        return self._windows[pole_row % GRANT_WINDOW_FRAMES]
-
     def list_windows(self, frame: int) -> list[Window]:
         """Return the known windows that cover frame, which is after the newest decided plan."""
         return [window for window in self._windows if window and frame in window.frames]

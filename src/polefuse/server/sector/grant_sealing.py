@@ -129,9 +129,11 @@ class GrantDrafts:
 
         The ciphers of targets must stay referenced until seal_batch.
         """
-        selection = np.array([grants.pole_rows, grants.offsets[:-1], grants.offsets[1:]], np.int64)
+        columns = [grants.pole_rows, grants.offsets[:-1], grants.offsets[1:]]
         if rows is not None:
-            selection = selection.compress([row in rows for row in grants.pole_rows], axis=1)
+            indices = [index for index, row in enumerate(grants.pole_rows) if row in rows]
+            columns = [[column[index] for index in indices] for column in columns]
+        selection = np.array(columns, np.int64)
         if (capacity := self._count + len(grants.pole_rows)) > len(self._drafts):
             self._drafts = np.concatenate([self._drafts, np.empty(capacity, _DRAFT)], dtype=_DRAFT)
             self._batch = np.empty(

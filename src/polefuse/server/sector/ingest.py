@@ -90,15 +90,11 @@ class Ingest:
         if count > capacity:
             drop_counts[DropReason.OVERLOAD] += count - capacity
         positions, residues = entries[:2, :count].tolist()
-        request_frames: dict[int, int] = {}  # by the row of each pole that lacks its next grant
         for residue in dict.fromkeys(residues):
             if residue == NOT_AN_UPLOAD:
                 continue
             if collection := self.collections.get(resolve_frame(residue, current_frame)):
-                for row in self._receive_uploads(
-                    collection, batch, entries, len(residues), clock_offset_ns
-                ):
-                    request_frames[row] = collection.frame
+                self._receive_uploads(collection, batch, entries, len(residues), clock_offset_ns)
             else:
                 drop_counts[DropReason.UNGRANTED] += residues.count(residue)
         index = -1
@@ -108,8 +104,6 @@ class Ingest:
             arrival_ns = monotonic_ns + clock_offset_ns
             if reason := self._receive_hello(arrival_ns, time_ns, datagram, address):
                 drop_counts[reason] += 1
-        if request_frames:
-            self._downlink.repeat_windows(request_frames)
 
     def take_direct_hellos(self) -> list[Hello]:
         """Return the hellos that were accepted from poles since the previous call."""
@@ -135,9 +129,9 @@ class Ingest:
         entries: NDArray[np.int64],
         entry_count: int,
         clock_offset_ns: int,
-    ) -> list[int]:
-        """Log the new, authentic uploads of collection. Return the rows that ask for a grant."""
-        buffer, requesting_rows = np.empty(len(batch), np.uint8), []
+    ) -> None:
+        """Log the new, authentic uploads of collection."""
+        buffer = np.empty(len(batch), np.uint8)
         log_bytes, verdict_count = open_uploads(
             batch,
             entries,
@@ -152,13 +146,12 @@ class Ingest:
         )
         for verdict, row in entries[2:, :verdict_count].T.tolist() if verdict_count else ():
             if verdict == NEEDS_GRANT:
-                requesting_rows.append(row)
+                self._downlink.request_window(row, collection.frame)
             else:
                 self._counters.drop_counts[DROP_REASONS[verdict]] += 1
         if log := buffer[:log_bytes].tobytes():
             collection.direct_logs.append(log)
             collection.log += log
-        return requesting_rows
 
     def _receive_hello(
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address

@@ -78,7 +78,7 @@ class SectorReplica:
         self._sessions = sessions = SessionTable()
         sessions.set_bundle_hashes(self._bundles.list_hashes(settings))
         self._ledger = ledger = GrantLedger()
-        self._downlink = Downlink(identity, sessions, ledger, settings, self._bundles)
+        self._downlink = Downlink(identity, sessions, settings, self._bundles)
         self._ingest = ingest = Ingest(identity.node, layout, sessions, self._downlink, counters)
         self._relay = Relay(identity.node)
         self._plans = plans = PlanBuilder(identity.node, sessions, ledger)
