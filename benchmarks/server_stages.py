@@ -27,10 +27,10 @@ DURATION_S = 10
 WARM_UP_S = 4
 RESULTS_PER_FRAME = 25
 REPLICA_COUNT = 3
-LOOP_STAGE = "event loop, TLS receive, HTTP"
+LOOP_STAGE = "event loop, HTTP"
 THREAD_STAGE = "disk threads"
 STAGES = {
-    "receive datagrams": ["server.pole_socket:PoleSocket.receive_datagrams"],
+    "receive datagrams": ["server.pole_socket:PoleSocket.receive_batch"],
     "decrypt, check grants": ["server.sector.ingest:Ingest.process_datagrams"],
     "hellos": ["server.sector.ingest:Ingest._receive_hello"],
     "parse uploads": ["server.sector.collection:parse_upload_log"],
@@ -54,8 +54,9 @@ STAGES = {
     ],
     "apply decision": ["server.sector.replica:SectorReplica._apply_decision"],
     "seal grants": ["server.sector.downlink:Downlink.queue_grants"],
-    "send datagrams": ["server.pole_socket:PoleSocket.send_datagrams"],
-    "send to peers": ["server.peer_links:_Connection.flush_messages"],
+    "send datagrams": ["server.pole_socket:PoleSocket.send_batch"],
+    "send to peers": ["server.peer_links:PeerLinks.flush_messages"],
+    "receive from peers": ["server.peer_socket:PeerSocket.read_buffers"],
     "render events": ["server.api.live_feed:render_events", "server.api.live_feed:split_rows"],
     "decode outcome": ["server.api.live_feed:decode_rows"],
     "send events": ["server.api.live_feed:LiveFeed.publish_outcome"],

@@ -7,6 +7,7 @@ import pytest
 from numba.core.dispatcher import Dispatcher
 
 from polefuse.pole.upload_builder import compile_pole_kernels
+from polefuse.server.network_warm_up import compile_network_kernels
 from polefuse.server.sector.warm_up import compile_kernels
 from tests.sector.cluster import get_bundle, start_cluster
 
@@ -23,6 +24,7 @@ def list_loaded_kernels():
 
 def print_kernels_loaded_after_warm_up(bundle):
     compile_kernels(get_bundle(bundle))
+    compile_network_kernels()
     compile_pole_kernels(get_bundle(bundle))
     loaded = list_loaded_kernels()
     cluster = start_cluster(bundle=bundle)

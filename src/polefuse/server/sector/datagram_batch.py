@@ -42,7 +42,7 @@ def iterate_entries(batch: bytes) -> Iterator[tuple[bytes, Address, int]]:
     position = 0
     while position < len(batch):
         yield (entry := unpack_entry(batch, position))
-        position += compute_entry_bytes(len(entry[0]))
+        position += len(pack_entry(*entry))
 
 
 @inline_kernel
