@@ -14,9 +14,9 @@ from polefuse.constants import FRAMES_PER_SECOND, IP_UDP_HEADER_BYTES
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.messages import decode_message
+from polefuse.server.sector import proposer
 from polefuse.server.sector.datagram_batch import iterate_entries
 from polefuse.server.sector.replica import _RELAY_PREFIX, SectorReplica
-from polefuse.server.sector.shedding import LoadShedder
 from polefuse.simulation.faults import NodeFaults
 from polefuse.simulation.preparation import prepare_scenario
 from polefuse.simulation.progress import ProgressDisplay
@@ -105,7 +105,7 @@ def main():
     )
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
-    with mock.patch.object(LoadShedder, "plan_mode", PlanMode[options.mode.upper()]):
+    with mock.patch.object(proposer, "choose_plan_mode", lambda *_: PlanMode[options.mode.upper()]):
         print_phases(load_scenario(None, ["site.intersections=25", "duration_s=15", *options.set]))
 
 

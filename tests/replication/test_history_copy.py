@@ -28,7 +28,9 @@ def measure_rates(sector_count, compute_cpu_share, link_rate=100 * MEBIBYTE):
         # A source's report is a second old.
         cpu_share = compute_cpu_share(index / 2, 2 * byte_counts[index - 2] / MEBIBYTE)
         end_ns = now_ns + byte_count * SECOND_NS // link_rate
-        heapq.heapreplace(requests_ns, budget.charge_message(now_ns, end_ns, byte_count, cpu_share))
+        heapq.heapreplace(
+            requests_ns, budget.charge_message(now_ns, end_ns, byte_count, 0.7 - cpu_share)
+        )
     return [sum(byte_counts[index : index + 2]) / MEBIBYTE for index in range(0, 24, 2)]
 
 
@@ -63,7 +65,7 @@ def test_copy_does_not_saturate_a_slow_link():
         (0, {}, False),
         (0, {1: 0.6}, True),
         (0, {0: 0.6}, True),
-        (2, {2: 0.6}, False),
+        (2, {2: 0.3}, False),
         (2, {2: 0.9}, True),
     ],
 )
@@ -72,7 +74,7 @@ def test_busy_source_or_receiver_slows_a_rebuild_but_not_reads(receiver, cpu_sha
     cluster = Cluster(Schedule(1, (fault,), outcome_bytes=FRAME_BYTES))
     cluster.environment.run_until(61 * SECOND_NS)
     for node, cpu_share in cpu_shares.items():
-        cluster.processes[node].worker_load.cpu_share = cpu_share
+        cluster.processes[node].worker_load.utilization = cpu_share
     cluster.environment.run_until(65 * SECOND_NS)
     missing_frame_count = cluster.processes[receiver].get_status().missing_frame_count
     assert missing_frame_count > 300 if is_slow else missing_frame_count == 0

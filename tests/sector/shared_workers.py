@@ -5,6 +5,7 @@ from random import Random
 
 from polefuse.config.site import Replica
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.replication.worker_load import WorkerLoad
 from polefuse.results.packing import unpack_outcome
 from polefuse.server.sector.replica import SectorReplica
 from polefuse.simulation.pole_addresses import unpack_downlink
@@ -22,7 +23,6 @@ COSTS_MS = {
     "fusion": 6.0,
 }
 TICK_NS = MILLISECOND_NS
-CPU_SAMPLE_INTERVAL_NS = 500 * MILLISECOND_NS
 # Phase in ms and members in priority order.
 PLACEMENTS = [
     (0, (0, 1, 2)),
@@ -37,11 +37,15 @@ PLACEMENTS = [
 class QueuedCluster(Cluster):
     """A sector whose inputs wait until a Worker executes them."""
 
-    def __init__(self, queues, phase_ms, members):
-        self._queues = queues
+    def __init__(self, queues, loads, phase_ms, members):
+        self._queues, self._loads = queues, loads
         super().__init__(phase_ms=phase_ms, replicas=tuple(Replica(node, 0) for node in members))
         random = Random(phase_ms + members[0])
         self.filter_uplink = lambda _: random.randrange(20 * MILLISECOND_NS, 70 * MILLISECOND_NS)
+
+    def start_replica(self, node, bundle=None):
+        self.worker_loads = self._loads
+        super().start_replica(node, bundle)
 
     def deliver_uplink(self, node, datagram, address):
         super().deliver_uplink(node, datagram, address)
@@ -75,23 +79,23 @@ class Worker:
     def __init__(self, node, queue, clusters):
         self.node, self.cost_factor = node, 0.1
         self._queue, self._clusters = queue, clusters
-        self._busy_until_ns = self._busy_ns = self._polled_count = 0
+        self._busy_until_ns = self._start_ns = self._polled_count = 0
         self._apply_effects = None
 
     def run_until(self, now_ns):
         while self._busy_until_ns <= now_ns:
             if self._apply_effects:
                 self._apply_effects()
+            if self._start_ns:
+                load = self._clusters[0].worker_loads[self.node]
+                load.record_work(self._start_ns - START_NS, self._busy_until_ns - START_NS)
+                self._start_ns = 0
             cost_ms, self._apply_effects = self._execute_next_input(now_ns)
             if not cost_ms:
                 break
             cost_ns = round(cost_ms * self.cost_factor * MILLISECOND_NS)
-            self._busy_until_ns = max(self._busy_until_ns, now_ns - TICK_NS) + cost_ns
-            self._busy_ns += cost_ns
-        if now_ns % CPU_SAMPLE_INTERVAL_NS == 0:
-            for cluster in self._clusters:
-                cluster.worker_loads[self.node].cpu_share = self._busy_ns / CPU_SAMPLE_INTERVAL_NS
-            self._busy_ns = 0
+            self._start_ns = max(self._busy_until_ns, now_ns - TICK_NS)
+            self._busy_until_ns = self._start_ns + cost_ns
 
     def _execute_next_input(self, now_ns):
         if not self._polled_count:
@@ -112,7 +116,8 @@ class SharedWorkers:
 
     def __init__(self):
         queues = [deque() for _ in range(3)]
-        self.clusters = [QueuedCluster(queues, *placement) for placement in PLACEMENTS]
+        loads = [WorkerLoad() for _ in queues]
+        self.clusters = [QueuedCluster(queues, loads, *placement) for placement in PLACEMENTS]
         self.workers = [Worker(node, queue, self.clusters) for node, queue in enumerate(queues)]
         self.run_frames(60)
 

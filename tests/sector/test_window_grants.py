@@ -5,7 +5,7 @@ import pytest
 
 from polefuse.constants import FRAMES_PER_SECOND, GRANT_WINDOW_FRAMES, PLAN_HORIZON_FRAMES
 from polefuse.planner.modes import PlanMode
-from polefuse.server.sector.shedding import LoadShedder
+from polefuse.server.sector import proposer
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
 from tests.sector.cluster import (
     RADIO_DELAY_NS,
@@ -132,7 +132,8 @@ def test_mode_changes_and_a_takeover_cause_no_overrun_and_no_gap(
 ):
     cluster, generator = start_cluster(bundle=bundle, budget_mbit_s=budget_mbit_s), random.Random(1)
     for step in range(30):
-        monkeypatch.setattr(LoadShedder, "plan_mode", generator.choice(list(PlanMode)))
+        mode = generator.choice(list(PlanMode))
+        monkeypatch.setattr(proposer, "choose_plan_mode", lambda *_, mode=mode: mode)
         if step == 20:
             del cluster.replicas[cluster.owner_node]
         for outcome in cluster.run_frames(generator.randint(1, 7)):
@@ -142,7 +143,7 @@ def test_mode_changes_and_a_takeover_cause_no_overrun_and_no_gap(
 
 
 def test_minimal_mode_gives_dense_poles_windows_and_half_the_frames(monkeypatch):
-    monkeypatch.setattr(LoadShedder, "plan_mode", PlanMode.MINIMAL)
+    monkeypatch.setattr(proposer, "choose_plan_mode", lambda *_: PlanMode.MINIMAL)
     cluster = start_cluster(bundle="dense")
     cluster.run_frames(60)  # until hellos have given both receivers every address
     cluster.downlink.clear()

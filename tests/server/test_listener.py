@@ -10,7 +10,9 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from polefuse.config.site_directory import write_site_directory
+from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.listener import serve_application
+from polefuse.server.api.throttle import BackgroundThrottle
 from tests.config.sites import build_nodes, build_test_site
 from tests.server.cluster import load_tls_contexts
 
@@ -41,7 +43,10 @@ def record_handshakes(tmp_path, closed_count, open_count):
         return client
 
     async def serve_backlog():
-        server = asyncio.create_task(serve_application(web.Application(), listener, tls.api))
+        throttle = BackgroundThrottle(WorkerLoad(), lambda: 0.25)
+        server = asyncio.create_task(
+            serve_application(web.Application(), listener, tls.api, throttle)
+        )
         async with asyncio.timeout(30):
             while len(handshakes) < open_count:
                 await asyncio.sleep(0.01)
@@ -63,5 +68,6 @@ def test_client_that_timed_out_in_the_backlog_gets_no_handshake(tmp_path):
 
 
 def test_handshakes_take_less_than_half_of_the_time(tmp_path):
-    times_s = [time_s for _, time_s in record_handshakes(tmp_path, 0, 5)]
+    # The first one may use the time that the idle throttle has saved.
+    times_s = [time_s for _, time_s in record_handshakes(tmp_path, 0, 6)[1:]]
     assert min(end - start for start, end in itertools.pairwise(times_s)) > 2 * HANDSHAKE_CPU_S

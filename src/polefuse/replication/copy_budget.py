@@ -12,9 +12,9 @@ _START_NS: Final = 2 * SECOND_NS
 # About three times the rate at which four sectors produce history, so that every copy ends.
 _MIN_RATE: Final = 1 << 20
 _MAX_RATE: Final = 32 << 20
-# Above this CPU share, the rate is halved, well before plans give up accuracy to save CPU time.
-_MAX_CPU_SHARE: Final = 0.55
-# Below it, the rate grows by this times the spare share, which costs about half of that share.
+# Below this WorkerLoad.copy_share, the rate is halved.
+_RESERVED_SHARE: Final = 0.15
+# Above it, the rate grows by this times the spare share, which costs about half of that share.
 _RATE_PER_SPARE_SHARE: Final = 12 << 20
 _ADJUSTMENT_INTERVAL_NS: Final = 500 * MILLISECOND_NS
 # A message uses at least this multiple of its duration, which leaves a slow link or disk idle time.
@@ -31,7 +31,7 @@ class CopyBudget:
         self._rate = _START_RATE
         self._available_ns = -NEVER_NS
         self._adjustment_ns = NEVER_NS
-        self._peak_cpu_share = 0.0  # of this worker and its sources since the latest adjustment
+        self._copy_share = 1.0  # of this worker and its sources since the latest adjustment
 
     def start_message(self, now_ns: int) -> int:
         """Return the number of bytes to request. After an idle period, the copy starts slowly."""
@@ -39,12 +39,12 @@ class CopyBudget:
             self._rate, self._adjustment_ns = _START_RATE, now_ns + _START_NS
         return min(self._rate * _MESSAGE_INTERVAL_NS // SECOND_NS, MAX_PEER_READ_BYTES)
 
-    def charge_message(self, start_ns: int, now_ns: int, byte_count: int, cpu_share: float) -> int:
+    def charge_message(self, start_ns: int, now_ns: int, byte_count: int, copy_share: float) -> int:
         """Account for a message that was requested at start_ns; return when the next one may be."""
-        self._peak_cpu_share = max(self._peak_cpu_share, cpu_share)
+        self._copy_share = min(self._copy_share, copy_share)
         if now_ns >= self._adjustment_ns:
-            self._adjust_rate(_MAX_CPU_SHARE - self._peak_cpu_share)
-            self._adjustment_ns, self._peak_cpu_share = now_ns + _ADJUSTMENT_INTERVAL_NS, 0.0
+            self._adjust_rate(self._copy_share - _RESERVED_SHARE)
+            self._adjustment_ns, self._copy_share = now_ns + _ADJUSTMENT_INTERVAL_NS, 1.0
         duration_ns = round(_DURATION_FACTOR * min(now_ns - start_ns, _MAX_DURATION_NS))
         cost_ns = max(byte_count * SECOND_NS // self._rate, duration_ns)
         self._available_ns = max(self._available_ns, start_ns) + cost_ns

@@ -11,7 +11,7 @@ from polefuse.replication.outbox import Outbox
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.reconfiguration import Reconfigurer
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.worker_load import WorkerLoad
+from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 
 
 class Heartbeats:
@@ -40,6 +40,7 @@ class Heartbeats:
         self._ownership = ownership
         self._reconfigurer = reconfigurer
         self._losses = losses
+        self._was_busy = False  # in the latest summary
 
     @property
     def is_ready(self) -> bool:
@@ -50,12 +51,18 @@ class Heartbeats:
     def send_heartbeats(self) -> None:
         """Send the summary to all contacts, each with an echo of its latest heartbeat."""
         summary = self._build_summary()
+        self._was_busy = summary.health.is_busy
         for node in self._membership.list_contacts():
             echo = None
             if peer := self._membership.peers.get(node):
                 held_ns = self._timeline.now.monotonic_ns - peer.received_ns
                 echo = Echo(peer.summary.incarnation, peer.summary.monotonic_ns, held_ns)
             self._outbox.send_message((node,), Heartbeat(summary, echo))
+
+    def announce_load(self) -> None:
+        """Tell the peers at once when this worker becomes busy, so that they hand it no sector."""
+        if not self._was_busy and self._worker_load.level >= LoadLevel.ECONOMY:
+            self.send_heartbeats()
 
     def receive_heartbeat(self, node: int, message: Heartbeat) -> None:
         """Update the view of the group from node's summary."""
@@ -99,7 +106,7 @@ class Heartbeats:
             expiry_frame=self._learner.expiry_frame,
             health=self._ownership.build_health(self._timeline.get_current_frame(), self.is_ready),
             losses=self._losses.record,
-            cpu_share=self._worker_load.cpu_share,
+            copy_share=self._worker_load.copy_share,
             held_back_ns=clock.get_held_back_ns(now),
             sealed_members=self._acceptor.get_sealed_members(),
             served_bounds=self._learner.service.frames.bounds,

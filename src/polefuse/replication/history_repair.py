@@ -30,7 +30,7 @@ class _Message(NamedTuple):
     number: int
     start_ns: int
     stop: int
-    cpu_share: float
+    copy_share: float
 
 
 class HistoryCopier:
@@ -74,10 +74,12 @@ class HistoryCopier:
             return
         now_ns, number = self._timeline.now.monotonic_ns, self._message.number + 1
         node, start, stop = offers[number % len(offers)]
-        cpu_share = (
-            self._membership.peers[node].summary.cpu_share if node != self._membership.node else 0.0
+        copy_share = (
+            self._membership.peers[node].summary.copy_share
+            if node != self._membership.node
+            else 1.0
         )
-        self._message = _Message(number, now_ns, stop, cpu_share)
+        self._message = _Message(number, now_ns, stop, copy_share)
         callback = functools.partial(self._receive_entries, self._message)
         max_bytes = self._worker_load.copy_budget.start_message(now_ns)
         self.deadline_ns = now_ns + READ_TIMEOUT_NS
@@ -90,10 +92,9 @@ class HistoryCopier:
         """Charge the latest message, whose write, if it started one, is complete."""
         message = self._message
         self._is_writing = False
-        receiver_share = self._worker_load.compute_receiver_share(self._timeline.now.monotonic_ns)
-        cpu_share = max(receiver_share, message.cpu_share)
+        copy_share = min(self._worker_load.copy_share, message.copy_share)
         self.deadline_ns = self._worker_load.copy_budget.charge_message(
-            message.start_ns, self._timeline.now.monotonic_ns, self._message_bytes, cpu_share
+            message.start_ns, self._timeline.now.monotonic_ns, self._message_bytes, copy_share
         )
 
     def _list_offers(self, missing: FrameSet) -> list[tuple[int, int, int]]:

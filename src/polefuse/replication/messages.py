@@ -148,7 +148,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expiry_frame: int
     health: OwnerHealth
     losses: LossRecord
-    cpu_share: float  # of its worker, which limits the rate at which history is copied from it
+    copy_share: float  # of its worker, which limits the rate at which history is copied from it
     held_back_ns: int | None  # wall_ns minus its anchored clock; None until it is anchored
     sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide
     served_bounds: list[int]  # of its ServiceRecord

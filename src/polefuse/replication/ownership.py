@@ -1,6 +1,6 @@
 """Chooses the owner of future frames: the healthy member of highest priority."""
 
-from collections import defaultdict, deque
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
@@ -13,6 +13,7 @@ from polefuse.replication.outbox import Outbox
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.timing import MARGIN_NS, FrameTiming
 from polefuse.replication.values import NO_FRAME, Owner
+from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 
 _FIRST_BACKOFF_FRAMES: Final = 5 * FRAMES_PER_SECOND
 _MAX_BACKOFF_FRAMES: Final = 320 * FRAMES_PER_SECOND
@@ -22,10 +23,6 @@ _INCIDENT_FRAMES: Final = 2 * FRAMES_PER_SECOND
 _PROBATION_FRAMES: Final = 10 * FRAMES_PER_SECOND
 # While no member receives uploads, the members try in turn at this interval.
 _POLE_OUTAGE_PROBE_FRAMES: Final = 10 * FRAMES_PER_SECOND
-# A worker is busy if _BUSY_LAG_COUNT of its timers within _BUSY_FRAMES ran _BUSY_LAG_NS late.
-_BUSY_LAG_NS: Final = 10 * MILLISECOND_NS
-_BUSY_LAG_COUNT: Final = 4
-_BUSY_FRAMES: Final = 5 * FRAMES_PER_SECOND
 # A node that starts, resumes or reconnects is saturated for up to 2 s: see journal/node-return.md.
 _WARM_UP_FRAMES: Final = 3 * FRAMES_PER_SECOND
 # Warm-up grows by one frame per this much of the phase, so a worker gets its sectors one by one.
@@ -69,7 +66,12 @@ class Ownership:
     """
 
     def __init__(
-        self, timeline: Timeline, membership: Membership, outbox: Outbox, timing: FrameTiming
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        timing: FrameTiming,
+        load: WorkerLoad,
     ) -> None:
         self.owner_node: int | None = None
         self.takeover_count = 0
@@ -77,18 +79,23 @@ class Ownership:
         self._membership = membership
         self._outbox = outbox
         self._timing = timing
+        self._load = load
         self.distant_nodes: set[int] = set()
         self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
         self._unproposed_frames: set[int] = set()
         self._starvation = _Penalty()
         self._slowness: defaultdict[int, _Penalty] = defaultdict(_Penalty)  # by node
         self._missed_frames: dict[int, int] = {}  # each node's newest frame that was taken over
-        self._lagging_frames = deque([NO_FRAME] * _BUSY_LAG_COUNT, _BUSY_LAG_COUNT)
         self._warm_up_frame_count = (
             _WARM_UP_FRAMES + self._timeline.phase_ns // _PHASE_PER_WARM_UP_FRAME_NS
         )
         self._streamed_frame = NO_FRAME
         self._warm_frame = MAX_FRAME
+
+    @property
+    def is_overloaded(self) -> bool:
+        """Whether this worker would be no faster than a late owner."""
+        return self._load.level is LoadLevel.OVERLOADED
 
     @property
     def _is_streaming(self) -> bool:
@@ -152,11 +159,6 @@ class Ownership:
         penalty.add_failure(frame)
         return is_new
 
-    def observe_lag(self, lag_ns: int) -> None:
-        """Record how late one of the worker's timers ran."""
-        if lag_ns > _BUSY_LAG_NS:
-            self._lagging_frames.append(self._timeline.get_current_frame())
-
     def update_distant_nodes(self) -> None:
         """Find the member, if any, that is much further from both others than they are apart."""
         round_trips_ns = {
@@ -186,7 +188,7 @@ class Ownership:
             warm_frame=self._warm_frame if self._is_streaming else MAX_FRAME,
             starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
             is_slow=self._slowness[self._membership.node].is_active(frame),
-            is_busy=frame < self._lagging_frames[0] + _BUSY_FRAMES,
+            is_busy=self._load.level >= LoadLevel.ECONOMY,
             round_trip_ns=self._timing.nearest_round_trip_ns,
             latest_close_offset_ns=self._timing.compute_latest_close_offset_ns(self.owner_node),
         )

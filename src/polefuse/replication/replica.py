@@ -97,7 +97,7 @@ class Replica:
         )
         self._timing = timing = FrameTiming(membership)
         self._outages = OutageFiller(timeline, membership, learner, proposer)
-        self._ownership = ownership = Ownership(timeline, membership, outbox, timing)
+        self._ownership = ownership = Ownership(timeline, membership, outbox, timing, worker_load)
         self._takeovers = TakeoverScheduler(
             timeline, membership, outbox, learner, proposer, ownership, timing
         )
@@ -214,10 +214,6 @@ class Replica:
         """Let peers own the frames from frame on, since this replica cannot use the uploads."""
         self._ownership.report_starvation(frame)
 
-    def observe_lag(self, lag_ns: int) -> None:
-        """Record how late one of the worker's timers ran. Call it about once per frame."""
-        self._ownership.observe_lag(lag_ns)
-
     def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
         """State when frame closes, from its capture, and which nodes receive its uploads.
 
@@ -316,12 +312,12 @@ class Replica:
             or any(summary.health.are_peers_ready for summary in summaries)
         )
 
-    def get_cpu_shares(self) -> tuple[float, float]:
-        """Return the CPU share of this replica's worker, and the highest of its peers' workers."""
-        shares = [
-            summary.cpu_share for summary in self._membership.get_current_summaries().values()
-        ]
-        return self._worker_load.cpu_share, max(shares, default=0.0)
+    def has_busy_peer(self, frame: int, nodes: tuple[int, ...]) -> bool:
+        """Return whether one of nodes needs cheaper plans at frame, after its warm-up."""
+        return any(
+            summary.health.is_busy and summary.health.warm_frame <= frame and node in nodes
+            for node, summary in self._membership.get_current_summaries().items()
+        )
 
     def get_status(self, now: Instant) -> ReplicaStatus:
         """Return a snapshot for health checks and metrics."""
@@ -374,8 +370,6 @@ class Replica:
         interval_ns = HEARTBEAT_INTERVAL_NS if has_fence else STARTUP_HEARTBEAT_INTERVAL_NS
         self._early_tick_ns = self._timeline.now.monotonic_ns + interval_ns
         self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
-        if self._membership.node in (self.owner_node, self._membership.target.members[0]):
-            self._worker_load.primary_ns = self._timeline.now.monotonic_ns
         if self.is_ready:
             self._timeline.clock.anchor_clock(self._timeline.now)
         learner.advance_expiry()
@@ -451,5 +445,6 @@ class Replica:
                 continue
             self._outbox.effects.decisions.append(decision)
             self._ownership.observe_decision(decision)
+            self._heartbeats.announce_load()
             if decision.next_owner == self.identity:
                 self._reconfigurer.request_seal(decision.frame + PLAN_LEAD_FRAMES)

@@ -106,6 +106,8 @@ class TakeoverScheduler:
     def compute_hedge_ns(self, frame: int) -> int:
         """Return the time until which the owner of frame asks only one peer for its vote."""
         offset_ns = self._timing.compute_hedge_offset_ns(self._get_state(frame).close_offset_ns)
+        if self._ownership.is_overloaded:  # Every frame is slow, and a third vote adds to the load.
+            offset_ns = max(offset_ns, self._timeline.get_age_ns(frame) + FRAME_PERIOD_NS)
         return self._timeline.get_capture_ns(frame) + offset_ns
 
     def take_over_frames(self) -> None:
@@ -149,7 +151,9 @@ class TakeoverScheduler:
         offset_ns = self._compute_offset_ns(frame, state, epoch.configuration.members)
         due_ns = max(capture_ns + offset_ns, state.hold_ns)
         is_too_late = max(due_ns, now_ns) + timing.median_ns > capture_ns + DEADLINE_NS
-        if is_too_late and self._has_active_proposer(frame, state):
+        if (is_too_late or self._ownership.is_overloaded) and self._has_active_proposer(
+            frame, state
+        ):
             due_ns += DEADLINE_NS  # The cause is load, to which another round would add.
         if now_ns < due_ns:
             return due_ns

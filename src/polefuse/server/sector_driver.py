@@ -66,6 +66,7 @@ class SectorDriver:
         self._environment = context.environment
         self._links = links
         self._scheduler = scheduler
+        self._load = worker_load
         self._pole_socket = pole_socket
         self._sector = sector
         self._loop = asyncio.get_running_loop()
@@ -79,6 +80,7 @@ class SectorDriver:
         self._read_ids = itertools.count()
         self._unapplied_effects: list[Effects] = []
         self._poll_ns = self._poll_interval_ns = self._step_ns = 0
+        self._work_start_ns = 0  # of the first step whose effects are unapplied
         self._busy_ns, self._busy_meter = 0, RateMeter()
         self._latency_counts = [0] * (len(LATENCY_BOUNDS_S) + 1)
         self._latency_sum_s = 0.0
@@ -227,6 +229,7 @@ class SectorDriver:
         self._scheduler.unapplied[self] = None
         self._step_ns = time.monotonic_ns()
         self._busy_ns += self._step_ns - start_ns
+        self._work_start_ns = self._work_start_ns or start_ns
 
     def apply_effects(self) -> None:
         """Send results and grants, answer reads and, last, start the disk threads.
@@ -247,7 +250,10 @@ class SectorDriver:
                     future.set_result(answer)
             for request in effects.storage_requests:
                 self._disk.submit_request(request)
-        self._busy_ns += time.monotonic_ns() - start_ns
+        end_ns = time.monotonic_ns()
+        self._busy_ns += end_ns - start_ns
+        self._load.record_work(self._work_start_ns, end_ns)
+        self._work_start_ns = 0
 
     def _publish_decision(self, decision: Decision) -> None:
         self.feed.publish_outcome(decision.frame, decision.outcome)

@@ -23,7 +23,6 @@ from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
 from polefuse.server.control import SupervisorChannel
-from polefuse.server.cpu_meter import CpuMeter
 from polefuse.server.heap import release_free_pages, use_single_arena
 from polefuse.server.logs import (
     BackgroundHandler,
@@ -47,7 +46,6 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 _SWITCH_INTERVAL_S: Final = 0.001
 _START_RETRY_INTERVAL_S: Final = 0.25
 _CHECKS_PER_HEAP_TRIM: Final = 10 * SECOND_NS // CHECK_INTERVAL_NS
-_CHECKS_PER_CPU_SAMPLE: Final = 2
 
 
 class _Worker:
@@ -67,12 +65,13 @@ class _Worker:
         )
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
         self._check_count = 0
-        self._worker_load, self._cpu_meter = WorkerLoad(), CpuMeter()
+        self._worker_load = load = WorkerLoad()
         self._reporter = StatusReporter(context.status, self._links, self._drivers)
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
         self._authorizer = Authorizer()
-        self._throttle = BackgroundThrottle()
-        self._results = ResultEndpoints(self._drivers, self._throttle)
+        self._throttle = BackgroundThrottle(load, lambda: load.connection_share)
+        self._read_throttle = BackgroundThrottle(load, lambda: load.read_share)
+        self._results = ResultEndpoints(self._drivers, self._read_throttle)
         self._node = NodeEndpoints(configuration, self._reporter, self._supervisor, self._throttle)
         self._synchronizer = ConfigurationSynchronizer(
             context, self._tls, self._supervisor, lambda: self._node.configuration
@@ -96,7 +95,7 @@ class _Worker:
         )
         tasks = [
             self._maintain_sectors(),
-            serve_application(application, listeners.api, self._tls.api),
+            serve_application(application, listeners.api, self._tls.api, self._throttle),
         ]
         if self._links.local.worker == 0:
             tasks.append(self._synchronizer.poll_forever())
@@ -180,8 +179,6 @@ class _Worker:
     def _run_checks(self) -> None:
         self._links.check_liveness()
         self._check_count += 1
-        if self._check_count % _CHECKS_PER_CPU_SAMPLE == 0:
-            self._worker_load.cpu_share = self._cpu_meter.measure_share()
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
             release_free_pages()
         self._reporter.refresh_status(self._check_count)

@@ -63,7 +63,8 @@ def build_application(
 
     @web.middleware
     async def admit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        await throttle.acquire_slice()
+        if "frame" not in request.match_info:  # A reread waits for the throttle of reads instead.
+            await throttle.acquire_slice()
         return await _handle_errors(request, handler)
 
     application = web.Application(middlewares=[admit_request], client_max_size=_MAX_REQUEST_BYTES)

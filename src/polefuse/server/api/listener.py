@@ -5,20 +5,16 @@ import contextlib
 import select
 import socket
 import ssl
-import time
 from typing import Final
 
 from aiohttp import web
 
+from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.logs import log_warning
 
 _BACKLOG: Final = 4096
 _KEEPALIVE_TIMEOUT_S: Final = 300.0
 _ACCEPT_RETRY_INTERVAL_S: Final = 0.1
-# Subscribers reconnect in their hundreds at once, and a TLS handshake takes 0.4 to 4 ms, depending
-# on the system's key exchange. The next one waits for a multiple of the CPU time in this interval.
-_HANDSHAKE_INTERVAL_S: Final = 0.002
-_HANDSHAKE_PAUSE_FACTOR: Final = 2
 
 
 def _is_closed_by_client(connection: socket.socket) -> bool:
@@ -27,16 +23,11 @@ def _is_closed_by_client(connection: socket.socket) -> bool:
     return bool(poller.poll(0))
 
 
-async def _wait_after_handshake() -> None:
-    start_s = time.thread_time()
-    await asyncio.sleep(_HANDSHAKE_INTERVAL_S)
-    await asyncio.sleep(_HANDSHAKE_PAUSE_FACTOR * (time.thread_time() - start_s))
-
-
 async def serve_application(
     application: web.Application,
     listener: socket.socket,
     tls: ssl.SSLContext | None,
+    throttle: BackgroundThrottle,
 ) -> None:
     """Serve application on listener until cancelled."""
     loop = asyncio.get_running_loop()
@@ -53,6 +44,8 @@ async def serve_application(
         with contextlib.suppress(OSError):
             await loop.connect_accepted_socket(runner.server, connection, ssl=tls)
 
+    # With the first message already received, a handshake runs within its slice of throttle.
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
     listener.listen(_BACKLOG)
     async with asyncio.TaskGroup() as handshakes:
         while True:
@@ -62,9 +55,9 @@ async def serve_application(
                 log_warning("accept_failed", error=error)
                 await asyncio.sleep(_ACCEPT_RETRY_INTERVAL_S)
                 continue
+            await throttle.acquire_new_slice()
             if tls and _is_closed_by_client(connection):
                 # Handshakes for clients that timed out would keep a long backlog from draining.
                 connection.close()
                 continue
             handshakes.create_task(start_connection(connection))
-            await (_wait_after_handshake() if tls else asyncio.sleep(0))

@@ -98,6 +98,7 @@ class ResultEndpoints:
 
     async def get_result(self, request: web.Request) -> web.Response:
         """Answer with one saved result."""
+        await self._throttle.acquire_slice()
         intersection, route = self._find_route(request)
         frame = _parse_integer("frame", request.match_info["frame"])
         answer = await self._find_driver(route).read_outcomes(frame, 1)

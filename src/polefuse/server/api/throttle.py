@@ -2,44 +2,52 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from typing import Final
 
-# Background work waits while the whole worker uses more than this share of a core.
-_MAX_CPU_SHARE: Final = 0.75
-# Averages the share over a frame period, so that a burst of fusion does not pause reads after it.
-_MAX_CREDIT_S: Final = 0.025
-# Bounds the wait, so that an overloaded worker still answers.
-_MAX_DEBT_S: Final = 0.003
-_MIN_SLEEP_S: Final = 0.001
-_SLICE_S: Final = 0.0005
+from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.replication.worker_load import WorkerLoad
+
+_SLICE_NS: Final = MILLISECOND_NS // 2
+# Unused time is kept for this long. It also bounds each pause, so that every task is answered.
+_WINDOW_NS: Final = 50 * MILLISECOND_NS
+# A slice is also charged for the callbacks that it causes, such as a handshake or the next request.
+_CHARGED_ITERATION_COUNT: Final = 3
 
 
 class BackgroundThrottle:
-    """Lets waiting tasks proceed one at a time, with timers and peer messages in between."""
+    """Lets waiting tasks use get_share() of the time, in turn, with frame work in between."""
 
-    def __init__(self) -> None:
+    def __init__(self, load: WorkerLoad, get_share: Callable[[], float]) -> None:
+        self._load, self._get_share = load, get_share
+        self._loop = asyncio.get_running_loop()
         self._lock = asyncio.Lock()
-        self._credit_s = 0.0
-        self._slice_end_s = 0.0
-        self._balance_s = self._read_balance_s()
-
-    @staticmethod
-    def _read_balance_s() -> float:
-        return _MAX_CPU_SHARE * time.monotonic() - time.process_time()
+        self._start_ns = self._available_ns = self._frame_work_ns = 0
 
     async def acquire_slice(self) -> None:
-        """Wait until the caller may compute for about a millisecond."""
-        if time.monotonic() < self._slice_end_s:
-            return
+        """Wait until the caller may compute for about half a millisecond."""
+        if not (self._lock.locked() and time.monotonic_ns() < self._start_ns + _SLICE_NS):
+            await self.acquire_new_slice()
+
+    async def acquire_new_slice(self) -> None:
+        """Like acquire_slice, for a caller whose work runs in callbacks and so fills a slice."""
         await self._lock.acquire()
         try:
-            balance_s = self._read_balance_s()
-            credit_s = self._credit_s + balance_s - self._balance_s
-            self._credit_s = max(-_MAX_DEBT_S, min(_MAX_CREDIT_S, credit_s))
-            self._balance_s = balance_s
-            if (delay_s := -self._credit_s / _MAX_CPU_SHARE) >= _MIN_SLEEP_S:
-                await asyncio.sleep(delay_s)
-            self._slice_end_s = time.monotonic() + _SLICE_S
+            if (delay_ns := self._available_ns - time.monotonic_ns()) >= MILLISECOND_NS:
+                await asyncio.sleep(delay_ns / SECOND_NS)
         finally:
-            # The next slice starts in a later iteration of the event loop.
-            asyncio.get_running_loop().call_soon(self._lock.release)
+            self._start_ns, self._frame_work_ns = time.monotonic_ns(), self._load.busy_ns
+            self._finish_slice(_CHARGED_ITERATION_COUNT)
+
+    def _finish_slice(self, iteration_count: int) -> None:
+        if iteration_count:
+            self._loop.call_soon(self._finish_slice, iteration_count - 1)
+            return
+        now_ns, start_ns = time.monotonic_ns(), self._start_ns
+        used_ns = max(now_ns - start_ns - (self._load.busy_ns - self._frame_work_ns), 0)
+        previous_ns = max(self._available_ns, start_ns - _WINDOW_NS)
+        self._available_ns = min(
+            previous_ns + round(used_ns / self._get_share()), now_ns + _WINDOW_NS
+        )
+        self._start_ns = 0
+        self._lock.release()

@@ -5,8 +5,6 @@ from typing import Final
 
 import msgspec
 
-from polefuse.server.sector.shedding import MAX_CAPACITY
-
 FORMAT_VERSION: Final = 3
 _CACHED_BOOT_TABLE_COUNT: Final = 256
 
@@ -42,7 +40,6 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
 
     receivers: tuple[int, ...]
     first_batch_offset_ns: int  # from capture; the frame does not close before that batch
-    capacity: float = MAX_CAPACITY  # of LoadShedder
     is_shed: bool = False  # the proposer was overloaded, and the frame is an abstain
     revision: int | None = None  # of the settings assumed for the window's last frame
     hello_bytes: int = 0  # reserved for the hellos of all poles

@@ -3,8 +3,10 @@
 from collections.abc import Callable, Sequence
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.planner.modes import PlanMode
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.replication.values import NO_FRAME
+from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
 from polefuse.server.sector.grant_ledger import GrantLedger, select_window_rows
@@ -13,7 +15,7 @@ from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.receivers import ReceiverMonitor
 from polefuse.server.sector.sessions import Roster, SessionTable
 from polefuse.server.sector.settings import SectorSettings
-from polefuse.server.sector.shedding import LoadShedder
+from polefuse.server.sector.shedding import is_frame_admitted
 from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.plan import Plan
 
@@ -59,12 +61,14 @@ class _Draft:
 class PlanBuilder:
     """Holds the estimates, other than the planner's, on which plans depend."""
 
-    def __init__(self, node: int, sessions: SessionTable, ledger: GrantLedger) -> None:
+    def __init__(
+        self, node: int, sessions: SessionTable, ledger: GrantLedger, load: WorkerLoad
+    ) -> None:
         self.receivers = ReceiverMonitor(node)
-        self.shedder = LoadShedder()
+        self._load = load
         self._batch_offsets_ns = 0, 0  # the first and the last, of the newest plan with grants
         self._sessions, self._ledger = sessions, ledger
-        self._skipped_frame = NO_FRAME  # the newest that the shedder did not admit
+        self._skipped_frame = NO_FRAME  # the newest that got an empty plan
         self._draft: _Draft | None = None
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
 
@@ -73,8 +77,7 @@ class PlanBuilder:
         return FramePlan(
             self._choose_receivers(settings, owner_node),
             self._batch_offsets_ns[0],
-            self.shedder.capacity,
-            is_shed=self.shedder.is_shedding,
+            is_shed=self._load.level is LoadLevel.OVERLOADED,
             last_batch_offset_ns=self._batch_offsets_ns[1],
             excluded_nodes=self.receivers.excluded_nodes,
         )
@@ -85,6 +88,7 @@ class PlanBuilder:
         get_settings: Callable[[int], SectorSettings],
         pipeline: SectorPipeline,
         owner_node: int,
+        mode: PlanMode,
         compute_latest_close_ns: Callable[[tuple[int, ...]], int],
     ) -> FramePlan:
         """Plan frame for the poles of pipeline.
@@ -93,14 +97,14 @@ class PlanBuilder:
         from capture at which a frame with given receivers can close.
         """
         settings, last_settings = get_settings(frame), get_settings(frame + GRANT_WINDOW_FRAMES)
-        is_admitted = self.shedder.admit_frame()
+        is_admitted = is_frame_admitted(frame, settings.layout.phase_ns, self._load.frame_share)
         # Renewing a window costs less than the frame grants that would have to replace it.
         has_windows = self._draft is not None and self._draft.has_windows
-        if not is_admitted and (self.shedder.skips_most_frames or not has_windows):
+        if not is_admitted and (2 * self._load.frame_share < 1 or not has_windows):
             self._skipped_frame = frame
             return self.build_empty_plan(settings, owner_node)
-        draft = self._run_planner(frame, settings, pipeline)
-        # A window must not reach into another epoch, or cover frames that the shedder will skip.
+        draft = self._run_planner(frame, settings, pipeline, mode)
+        # A window must not reach into another epoch, or cover frames that will be skipped.
         is_skipping = frame - self._skipped_frame <= GRANT_WINDOW_FRAMES
         has_window = settings.revision == last_settings.revision and not is_skipping
         receivers = self._choose_receivers(settings, owner_node)
@@ -110,7 +114,6 @@ class PlanBuilder:
             receivers=receivers,
             first_batch_offset_ns=self._batch_offsets_ns[0],
             last_batch_offset_ns=self._batch_offsets_ns[1],
-            capacity=self.shedder.capacity,
             is_shed=not is_admitted,
             revision=last_settings.revision,
             hello_bytes=settings.get_hello_bytes(frame),
@@ -139,7 +142,7 @@ class PlanBuilder:
         return int(plan.byte_limits.sum()) + collection.plan.hello_bytes
 
     def _run_planner(
-        self, frame: int, settings: SectorSettings, pipeline: SectorPipeline
+        self, frame: int, settings: SectorSettings, pipeline: SectorPipeline, mode: PlanMode
     ) -> _Draft:
         roster = self._sessions.get_roster(pipeline.pole_ids)
         plan = pipeline.plan_frame(
@@ -147,7 +150,7 @@ class PlanBuilder:
             settings.compute_available_bytes(frame),
             roster.is_booted,
             self._sessions.take_hello_poles(),
-            self.shedder.plan_mode,
+            mode,
             roster.bundle_users,
         )
         if pipeline.pole_ids != settings.pole_ids:

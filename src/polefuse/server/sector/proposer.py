@@ -8,6 +8,7 @@ from polefuse.replication.interface import Instant, ProposalRequest
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.values import Owner
+from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 from polefuse.results.tables import AbstainReason
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.closing import CloseTimer
@@ -19,6 +20,7 @@ from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.plan_builder import PlanBuilder
 from polefuse.server.sector.relay import RelayMessage
 from polefuse.server.sector.settings import SectorSettings, decode_settings
+from polefuse.server.sector.shedding import choose_plan_mode
 from polefuse.server.sector.status import SectorCounters
 
 _CACHED_SETTINGS_COUNT: Final = 4
@@ -35,12 +37,13 @@ class FrameProposer:
         plans: PlanBuilder,
         ingest: Ingest,
         counters: SectorCounters,
+        load: WorkerLoad,
     ) -> None:
         self.deadline_ns = NEVER_NS
         self.proposed_collection: FrameCollection | None = None
         self.calibration_snapshot = b""  # to be restored before the next frame is fused
         self.outcomes = DecidedOutcomes(self.get_settings)
-        self._replica, self._bundles = replica, bundles
+        self._replica, self._bundles, self._load = replica, bundles, load
         self._plans, self._ingest, self._counters = plans, ingest, counters
         self._is_takeover: dict[int, bool] = {}  # by requested frame
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
@@ -148,22 +151,28 @@ class FrameProposer:
         plans.receivers.observe_members(
             self._replica.is_member_down(frame), self._replica.distant_nodes
         )
+        load = self._load
+        if is_takeover:
+            load.record_takeover(now.monotonic_ns)
         # An owner that is starved of uploads or of CPU time lets a peer try.
         next_owner = self._replica.choose_next_owner(
             now,
             collection.frame,
             plans.receivers.is_starved and not is_takeover,
-            plans.shedder.prefers_other_owner and not is_takeover,
+            load.prefers_other_owner and not is_takeover,
         )
-        is_on_time = plans.shedder.admit_fusion(time_ns - collection.capture_ns)
-        is_overload = plans.shedder.is_shedding or collection.plan.is_shed
+        is_on_time = time_ns - collection.capture_ns <= load.latest_fusion_offset_ns
+        is_skipping = load.level is LoadLevel.OVERLOADED
+        has_busy_peer = self._replica.has_busy_peer(collection.frame, collection.plan.receivers)
+        mode = choose_plan_mode(load.level, has_busy_peer)
+        is_overload = is_skipping or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
-        self._counters.economy_frame_count += plans.shedder.plan_mode != PlanMode.NORMAL
+        self._counters.economy_frame_count += mode != PlanMode.NORMAL
         is_fusable = not collection.plan.is_shed and collection.frame > pipeline.fusion.newest_frame
         if is_on_time and is_fusable:
             is_failover = is_takeover and not collection.has_arrivals
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
-            if plans.shedder.is_skipping:
+            if is_skipping:
                 # With skipped frames in the evidence window, one missing upload is an abstain.
                 reason = AbstainReason.OVERLOAD
             outcome = pipeline.fuse_frame(collection, closing.plan, reason)
@@ -172,12 +181,13 @@ class FrameProposer:
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
         # After a mere stall, the planned frame can still be on time.
-        if is_on_time or not plans.shedder.is_shedding:
+        if is_on_time or not is_skipping:
             plan = plans.build_plan(
                 frame,
                 self.get_settings,
                 pipeline,
                 next_owner.node,
+                mode,
                 self._replica.compute_latest_close_offset_ns,
             )
         else:

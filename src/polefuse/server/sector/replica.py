@@ -71,8 +71,9 @@ class SectorReplica:
         self._bundles, self._settings = SectorBundles(bundle, bundles), settings
         target = settings.build_configuration(self._bundles.list_hashes(settings)[0])
         layout = settings.layout
+        self._load = load = worker_load or WorkerLoad()
         self._replica = Replica(
-            identity, layout.phase_ns, settings.site_first_frame, target, now, worker_load
+            identity, layout.phase_ns, settings.site_first_frame, target, now, load
         )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable()
@@ -81,9 +82,9 @@ class SectorReplica:
         self._downlink = Downlink(identity, sessions, settings, self._bundles)
         self._ingest = ingest = Ingest(identity.node, layout, sessions, self._downlink, counters)
         self._relay = Relay(identity.node)
-        self._plans = plans = PlanBuilder(identity.node, sessions, ledger)
+        self._plans = plans = PlanBuilder(identity.node, sessions, ledger, load)
         self._proposer = FrameProposer(
-            self._replica, settings, self._bundles, plans, ingest, counters
+            self._replica, settings, self._bundles, plans, ingest, counters, load
         )
         self._effects: Effects | None = self._replica.take_effects()
         self._batch_ns = 0  # the newest, on the group clock
@@ -118,10 +119,9 @@ class SectorReplica:
         Frames are fused only here, one per call, so that no commit or result waits for fusion.
         """
         time_ns = now.monotonic_ns + self.clock_offset_ns
+        close_ns = self._proposer.deadline_ns - self.clock_offset_ns
+        self._load.record_timer(min(self._batch_deadline_ns, close_ns), now.monotonic_ns)
         if now.monotonic_ns >= self._batch_deadline_ns:
-            lag_ns = now.monotonic_ns - self._batch_deadline_ns
-            self._plans.shedder.observe_lag(lag_ns)
-            self._replica.observe_lag(lag_ns)
             self._process_batch(time_ns)
         if now.monotonic_ns >= self._replica.get_deadline_ns():
             self._replica.handle_timer(now)
@@ -299,7 +299,7 @@ class SectorReplica:
         is_own = decision.author == self.identity
         self._proposer.outcomes.add_outcome(decision.frame, decision.outcome, is_own)
         offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
-        self._plans.shedder.observe_decision(offset_ns, *self._replica.get_cpu_shares())
+        self._load.record_latency(offset_ns, is_own)
         self._ingest.close_frames(decision.frame)
         if is_own and self._effects:
             pipeline = self._proposer.pipeline
@@ -320,7 +320,6 @@ class SectorReplica:
         if plan and decision.next_owner:
             self._apply_plan(time_ns, frame, plan, decision.next_owner)
             if not is_own:
-                self._plans.shedder.capacity = plan.capacity
                 self._plans.receivers.adopt_exclusions(frame, plan.excluded_nodes)
         elif decision.author is None:  # an outage; other plans may be valid at other replicas
             self._ledger.add_window(frame, b"")

@@ -1,0 +1,97 @@
+import pytest
+
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
+from polefuse.replication.worker_load import LoadLevel, WorkerLoad
+
+
+class LoadDriver:
+    def __init__(self, utilization=0.3):
+        self.load, self.now_ns = WorkerLoad(), 0
+        self.run_frames([utilization] * 50)
+
+    def run_frame(self, utilization, latencies_ms=(90,), is_own=True):
+        self.now_ns += FRAME_PERIOD_NS
+        for latency_ms in latencies_ms:
+            self.load.record_latency(latency_ms * MILLISECOND_NS, is_own)
+        self.load.record_work(self.now_ns - round(utilization * FRAME_PERIOD_NS), self.now_ns)
+        return self.load.level
+
+    def run_frames(self, utilizations):
+        return [self.run_frame(utilization) for utilization in utilizations]
+
+
+def test_pause_sheds_neither_accuracy_nor_frames():
+    driver = LoadDriver(0.5)
+    driver.now_ns += 5 * SECOND_NS
+    driver.load.record_timer(driver.now_ns - 5 * SECOND_NS, driver.now_ns)
+    levels = [driver.run_frame(0.8, [5090]), *driver.run_frames([0.5] * 5)]
+    assert max(levels) < LoadLevel.ECONOMY
+
+
+@pytest.mark.parametrize(
+    ("utilizations", "expected_level"),
+    [
+        ([0.58] * 200, LoadLevel.NORMAL),
+        ([0.68] * 200, LoadLevel.BUSY),
+        ([0.4] * 100 + [0.85] * 3, LoadLevel.BUSY),
+        ([0.55] * 100 + [0.8] * 4, LoadLevel.ECONOMY),
+        ([0.75] * 100 + [0.6] * 200, LoadLevel.ECONOMY),
+        ([0.75] * 100 + ([0.3] * 15 + [0.5] * 5) * 3, LoadLevel.NORMAL),
+        ([0.95] * 2 + [0.3] * 19, LoadLevel.SATURATED),
+        ([0.95] * 2 + [0.3] * 25, LoadLevel.NORMAL),
+    ],
+)
+def test_level_follows_the_utilization(utilizations, expected_level):
+    assert LoadDriver().run_frames(utilizations)[-1] == expected_level
+
+
+def test_reads_are_shed_before_copying_and_copying_before_accuracy():
+    loads = [LoadDriver(utilization).load for utilization in (0.2, 0.6, 0.72)]
+    assert [load.read_share for load in loads] == pytest.approx([0.4, 0.05, 0.05], abs=0.001)
+    assert [load.copy_share for load in loads] == pytest.approx([0.5, 0.1, 0], abs=0.001)
+    assert [load.level >= LoadLevel.ECONOMY for load in loads] == [False, False, True]
+
+
+@pytest.mark.parametrize(("lag_ms", "expected_utilization"), [(3, 0.1), (34, 0.7)])
+def test_time_that_is_taken_from_a_worker_counts_once(lag_ms, expected_utilization):
+    load = WorkerLoad()
+    for now_ns in range(SECOND_NS, 9 * SECOND_NS, FRAME_PERIOD_NS):
+        for _ in range(4):
+            load.record_timer(now_ns - lag_ms * MILLISECOND_NS, now_ns)
+        load.record_work(now_ns, now_ns + 10 * MILLISECOND_NS)
+    assert load.utilization == pytest.approx(expected_utilization, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("utilization", "latencies_ms", "is_own"),
+    [(1.0, [140], True), (1.0, [60, 245, 245], True), (0.4, [300], True), (1.0, [900], False)],
+    ids=["punctual", "takeovers", "slow disk", "catching up"],
+)
+def test_no_frame_is_skipped_without_a_backlog(utilization, latencies_ms, is_own):
+    driver = LoadDriver()
+    levels = [driver.run_frame(utilization, latencies_ms, is_own) for _ in range(100)]
+    assert LoadLevel.OVERLOADED not in levels
+
+
+def test_saturated_worker_with_a_steady_latency_under_the_deadline_skips_no_frame():
+    driver = LoadDriver()
+    levels = [driver.run_frame(1.0, [min(latency_ms, 220)]) for latency_ms in range(150, 320)]
+    assert LoadLevel.OVERLOADED not in levels
+
+
+def test_busy_worker_stops_skipping_frames_after_a_short_overload():
+    driver = LoadDriver()
+    latencies_ms = [160] * 10 + [260, 280, 270] + [160] * 100
+    levels = [driver.run_frame(0.92, [latency_ms]) for latency_ms in latencies_ms]
+    assert LoadLevel.OVERLOADED in levels and LoadLevel.OVERLOADED not in levels[-15:]
+
+
+@pytest.mark.parametrize(
+    ("utilization", "expected_level"), [(0.4, LoadLevel.NORMAL), (0.55, LoadLevel.ECONOMY)]
+)
+def test_first_takeover_selects_cheaper_plans_if_the_failover_needs_them(
+    utilization, expected_level
+):
+    driver = LoadDriver(utilization)
+    driver.load.record_takeover(driver.now_ns)
+    assert driver.load.level == expected_level
