@@ -18,7 +18,7 @@ LATEST_BATCH_NS: Final = LATEST_CLOSE_NS - POLL_INTERVAL_NS // 2
 # A frame may always wait this long: fewer uploads would do more harm than a late failover.
 MIN_LAST_BATCH_NS: Final = 72 * MILLISECOND_NS
 # Each millisecond of waiting must bring this fraction of the datagrams.
-WAIT_COST_PER_MS: Final = 0.008
+WAIT_COST_PER_MS: Final = 0.005
 # A frame is nearly complete with this fraction of the uploads that usually arrive.
 COMPLETE_FRACTION: Final = 0.8
 _HISTORY_DECAY: Final = 0.98  # per frame

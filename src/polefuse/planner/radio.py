@@ -158,7 +158,9 @@ def _is_nearly_complete(
 ) -> bool:
     sector = sector_table[0]
     ages = sector["newest_frame"] + 1 - evidence_frames
-    return is_nearly_complete(links, uploads, has_arrived, ages, share * (1 - sector["loss"]))
+    # If late uploads counted as lost, each early close would make the next one earlier.
+    loss = min(sector["loss"], sector["capacity"]["uncongested_loss"])
+    return is_nearly_complete(links, uploads, has_arrived, ages, share * (1 - loss))
 
 
 class RadioEstimate:

@@ -15,6 +15,8 @@ MARGIN_NS: Final = 24 * MILLISECOND_NS
 # A decision by this offset from capture leaves time to reach the subscribers.
 _LATEST_DECISION_NS: Final = DEADLINE_NS - MARGIN_NS
 _SAMPLE_COUNT: Final = 16
+# Between members that are further apart, a takeover can miss the deadline.
+MAX_ROUND_TRIP_NS: Final = 65 * MILLISECOND_NS
 
 
 class FrameTiming:

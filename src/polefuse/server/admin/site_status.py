@@ -1,8 +1,9 @@
 """The health of a whole site, combined from its nodes' statuses."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
+from statistics import median
 from typing import Final
 from urllib.parse import urlsplit
 
@@ -12,6 +13,8 @@ from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import NodeTopology, SectorTopology, Topology, build_topology
 from polefuse.constants import MILLISECOND_NS, REPLICA_COUNT
+from polefuse.replication.interface import PeerStatus
+from polefuse.replication.timing import MAX_ROUND_TRIP_NS
 from polefuse.server.admin.cluster_client import ClusterClient, Failure
 from polefuse.server.admin.disk_forecast import describe_disk_problem
 from polefuse.server.admin.survival import LossForecast, forecast_losses
@@ -112,6 +115,23 @@ def check_clock_spread(summary: SiteSummary) -> None:
         summary.problems.append(
             f"the clocks of {slow_name} and {fast_name} are {highest_ms - lowest_ms:g} ms apart"
         )
+
+
+def describe_slow_links(
+    names: Mapping[int, str], peers: Iterable[tuple[int, PeerStatus]]
+) -> Iterator[str]:
+    """Name each pair of nodes that is too far apart. peers pairs a node ID with a peer of it."""
+    round_trips_ns = defaultdict(list)
+    for node, peer in peers:
+        if peer.round_trip_ns is not None and peer.node in names:
+            pair = " and ".join(sorted((names[node], names[peer.node])))
+            round_trips_ns[pair].append(peer.round_trip_ns)
+    for pair, samples_ns in sorted(round_trips_ns.items()):
+        if (round_trip_ns := median(samples_ns)) > MAX_ROUND_TRIP_NS:
+            yield (
+                f"the round trip between {pair} is {round_trip_ns / MILLISECOND_NS:.0f} ms; above "
+                f"{MAX_ROUND_TRIP_NS // MILLISECOND_NS} ms, a failure of a node makes results late"
+            )
 
 
 def _describe_configuration_problems(
@@ -247,6 +267,13 @@ def _summarize_site(
         for hosted in [] if isinstance(status, Failure) else status.sectors:
             replicas_by_sector[hosted.id].append((node, hosted.state))
     check_clock_spread(summary)
+    peers = [
+        (node.id, peer)
+        for replicas in replicas_by_sector.values()
+        for node, state in replicas
+        for peer in state.replica.peers
+    ]
+    summary.problems += describe_slow_links({node.id: node.name for node in statuses}, peers)
     summary.problems += _describe_configuration_problems(statuses)
     for sector in topology.sectors:
         _add_sector(summary, sector, replicas_by_sector[sector.id])

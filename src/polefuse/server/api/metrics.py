@@ -72,6 +72,13 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
         lambda sector: sum(peer.is_reachable for peer in sector.replication.peers),
     ),
     (
+        "replica_round_trip_seconds",
+        "The longest round trip to a reachable peer, without time in queues.",
+        lambda sector: (
+            max([0, *(peer.round_trip_ns or 0 for peer in sector.replication.peers)]) / 1e9
+        ),
+    ),
+    (
         "replication_lag_frames",
         "Retained past frames that the replica lacks.",
         lambda sector: sector.replication.missing_frame_count,
