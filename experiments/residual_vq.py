@@ -30,6 +30,7 @@ from polefuse.codec.head import (
     read_fields,
 )
 from polefuse.codec.measurements import Measurements
+from polefuse.codec.readout import FLAG_COUNT
 from polefuse.evaluation.scoring import compute_accuracy, sum_counts
 from polefuse.simulation.fit_bundles import record_fitting_tokens
 from polefuse.training.compact_fit import FieldImportance, compute_error_weights
@@ -119,7 +120,9 @@ class TokenRvq:
 
     def __init__(self, bundle: ModelBundle, tokens: np.ndarray) -> None:
         self.head, self.held_out = bundle.tables.head, tokens[:CALIBRATION_TOKEN_COUNT]
-        self.readout = self.head.readout._replace(modality_tolerance=np.ones(3, np.float32))
+        self.readout = self.head.readout._replace(
+            modality_tolerance=np.ones(FLAG_COUNT, np.float32)
+        )
         sizes = [CODEBOOK_SIZE] * bundle.rates[-2]
         self.codebooks = fit_codebooks(tokens[CALIBRATION_TOKEN_COUNT:], sizes)
         self.get_variances = functools.cache(self.measure_variances)
@@ -164,7 +167,7 @@ class FieldRvq:
         weights = compute_error_weights(*inputs, FieldImportance())
         sizes = [CODEBOOK_SIZE // 4] + [CODEBOOK_SIZE] * (bundle.rates[-2] - 1)
         self.companders, self.codebooks, self.held_out = {}, {}, {}
-        for group in np.flatnonzero(self.head.is_measured.any(axis=1)):
+        for group in np.flatnonzero(self.head.is_measured[: 1 << FLAG_COUNT - 1].any(axis=1)):
             rows = fields.groups == group
             self.companders[group] = {
                 field: fit_compander(fields.values[rows, field], weights[rows, field])
@@ -241,6 +244,8 @@ def print_comparison(bundle_name: str, sector_count: int = len(REPORTING_SEEDS))
     """Print fused accuracy, added error and CPU time of each codec at the bundle's rates."""
     bundle, labels = load_bundle(bundle_name), record_fitting_tokens()
     tokens = np.random.default_rng(0).permutation(labels.tokens[labels.modalities.any(axis=1)])
+    # The comparison runs in the standard world, whose four groups have no sizes.
+    tokens = tokens[np.isinf(read_measurements(bundle, tokens).size_variance_m2[:, 0])]
     codecs = {"nested scalar": ScalarCodec(bundle), "RVQ on tokens": TokenRvq(bundle, tokens)}
     if bundle.objective == "compact":
         codecs["RVQ on fields"] = FieldRvq(bundle, tokens, beam_width=1)

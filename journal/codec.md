@@ -47,3 +47,30 @@ other and stayed. Cartesian coordinates and a single mode were not measured.
 
 Encoding 20 dense tokens takes about twice the 20 µs aimed for. Per token at 112 bytes: transform
 0.48 µs, quantization 0.70, bit packing 0.46. The last two are scalar loops over 128 components.
+
+## Sizes, and one head for both worlds
+
+**Problem.** Fusion gave every truck 8 m, so a long one got 0.83 s of warning instead of 1.4. The head
+that was fitted on the standard world also misjudged field tokens: its squared position error was 2.8
+times its variance, and its objectness loss 1.00 nats.
+
+The head gained two log-sizes and a flag for their presence, which acts as a fourth modality. Fitted on
+both worlds, it has a variance ratio of 1.10 on field tokens and 0.85 on standard ones, and objectness
+losses of 0.35 and 0.20 (0.19 before). Part of that is a shortcut: only field cameras measure sizes, so
+the flag also selects their noise. Radar-only tokens have no such mark, and rely on the variance scale
+that fusion estimates while running.
+
+| Choice | Result |
+|---|---|
+| Sizes as class evidence | Class loss on field tokens fell from 0.70 to 0.49, together with the refit |
+| Size cells for a normal distribution around the class median | A 21 m truck decoded as 17 to 18 m at 5 bytes. Replaced by uniform cells over a factor of 3.2 each way. |
+| Sizes made unbiased given the true size | Error 0.46 m, but the 21 m truck was read 8% short |
+| Given size and class, in each modality group | 12% short. Length and width vary apart by only 2%, too little for one group's labels. |
+| Given size and class, over all groups (shipped) | 4% long, with an error of 0.59 m. Fusion averages noise out, but not a bias. |
+| A 2-byte rate | It adds 2.4 m of error, because the mode takes about a quarter of the bits. |
+
+## Refusing a bad fit
+
+Labels without false candidates cannot show whether the encoder has none or the labeller dropped them.
+A neutral objectness had already failed (see above), so `fit` now asks. Overfitting was printed but
+accepted; it is now a refusal, and rows are held out in blocks so that neighbouring frames stay together.
