@@ -50,6 +50,17 @@ def compile_in_background(layout: SectorLayout, bundle: ModelBundle, policy: str
             watchdog.join_process(process)
 
 
+@contextlib.contextmanager
+def compile_fusion_in_background(layout: SectorLayout, bundle: ModelBundle) -> Iterator[None]:
+    """Like compile_in_background, for only the kernels of fusion and of the pole."""
+    with contextlib.closing(Watchdog()) as watchdog:
+        fusion = watchdog.fork_process("fusion", _compile_fusion, layout, bundle)
+        codec = watchdog.fork_process("codec", _compile_codec, bundle)
+        yield
+        watchdog.join_process(fusion)
+        watchdog.join_process(codec)
+
+
 def _compile_fusion(layout: SectorLayout, bundle: ModelBundle) -> None:
     # An empty batch that is built directly, since the decoder is still being compiled.
     columns: dict[str, Any] = {name: np.zeros(0, np.float32) for name in Measurements._fields}

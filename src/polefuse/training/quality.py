@@ -135,12 +135,14 @@ def compare_measurements(
     # A heading that got no bits has a uniform error, of which no part is a reversal.
     heading_errors[coded.heading_variance_rad2 > np.pi**2 / 4] = np.nan
     speed_errors = coded.radial_speed_m_s - labels.radial_speed_m_s
+    log_size_errors = np.log(coded.size_m / labels.size_m)
     return RateQuality(
         rate,
         *_measure_position(coded, exact, labels),
         *_measure_scalar(heading_errors, coded.heading_variance_rad2),
         *_measure_scalar(speed_errors, coded.radial_speed_variance_m2_s2),
-        *_measure_scalar(coded.size_m - labels.size_m, coded.size_variance_m2),
+        _measure_scalar(coded.size_m - labels.size_m, coded.size_variance_m2)[0],
+        _measure_scalar(log_size_errors, coded.size_variance_m2 / coded.size_m**2)[1],
         _measure_class_log_loss(coded, labels),
         _compute_mean(objectness_losses[is_used & (labels.is_object != UNLABELLED)]),
         _compute_mean(has_wrong_modalities[is_used]),

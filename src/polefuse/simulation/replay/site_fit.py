@@ -25,8 +25,9 @@ from polefuse.errors import InputError
 from polefuse.evaluation.baselines import PLAIN_TRACKER
 from polefuse.evaluation.scoring import Accuracy, compute_accuracy
 from polefuse.planner.parameters import SensorPrior
+from polefuse.simulation.compilation import compile_fusion_in_background
 from polefuse.simulation.replay.files import Recording
-from polefuse.simulation.replay.samples import iterate_samples
+from polefuse.simulation.replay.samples import build_intersection_layout, iterate_samples
 from polefuse.simulation.replay.tuning import (
     Excerpt,
     apply_values,
@@ -195,8 +196,10 @@ def fit_site(recording: Recording, show_stage: Callable[[str], None]) -> SiteFit
     check_poles(qualities, "held-out")
 
     show_stage("Tuning the filter and the baselines")
-    excerpts = _build_tuning_excerpts(recording, bundle, fitted_steps)
-    values, baseline_values = dict(tune_fusion(excerpts)), tune_baselines(excerpts)
+    with compile_fusion_in_background(build_intersection_layout(recording, 0), bundle):
+        excerpts = _build_tuning_excerpts(recording, bundle, fitted_steps)
+        baseline_values = tune_baselines(excerpts)
+    values = dict(tune_fusion(excerpts))
     # Errors persist, so one stretch of time can understate them. The largest factor applies.
     scales = [score_fusion([excerpt], values)[1] for excerpt in excerpts]
     excerpts = _build_excerpts(recording, bundle, settings, held_out_steps)
