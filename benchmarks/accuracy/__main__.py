@@ -52,7 +52,7 @@ def main() -> None:
     parser.add_argument("--documents", type=Path, default=Path("docs"))
     parser.add_argument("--shard", help="I/N")
     parser.add_argument("--seeds", type=int, nargs="+", default=REPORT_SEEDS)
-    parser.add_argument("--intersections", type=int, default=50)
+    parser.add_argument("--intersections", type=int, default=25)
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--jobs", type=int, help="default: one per core, up to one per sector")
     arguments = parser.parse_args()

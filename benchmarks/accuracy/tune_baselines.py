@@ -4,6 +4,7 @@
 """
 
 import argparse
+import itertools
 from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
 
@@ -95,6 +96,9 @@ def merge_settings(directory: Path) -> None:
             table[bundle][policy] = [entries[key] for key in sorted(entries)]
         else:
             print(f"{path} is missing; that point keeps its settings")
+    for (bundle, policy), group in itertools.groupby(list_points(), lambda point: point[:2]):
+        shares = {compute_budget_bytes(budget) / POLE_COUNT for *_, budget in group}
+        table[bundle][policy] = [x for x in table[bundle][policy] if x.bytes_per_pole in shares]
     table["dense"]["confidence"] = table["compact"]["confidence"]
     content = msgspec.json.encode(table)
     SETTINGS_PATH.write_bytes(content.replace(b'{"bytes_per', b'\n{"bytes_per') + b"\n")
