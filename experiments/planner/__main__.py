@@ -8,7 +8,7 @@ from benchmarks.accuracy.points import STRAGGLER_RADIO
 from benchmarks.accuracy.trials import Trial, run_trials
 from experiments.planner import variants
 
-SEEDS = range(201, 217)
+SEEDS = range(201, 209)
 NO_REPEATS = {"parameters": {"full_repeat_loss": 1.0}}
 
 
@@ -22,8 +22,8 @@ def fix_rate(min_retained_information: float) -> dict:
 
 
 ABLATIONS = {
-    "fixed rate (compact 4, dense 112)": fix_rate(0.8),
-    "fixed rate (compact 5, dense 144)": fix_rate(0.97),
+    "fixed rate (compact 3, dense 112)": fix_rate(0.75),
+    "fixed rate (compact 4, dense 128)": fix_rate(0.92),
     "no coverage": {"replay_type": variants.WithoutCoverage},
     "no late feedback": {"replay_type": variants.WithoutLateFeedback},
     "no hazard weighting": zero_parameters("forecast_weight", "proximity_weight"),
@@ -54,10 +54,10 @@ STRAGGLER_TRIALS = [
     for site in ((20, "compact"), (20, "dense"), (1, "compact"))
 ]
 STUDIES = {
-    "ablations": ([Trial(0.25), Trial(0.5), Trial(3.5, "dense")], ABLATIONS),
+    "ablations": ([Trial(0.25), Trial(3.5, "dense")], ABLATIONS),
     "close": ([Trial(20), *STRAGGLER_TRIALS], CLOSE_RULES),
     "protection": (STRAGGLER_TRIALS, PROTECTIONS),
-    "modes": ([Trial(20), Trial(1.2), Trial(20, "dense"), Trial(10, "dense")], MODES),
+    "modes": ([Trial(20), Trial(20, "dense")], MODES),
 }
 COLUMNS = ("accuracy", "sent_mbit_s", "datagrams_per_frame", "late_percent", "median_close_ms")
 

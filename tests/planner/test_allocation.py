@@ -12,7 +12,7 @@ from polefuse.constants import (
     PEDESTRIAN,
 )
 from polefuse.errors import InputError
-from polefuse.planner.hints import HINT_HEADER_BYTES
+from polefuse.planner.hints import read_level
 from polefuse.planner.parameters import LossWeights, read_parameters
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.planner.senders import FLOOR_UPLOAD_COUNT
@@ -88,15 +88,14 @@ def test_more_valuable_slots_get_more_bytes(fields):
 
 
 def test_pedestrian_has_a_higher_priority_than_a_car():
-    priorities = []
+    levels = []
     for class_index in (CAR, PEDESTRIAN):
         sector = StaticSector(1, "dense")
-        sector.add_slot(0, (0, 0), 0.2, class_index)
-        plan = sector.plan_next_frame(10_000)
-        hints = zip(plan.hints, plan.hint_lengths, strict=True)
-        content = np.concatenate([hint[HINT_HEADER_BYTES:length] for hint, length in hints])
-        priorities.append(content.max())
-    assert priorities[0] < priorities[1]
+        for variance_m2 in np.geomspace(0.1, 2, 10):
+            sector.add_slot(0, (0, 0), variance_m2, class_index)
+        hint = sector.plan_next_frame(10_000).hints[0]
+        levels.append(np.array([read_level(hint, position) for position in range(10)]))
+    assert (levels[0] <= levels[1]).all() and (levels[0] < levels[1]).sum() >= 5
 
 
 def test_rates_rise_with_the_budget():

@@ -4,7 +4,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.accuracy.replay import get_grant, tabulate_summaries
-from polefuse.planner.hints import HINT_HEADER, RANK_BY_VALUE, encode_priority
+from polefuse.planner.hints import (
+    HINT_HEADER,
+    RANK_BY_VALUE,
+    choose_base_priority,
+    encode_priority,
+    write_level,
+)
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.summaries import decode_summaries
 from polefuse.pole.selection import TokenSelector
@@ -31,7 +37,10 @@ def build_grant(wildcard_count, values=(), byte_limit=1000, **header_fields):
     header["max_range_m"], header["novelty_range_m"] = 100, 60
     for name, value in header_fields.items():
         header[name] = value
-    hint = np.array([*header.tobytes(), *map(encode_priority, values)], np.uint8)
+    header["base_priority"] = base_priority = choose_base_priority(1.0)
+    hint = np.array([*header.tobytes(), *bytes((len(values) + 1) // 2)], np.uint8)
+    for position, value in enumerate(values):
+        write_level(hint, position, value, base_priority)
     return get_grant(allocate_plan(1), 0)._replace(
         byte_limit=byte_limit, wildcard_count=wildcard_count, wildcard_rate=4, hint=hint
     )

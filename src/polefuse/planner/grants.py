@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
-from polefuse.planner.hints import HINT_HEADER, HINT_HEADER_BYTES, encode_priority
+from polefuse.planner.hints import HINT_HEADER, HINT_HEADER_BYTES, encode_priority, write_level
 from polefuse.planner.tracked_tokens import TrackedTokens
 from polefuse.planner.value import NOT_GRANTED, Record, Records, evaluate_next_rate
 from polefuse.wire.body import copy_bytes
@@ -16,7 +16,7 @@ from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES
 
 # A pole may exceed its expected bytes by this factor if the budget is not needed elsewhere.
 MAX_HEADROOM_FACTOR: Final = 2
-assert HINT_HEADER_BYTES + TOKENS_PER_POLE <= MAX_HINT_BYTES
+assert HINT_HEADER_BYTES + TOKENS_PER_POLE // 2 <= MAX_HINT_BYTES
 
 
 @kernel
@@ -66,6 +66,7 @@ def write_hints(
     header_bytes: NDArray[np.uint8],
     rates: Records,
     identity_fraction: float,
+    base_priority: int,
 ) -> None:
     """Give each open sender the priorities of its tracked tokens, granted or not.
 
@@ -75,18 +76,20 @@ def write_hints(
     for pole, sender in enumerate(senders):
         if not sender["is_open"]:
             continue
-        hint, row = plan.hints[pole], sender["first_candidate"]
-        length = copy_bytes(header_bytes, hint)
+        hint, row, count = plan.hints[pole], sender["first_candidate"], 0
+        copy_bytes(header_bytes, hint)
         header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
         header["upload_priority"] = encode_priority(sender["value"])
+        header["base_priority"] = base_priority
         header["query_mask"] = mask = tracked_masks[pole] * sender["is_trusted"]
         for index in range(TOKENS_PER_POLE):
             if row < sender["end_candidate"] and candidates[row]["token_index"] == index and mask:
                 target = targets[candidates[row]["target"]]
                 gain = _evaluate_gain(target, candidates[row], sender, rates[0], identity_fraction)
-                hint[length], row = max(encode_priority(gain), 1), row + 1
-            length += mask >> index & 1
-        plan.hint_lengths[pole] = length
+                write_level(hint, count, gain, base_priority)
+                row += 1
+            count += mask >> index & 1
+        plan.hint_lengths[pole] = HINT_HEADER_BYTES + (count + 1) // 2
 
 
 @kernel

@@ -13,14 +13,15 @@ RANK_BY_CONFIDENCE: Final = 1
 RANK_BY_SALIENCE: Final = 2
 RANK_BY_VALUE: Final = 3
 
-# A hint is one header. With RANK_BY_VALUE, a priority may follow for each index in query_mask, in
-# ascending order. Priority 0 means that the token's object probably does not exist.
+# A hint is one header. With RANK_BY_VALUE, a 4-bit level may follow for each index in query_mask,
+# in ascending order, low bits first. Level 0 means that the token's object probably does not exist.
 HINT_HEADER: Final = np.dtype(
     [
         ("query_mask", "<i8"),  # the token indices that the summary reports on
         ("ranking", "u1"),
         ("upload_priority", "u1"),  # of the whole upload, for the close rule of any replica
         ("min_priority", "u1"),  # a token below it is not worth its bytes
+        ("base_priority", "u1"),  # of level 0
         ("novelty_priority", "u1"),  # of a real object that the pole has never sent
         ("novelty_range_m", "u1"),  # at which that value is halved
         ("radar_penalty_percent", "u1"),  # of the value of a token without a camera view
@@ -48,6 +49,8 @@ SALIENCE_QUANTILE_COUNT: Final = 3
 MAX_PRIORITY: Final = 255
 _UNIT_VALUE_PRIORITY: Final = 160
 _PRIORITIES_PER_OCTAVE: Final = 8
+PRIORITIES_PER_LEVEL: Final = 5
+_MAX_LEVEL: Final = 15
 _MIN_VALUE: Final = 2.0 ** (-_UNIT_VALUE_PRIORITY / _PRIORITIES_PER_OCTAVE)
 
 
@@ -64,6 +67,24 @@ def decode_priority(priority: int) -> float:
     return math.exp(
         (int(priority) - float(_UNIT_VALUE_PRIORITY)) * math.log(2) / _PRIORITIES_PER_OCTAVE
     )
+
+
+def choose_base_priority(cutoff_value: float) -> int:
+    """Return the base_priority that centres the levels on the value of a token that just fits."""
+    return max(encode_priority(cutoff_value) - _MAX_LEVEL // 2 * PRIORITIES_PER_LEVEL, 0)
+
+
+@inline_kernel
+def write_level(hint: NDArray[np.uint8], position: int, value: float, base_priority: int) -> None:
+    """Store the level of value, at least 1, as number position after the header of hint."""
+    level = round((encode_priority(value) - base_priority) / PRIORITIES_PER_LEVEL)
+    hint[HINT_HEADER_BYTES + position // 2] |= min(max(level, 1), _MAX_LEVEL) << position % 2 * 4
+
+
+@inline_kernel
+def read_level(hint: NDArray[np.uint8], position: int) -> int:
+    """Return level number position of hint."""
+    return int(hint[HINT_HEADER_BYTES + position // 2] >> position % 2 * 4 & _MAX_LEVEL)
 
 
 @inline_kernel

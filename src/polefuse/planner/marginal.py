@@ -22,6 +22,7 @@ from polefuse.planner.hints import (
     HINT_HEADER,
     RANK_BY_VALUE,
     UNLIMITED_RANGE,
+    choose_base_priority,
     encode_priority,
 )
 from polefuse.planner.pacing import demand_early_uploads, estimate_window_bytes
@@ -131,6 +132,7 @@ class MarginalPolicy(Policy):
         plan = allocate_plan(self._layout.pole_count)
         grant_bytes = self._share_budget if has_windows else self._allocate_budget
         expected_bytes = grant_bytes(plan, request, terms, allocation)
+        price = terms.rules.min_gain_per_byte if has_windows else self._gain_per_byte
         write_hints(
             plan,
             allocation,
@@ -138,6 +140,7 @@ class MarginalPolicy(Policy):
             terms.hint_header,
             terms.rate_table,
             terms.rules.identity_fraction,
+            choose_base_priority(price * int(terms.rates[0])),
         )
         return plan, expected_bytes
 

@@ -11,6 +11,7 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
+    PRIORITIES_PER_LEVEL,
     RANK_BY_CONFIDENCE,
     RANK_BY_SALIENCE,
     RANK_BY_VALUE,
@@ -19,6 +20,7 @@ from polefuse.planner.hints import (
     decode_priority,
     encode_priority,
     get_summary_prefix_bytes,
+    read_level,
 )
 from polefuse.planner.parameters import RankingWeights, read_parameters
 from polefuse.planner.value import Record, Records
@@ -90,10 +92,11 @@ def _compute_values(
 ) -> NDArray[np.float64]:
     """Return the value of each of indices under hint."""
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
-    priorities, offset = np.full(TOKENS_PER_POLE, NO_PRIORITY), HINT_HEADER_BYTES
+    priorities, count = np.full(TOKENS_PER_POLE, NO_PRIORITY), 0
     for index in range(TOKENS_PER_POLE):
-        if header["query_mask"] >> index & 1 and offset < len(hint):
-            priorities[index], offset = hint[offset], offset + 1
+        if header["query_mask"] >> index & 1 and HINT_HEADER_BYTES + count // 2 < len(hint):
+            level, count = read_level(hint, count), count + 1
+            priorities[index] = level and header["base_priority"] + level * PRIORITIES_PER_LEVEL
     values = np.empty(len(indices))
     for row, index in enumerate(indices):
         state = states[index]

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 
-MAX_HINT_BYTES: Final = 96
+MAX_HINT_BYTES: Final = 56
 
 
 class Plan(NamedTuple):
