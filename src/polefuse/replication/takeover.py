@@ -107,7 +107,10 @@ class TakeoverScheduler:
         """Return the time until which the owner of frame asks only one peer for its vote."""
         offset_ns = self._timing.compute_hedge_offset_ns(self._get_state(frame).close_offset_ns)
         if self._ownership.is_overloaded:  # Every frame is slow, and a third vote adds to the load.
-            offset_ns = max(offset_ns, self._timeline.get_age_ns(frame) + FRAME_PERIOD_NS)
+            offset_ns = max(
+                offset_ns,
+                self._timeline.get_age_ns(frame) + FRAME_PERIOD_NS + self._timing.median_ns,
+            )
         return self._timeline.get_capture_ns(frame) + offset_ns
 
     def take_over_frames(self) -> None:
@@ -151,9 +154,9 @@ class TakeoverScheduler:
         offset_ns = self._compute_offset_ns(frame, state, epoch.configuration.members)
         due_ns = max(capture_ns + offset_ns, state.hold_ns)
         is_too_late = max(due_ns, now_ns) + timing.median_ns > capture_ns + DEADLINE_NS
-        if (is_too_late or self._ownership.is_overloaded) and self._has_active_proposer(
-            frame, state
-        ):
+        if self._ownership.is_overloaded and self._is_owner_working(frame):
+            return max(due_ns, now_ns + FRAME_PERIOD_NS)
+        if is_too_late and self._has_active_proposer(frame, state):
             due_ns += DEADLINE_NS  # The cause is load, to which another round would add.
         if now_ns < due_ns:
             return due_ns
@@ -263,6 +266,17 @@ class TakeoverScheduler:
             return True
         close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
         return owner is not None and self._membership.has_sent_since(owner.node, close_ns)
+
+    def _is_owner_working(self, frame: int) -> bool:
+        """Return whether the owner of frame still sends messages, and frames are being decided."""
+        owner, oldest_ns = (
+            self._get_owner(frame),
+            self._timeline.now.monotonic_ns - LATEST_PROPOSAL_NS,
+        )
+        if owner is None or self._decision_ns < oldest_ns:
+            return False
+        is_own = owner == self._membership.identity
+        return is_own or self._membership.has_sent_since(owner.node, oldest_ns + DEADLINE_NS // 2)
 
     def _get_owner(self, frame: int) -> Owner | None:
         naming_span = self._learner.cache.get(frame - PLAN_LEAD_FRAMES)

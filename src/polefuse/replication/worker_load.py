@@ -130,9 +130,11 @@ class WorkerLoad:
 
     def _update_frame_share(self, sustained_sample: float) -> None:
         previous_ns, self._min_latency_ns = self._min_latency_ns, min(self._latencies_ns)
+        # Late frames cost more than punctual ones, so a backlog past the deadline must end quickly.
+        factor = _DECREASE_FACTOR ** (3 if self._min_latency_ns > DEADLINE_NS else 1)
         if self.level is not LoadLevel.OVERLOADED:
             if self._has_proposed and self._is_overload_starting(previous_ns, sustained_sample):
-                self.frame_share *= _DECREASE_FACTOR
+                self.frame_share *= factor
         elif (
             statistics.median_high(self._latencies_ns) <= self.latest_fusion_offset_ns
             or max(sustained_sample, self.utilization) <= _THRESHOLDS[LoadLevel.BUSY]
@@ -140,7 +142,7 @@ class WorkerLoad:
             spare_share = max(1 - self._sample, _MIN_BACKGROUND_SHARE)
             self.frame_share = min(self.frame_share + _INCREASE_FACTOR * spare_share, 1.0)
         elif self._min_latency_ns >= min(previous_ns, _LATEST_FUSION_NS):  # It is not draining.
-            self.frame_share *= _DECREASE_FACTOR
+            self.frame_share *= factor
 
     def _is_overload_starting(self, previous_ns: int, sustained_sample: float) -> bool:
         """A backlog delays even the fastest frame, unlike a radio delay or a takeover."""

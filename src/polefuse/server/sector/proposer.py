@@ -108,6 +108,14 @@ class FrameProposer:
         self.update_deadline(time_ns)
         return requests
 
+    def has_overdue_abstain(self, time_ns: int) -> bool:
+        """Return whether handle_deadline is due for a frame that will not be fused."""
+        if time_ns < self.deadline_ns or self._load.level is not LoadLevel.OVERLOADED:
+            return False
+        collection = self._get_close_timer().collection
+        age_ns = time_ns - collection.capture_ns
+        return collection.plan.is_shed or age_ns > self._load.latest_fusion_offset_ns
+
     def announce_close(self, collection: FrameCollection) -> None:
         """Tell the register of the batch of collection, from which it times a takeover."""
         offset_ns = collection.batch_ns - collection.capture_ns

@@ -128,6 +128,8 @@ class SectorReplica:
             self._collect_effects(now)
         elif time_ns >= self._proposer.deadline_ns:
             self._send_relays(self._proposer.handle_deadline(now, time_ns))
+            while self._proposer.has_overdue_abstain(time_ns):  # They share a message and a write.
+                self._send_relays(self._proposer.handle_deadline(now, time_ns))
             self._schedule_batch(time_ns)
             self._collect_effects(now)
 
