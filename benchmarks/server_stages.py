@@ -57,8 +57,11 @@ STAGES = {
     "send datagrams": ["server.pole_socket:PoleSocket.send_batch"],
     "send to peers": ["server.peer_links:PeerLinks.flush_messages"],
     "receive from peers": ["server.peer_socket:PeerSocket.read_buffers"],
-    "render events": ["server.api.live_feed:render_events", "server.api.live_feed:split_rows"],
-    "decode outcome": ["server.api.live_feed:decode_rows"],
+    "render events": [
+        "server.api.live_subscriber:render_events",
+        "server.api.live_subscriber:split_rows",
+    ],
+    "decode outcome": ["server.api.live_subscriber:decode_rows"],
     "send events": ["server.api.live_feed:LiveFeed.publish_outcome"],
     "dispatch": ["server.sector_driver:SectorDriver._run_step"],
     "scheduler, start disk threads": [

@@ -54,6 +54,19 @@ def test_binary_stream_renders_to_the_saved_bytes(cluster):
     assert cluster.fetch_saved(url, f"{RESULTS}/{json.loads(result)['frame']}") == result
 
 
+@pytest.mark.parametrize(
+    ("query", "expected_ids"),
+    [("", [0, 1]), ("?intersections=1", [1]), ("?intersections=1,0", [0, 1])],
+)
+def test_sector_stream_has_the_saved_bytes_of_its_intersections(cluster, query, expected_ids):
+    url = cluster.get_urls()[0]
+    with cluster.open_request(url, f"/v1/sectors/0/results{query}") as response:
+        events = list(itertools.islice(read_events(response), 4))
+    for event, intersection in zip(events, itertools.cycle(expected_ids)):
+        path = f"/v1/intersections/{intersection}/results/{int(event['id'])}"
+        assert cluster.fetch_saved(url, path) == event["data"]
+
+
 def test_replay_has_no_gap_and_continues_into_live_frames(cluster, results):
     url, first_frame = cluster.get_urls()[1], min(results) - 100
     last_frame = max(cluster.receive_results(url, 0, 1)) + 10
@@ -128,7 +141,9 @@ def test_responses_match_the_openapi_description(cluster, results):
                 url, path, headers | {"Last-Event-ID": str(frame - 1)}
             ) as response:
                 assert response.status == expected_status, path
-                media_type, body = response.headers.get_content_type(), response.read()
+                media_type = response.headers.get_content_type()
+                is_endless = template == "/v1/sectors/{sector}/results"
+                body = response.readline() if is_endless else response.read()
             schema = operation["responses"][str(expected_status)]["content"][media_type]["schema"]
             value = json.loads(body) if media_type == "application/json" else body.decode("latin-1")
             jsonschema.validate(value, schema | {"components": document["components"]})
@@ -146,6 +161,9 @@ def test_responses_match_the_openapi_description(cluster, results):
         ("/v1/intersections/-1/results", 404),
         ("/v1/intersections/0/history", 400),
         ("/v1/intersections/0/history?first_frame=2&last_frame=1", 400),
+        ("/v1/sectors/0/results?intersections=", 400),
+        ("/v1/sectors/0/results?intersections=0,,1", 400),
+        ("/v1/sectors/0/results?intersections=0,2", 404),
         ("/v2", 404),
     ],
     ids=lambda value: str(value)[:60],

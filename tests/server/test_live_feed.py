@@ -1,9 +1,12 @@
+import asyncio
+
 import numpy as np
 import pytest
 
 from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
-from polefuse.server.api.live_feed import LiveFeed, LiveSubscriber
+from polefuse.server.api.live_feed import PROTECTED_SUBSCRIBER_COUNT, LiveFeed
+from polefuse.server.api.live_subscriber import LiveSubscriber
 from tests.server.cluster import read_events
 
 OUTCOME = pack_abstain("0" * 32, 0, np.array([4, 5]), AbstainReason(1))
@@ -28,9 +31,10 @@ class RecordingTransport:
         return [int(event["id"]) if "id" in event else event for event in events]
 
 
-def subscribe(feed):
+def subscribe(feed, ids=(4,), is_chunked=False, is_binary=False, acquire_slice=None):
     transport = RecordingTransport()
-    feed.add_subscriber(4, LiveSubscriber(transport, is_chunked=False, is_binary=False))
+    transport.subscriber = LiveSubscriber(transport, ids, is_chunked, is_binary)
+    feed.add_subscriber(transport.subscriber, ids or (4, 5), acquire_slice)
     return transport
 
 
@@ -54,9 +58,8 @@ def test_slow_subscriber_gets_a_gap_and_others_get_every_frame():
 
 @pytest.mark.parametrize("is_binary", [False, True])
 def test_chunk_carries_the_unchunked_message(is_binary):
-    feed, plain, chunked = LiveFeed(), RecordingTransport(), RecordingTransport()
-    feed.add_subscriber(5, LiveSubscriber(plain, False, is_binary))
-    feed.add_subscriber(5, LiveSubscriber(chunked, True, is_binary))
+    feed = LiveFeed()
+    plain, chunked = (subscribe(feed, [5], is_chunked, is_binary) for is_chunked in (False, True))
     feed.publish_outcome(10, OUTCOME)
     assert plain.content
     assert chunked.content == b"%08x\r\n%b\r\n" % (len(plain.content), plain.content)
@@ -68,3 +71,40 @@ def test_frames_only_increase():
     for frame in (10, 12, 11, 12):
         feed.publish_outcome(frame, OUTCOME)
     assert transport.list_events() == [10, build_gap_event(11, 11), 12]
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_stream_of_several_intersections_joins_their_messages_in_one_chunk(is_binary):
+    feed = LiveFeed()
+    first, second = (subscribe(feed, [key], False, is_binary) for key in (4, 5))
+    whole, listed, absent = (
+        subscribe(feed, ids, True, is_binary) for ids in (None, [4, 5, 6], [6, 7])
+    )
+    feed.publish_outcome(10, OUTCOME)
+    content = first.content + second.content
+    assert whole.content == listed.content == b"%x\r\n%b\r\n" % (len(content), content)
+    assert absent.content == b""
+
+
+def test_surplus_subscribers_get_only_spare_time_and_replace_those_that_leave():
+    async def publish_frames():
+        feed, slices = LiveFeed(), asyncio.Semaphore(2)
+        transports = [subscribe(feed, acquire_slice=slices.acquire) for _ in range(1000)]
+        protected = transports[:PROTECTED_SUBSCRIBER_COUNT]
+        protected += [subscribe(feed, ids, acquire_slice=slices.acquire) for ids in ([5], None)]
+        first, second, third, *others = transports[PROTECTED_SUBSCRIBER_COUNT:]
+        feed.publish_outcome(10, OUTCOME)
+        assert all(item.content for item in protected) and not first.content
+        await asyncio.sleep(0)
+        assert [item.list_events() for item in (first, second, third)] == [[10], [10], []]
+        feed.remove_subscriber(protected[0].subscriber)
+        for frame in (11, 12):
+            feed.publish_outcome(frame, OUTCOME)
+            slices.release()
+        assert first.list_events() == [10, 11, 12]
+        await asyncio.sleep(0.01)
+        assert second.list_events() == [10, build_gap_event(11, 11), 12]
+        assert not any(item.content for item in others)
+        assert feed.skipped_event_count == 994 + 995
+
+    asyncio.run(publish_frames())

@@ -1,6 +1,7 @@
 """The subscriber's view of a site."""
 
 import asyncio
+import functools
 import itertools
 import time
 from collections.abc import AsyncGenerator, Sequence
@@ -12,6 +13,7 @@ import msgspec
 
 from polefuse.client.connection import TRANSIENT_ERRORS, Connection, ServiceUnavailableError
 from polefuse.client.event_stream import BINARY_FORMAT, EVENT_FORMAT, iterate_result_events
+from polefuse.client.shared_streams import SharedStreams
 from polefuse.client.subscription import Gap, Subscription, Unavailable
 from polefuse.config.topology import Topology
 from polefuse.results.schema import Result, parse_result
@@ -30,6 +32,9 @@ class Client:
         self, urls: str | Sequence[str], token: str, ca_path: Path | str | None = None
     ) -> None:
         self.connection = Connection([urls] if isinstance(urls, str) else urls, token, ca_path)
+        self._get_shared_streams = functools.cache(
+            functools.partial(SharedStreams, self.connection)
+        )
 
     async def __aenter__(self) -> Self:
         return self
@@ -59,13 +64,16 @@ class Client:
         """Yield each new frame once, in order, from whichever replica delivers it first.
 
         Gap precedes a result that does not follow the previous one. Unavailable is yielded every
-        350 ms while nothing arrives; the subscription resumes by itself.
+        350 ms while nothing arrives; the subscription resumes by itself. Subscriptions to
+        intersections of one sector share their connections.
 
         Without binary, the same results arrive as Server-Sent Events, at five times the size. Use
         that behind a proxy that buffers other media types.
         """
         stream_format = BINARY_FORMAT if binary else EVENT_FORMAT
-        subscription = Subscription(self.connection, intersection, stream_format)
+        subscription = Subscription(
+            self.connection, intersection, stream_format, self._get_shared_streams
+        )
         try:
             while True:
                 yield await subscription.receive_event()

@@ -19,7 +19,10 @@ from polefuse.errors import InputError
 # Errors after which another replica, or a later attempt, may succeed.
 TRANSIENT_ERRORS: Final = (aiohttp.ClientError, OSError)
 
-_TIMEOUT: Final = aiohttp.ClientTimeout(connect=3.0, sock_read=3.0)
+READ_TIMEOUT_S: Final = 3.0
+_TIMEOUT: Final = aiohttp.ClientTimeout(connect=3.0, sock_read=READ_TIMEOUT_S)
+# Each concurrent request needs a connection of its own, and so a TLS handshake.
+_MAX_ROUTE_REQUEST_COUNT: Final = 16
 _HEDGE_DELAY_S: Final = 0.1
 # aiohttp refuses a line of more than twice this size.
 _READ_BUFFER_BYTES: Final = 256 * 1024
@@ -81,6 +84,7 @@ class Connection:
             _require_encryption(url)
         context = load_client_tls(ca_path) if ca_path else None
         self.known_urls = [url.rstrip("/") for url in urls]
+        self._route_slots = asyncio.Semaphore(_MAX_ROUTE_REQUEST_COUNT)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=context or True),
             headers={"Authorization": f"Bearer {token}"},
@@ -139,9 +143,15 @@ class Connection:
             f"{failures[-1]}"
         )
 
+    async def find_route(self, intersection: int) -> SectorRoute:
+        """Return the sector of intersection, and the replicas that now serve it."""
+        async with self._route_slots:
+            body = await self.fetch_hedged(self.known_urls, f"/v1/intersections/{intersection}")
+        route = msgspec.json.decode(body, type=SectorRoute)
+        urls = [replica.url for replica in route.replicas]
+        self.known_urls = list(dict.fromkeys(urls + self.known_urls))
+        return route
+
     async def find_replicas(self, intersection: int) -> list[str]:
         """Return the base URLs of the replicas that now serve intersection."""
-        body = await self.fetch_hedged(self.known_urls, f"/v1/intersections/{intersection}")
-        urls = [replica.url for replica in msgspec.json.decode(body, type=SectorRoute).replicas]
-        self.known_urls = list(dict.fromkeys(urls + self.known_urls))
-        return urls
+        return [replica.url for replica in (await self.find_route(intersection)).replicas]

@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterable, AsyncIterator, Callable
 from typing import Final, NamedTuple
 
+import msgspec
 from aiohttp import StreamReader
 
 from polefuse.results.row_records import (
@@ -10,6 +11,7 @@ from polefuse.results.row_records import (
     ROW_STREAM_TYPE,
     iterate_records,
     parse_record,
+    parse_record_intersection,
 )
 from polefuse.results.schema import Result, parse_result
 
@@ -19,6 +21,7 @@ class StreamFormat(NamedTuple):
 
     media_type: str
     iterate_results: Callable[[StreamReader], AsyncIterator[tuple[int, bytes]]]
+    parse_intersection: Callable[[bytes], int]
     parse_result: Callable[[bytes], Result]
 
 
@@ -42,5 +45,17 @@ async def _iterate_result_records(content: StreamReader) -> AsyncIterator[tuple[
         yield RECORD_HEADER.unpack_from(record)[0], record
 
 
-EVENT_FORMAT: Final = StreamFormat("text/event-stream", iterate_result_events, parse_result)
-BINARY_FORMAT: Final = StreamFormat(ROW_STREAM_TYPE, _iterate_result_records, parse_record)
+class _ResultKey(msgspec.Struct):
+    intersection: int
+
+
+def _parse_event_intersection(data: bytes) -> int:
+    return msgspec.json.decode(data, type=_ResultKey).intersection
+
+
+EVENT_FORMAT: Final = StreamFormat(
+    "text/event-stream", iterate_result_events, _parse_event_intersection, parse_result
+)
+BINARY_FORMAT: Final = StreamFormat(
+    ROW_STREAM_TYPE, _iterate_result_records, parse_record_intersection, parse_record
+)

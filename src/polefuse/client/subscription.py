@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
+from collections.abc import Callable
 from typing import Final
 
 import msgspec
@@ -15,6 +16,7 @@ from polefuse.client.connection import (
     ServiceUnavailableError,
 )
 from polefuse.client.event_stream import StreamFormat
+from polefuse.client.shared_streams import SharedStreams
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, SECOND_NS
 from polefuse.results.schema import Result
 
@@ -44,14 +46,23 @@ class Unavailable(msgspec.Struct, frozen=True):
 
 
 class Subscription:
-    """Follows every replica of one intersection until it is closed."""
+    """Follows every replica of one intersection until it is closed.
+
+    get_shared_streams returns the streams of a sector ID.
+    """
 
     def __init__(
-        self, connection: Connection, intersection: int, stream_format: StreamFormat
+        self,
+        connection: Connection,
+        intersection: int,
+        stream_format: StreamFormat,
+        get_shared_streams: Callable[[int, StreamFormat], SharedStreams],
     ) -> None:
         self._format = stream_format
         self._connection = connection
         self._intersection = intersection
+        self._get_shared_streams = get_shared_streams
+        self._shared_streams: SharedStreams | None = None
         self._pending: dict[int, Result] = {}
         self._next_frame: int | None = None
         self._last_outcome_s = time.monotonic()
@@ -67,6 +78,7 @@ class Subscription:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        await self._switch_streams(None)
 
     async def receive_event(self) -> Result | Gap | Unavailable:
         """Return the next event, after _SILENCE_TIMEOUT_S at the latest."""
@@ -113,17 +125,33 @@ class Subscription:
 
     async def _open_missing_streams(self) -> None:
         try:
-            urls = await self._connection.find_replicas(self._intersection)
+            route = await self._connection.find_route(self._intersection)
         except RequestError:
             # A node that restarted with an old configuration may refuse what the others serve.
             if all(stream.done() for stream in self._streams.values()):
                 raise
             return
+        streams = self._get_shared_streams(route.sector, self._format)
+        if route.is_removed:  # A replica would refuse the whole shared stream.
+            streams = SharedStreams(self._connection, route.sector, self._format)
+        await self._switch_streams(streams)
         self._streams = {url: stream for url, stream in self._streams.items() if not stream.done()}
-        for url in set(urls) - self._streams.keys():
-            self._streams[url] = asyncio.create_task(self._follow_replica(url))
+        for url in {replica.url for replica in route.replicas} - self._streams.keys():
+            self._streams[url] = asyncio.create_task(self._follow_replica(streams, url))
 
-    async def _follow_replica(self, base_url: str) -> None:
+    async def _switch_streams(self, streams: SharedStreams | None) -> None:
+        if streams is (previous := self._shared_streams):
+            return
+        self._shared_streams = streams
+        for task in self._streams.values():
+            task.cancel()
+        self._streams, self._open_urls = {}, set()
+        if streams is not None:
+            streams.add_receiver(self._intersection, self._add_outcome)
+        if previous is not None:
+            await previous.remove_receiver(self._intersection, self._add_outcome)
+
+    async def _follow_replica(self, streams: SharedStreams, base_url: str) -> None:
         """Read and reopen the stream of base_url, and return when the route may have changed.
 
         The failure of one node causes few route requests, since they would load the survivors.
@@ -132,7 +160,9 @@ class Subscription:
         expiry_s = time.monotonic() + lifetime_s
         while time.monotonic() < expiry_s:
             try:
-                await self._read_stream(base_url)
+                await streams.follow_stream(
+                    base_url, self._intersection, lambda: self._open_urls.add(base_url)
+                )
             except (RequestError, *TRANSIENT_ERRORS) as error:
                 self._last_error = f"{base_url}: {error}"
                 if isinstance(error, RequestError | ServiceUnavailableError):
@@ -143,14 +173,6 @@ class Subscription:
             await asyncio.sleep(_RECONNECT_INTERVAL_S)
             if len(self._open_urls) < _MIN_OPEN_STREAM_COUNT:
                 return
-
-    async def _read_stream(self, base_url: str) -> None:
-        url = f"{base_url}/v1/intersections/{self._intersection}/results"
-        headers = {"Accept": self._format.media_type}
-        async with self._connection.open_stream(url, headers) as content:
-            self._open_urls.add(base_url)
-            async for frame, data in self._format.iterate_results(content):
-                self._add_outcome(frame, data)
 
     def _add_outcome(self, frame: int, data: bytes) -> None:
         if frame in self._pending or frame < (self._next_frame or 0):

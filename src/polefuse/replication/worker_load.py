@@ -41,7 +41,7 @@ _TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 # In each frame period, frame_share falls by the first, or grows by the second times the idle share.
 _DECREASE_FACTOR: Final = 0.8
-_INCREASE_FACTOR: Final = 0.08
+_INCREASE_FACTOR: Final = 0.06
 
 
 class WorkerLoad:
@@ -62,7 +62,7 @@ class WorkerLoad:
         self._work_end_ns = self._interval_start_ns = self._interval_busy_ns = 0
         self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
         self._latencies_ns: list[int] = []  # of this interval's decisions
-        self._has_proposed = False  # one of those decisions
+        self._idle_interval_count = 0  # since a decision that this worker proposed
         self._level_ends_ns = dict.fromkeys(_THRESHOLDS, 0)
 
     @property
@@ -110,7 +110,8 @@ class WorkerLoad:
         Peers' decisions alone start no overload, since a worker learns them late after a pause.
         """
         self._latencies_ns.append(latency_ns)
-        self._has_proposed |= is_own
+        if is_own:
+            self._idle_interval_count = 0
 
     def record_takeover(self, now_ns: int) -> None:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
@@ -124,36 +125,39 @@ class WorkerLoad:
         sustained_sample, self._sample = min(sample, self._sample), sample
         if self._latencies_ns:
             self._update_frame_share(sustained_sample)
-            self._latencies_ns, self._has_proposed = [], False
+            self._latencies_ns.clear()
+        self._idle_interval_count += 1
         is_saturated = sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]
         self._update_level(now_ns, sustained_sample if is_saturated else self.utilization)
 
     def _update_frame_share(self, sustained_sample: float) -> None:
         previous_ns, self._min_latency_ns = self._min_latency_ns, min(self._latencies_ns)
+        # The backlog grows until a plan takes effect.
+        growth_ns = PLAN_LEAD_FRAMES * max(self._min_latency_ns - previous_ns, 0)
         # Late frames cost more than punctual ones, so a backlog past the deadline must end quickly.
-        factor = _DECREASE_FACTOR ** (3 if self._min_latency_ns > DEADLINE_NS else 1)
+        factor = _DECREASE_FACTOR ** (4 if self._min_latency_ns > _LATEST_FUSION_NS else 1)
         if self.level is not LoadLevel.OVERLOADED:
-            if self._has_proposed and self._is_overload_starting(previous_ns, sustained_sample):
+            if self._has_backlog(previous_ns, sustained_sample) and (
+                self._min_latency_ns + growth_ns > _LATEST_FUSION_NS
+            ):
                 self.frame_share *= factor
         elif (
             statistics.median_high(self._latencies_ns) <= self.latest_fusion_offset_ns
             or max(sustained_sample, self.utilization) <= _THRESHOLDS[LoadLevel.BUSY]
         ):
-            spare_share = max(1 - self._sample, _MIN_BACKGROUND_SHARE)
+            spare_share = max(1 - self._sample, 2 * _MIN_BACKGROUND_SHARE)
             self.frame_share = min(self.frame_share + _INCREASE_FACTOR * spare_share, 1.0)
         elif self._min_latency_ns >= min(previous_ns, _LATEST_FUSION_NS):  # It is not draining.
             self.frame_share *= factor
 
-    def _is_overload_starting(self, previous_ns: int, sustained_sample: float) -> bool:
+    def _has_backlog(self, previous_ns: int, sustained_sample: float) -> bool:
         """A backlog delays even the fastest frame, unlike a radio delay or a takeover."""
-        latency_ns, growth_ns = self._min_latency_ns, self._min_latency_ns - previous_ns
-        if min(latency_ns, previous_ns) > _LATEST_FUSION_NS:
-            return sustained_sample > _THRESHOLDS[LoadLevel.BUSY]
+        # After punctual frames, the cause may be a single stall.
+        level = LoadLevel.BUSY if previous_ns > FRAME_PERIOD_NS else LoadLevel.SATURATED
         return (
-            sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]
-            and latency_ns > _TARGET_LATENCY_NS
-            # The backlog grows until a plan takes effect.
-            and latency_ns + PLAN_LEAD_FRAMES * growth_ns > _LATEST_FUSION_NS
+            self._idle_interval_count <= PLAN_LEAD_FRAMES
+            and self._min_latency_ns > _TARGET_LATENCY_NS
+            and sustained_sample > _THRESHOLDS[level]
         )
 
     def _update_level(self, now_ns: int, utilization: float) -> None:

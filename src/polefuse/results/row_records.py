@@ -46,6 +46,12 @@ async def iterate_records(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
         buffer = buffer[start:]
 
 
+def parse_record_intersection(record: bytes) -> int:
+    """Return the intersection ID in a record of ROW_STREAM_TYPE."""
+    offset = RECORD_HEADER.size + RECORD_HEADER.unpack_from(record)[-1]
+    return int(_RESULT.unpack_from(record, offset)[0])
+
+
 def parse_record(record: bytes) -> Result:
     """Return the result in a record of ROW_STREAM_TYPE. Raise ValueError if it is malformed."""
     try:

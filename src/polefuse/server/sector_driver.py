@@ -124,6 +124,10 @@ class SectorDriver:
         self._scheduler.finish_inputs()
 
     @property
+    def intersection_ids(self) -> list[int]:
+        return [intersection.id for intersection in self._sector.intersections]
+
+    @property
     def is_owner(self) -> bool:
         return self._replica.owner_node == self._links.local.node
 

@@ -47,6 +47,9 @@ class SubscriberStalls:
             if isinstance(event, StallSubscribers)
         ]
 
+    def is_ever_stalled(self, intersection: int) -> bool:
+        return any(is_selected[intersection] for _, is_selected in self._stalls)
+
     def is_stalled(self, intersection: int, now_ns: int) -> bool:
         return bool(self._stalls) and any(
             is_selected[intersection] and event.is_active(now_ns - self._start_ns)

@@ -6,7 +6,7 @@ from typing import Final
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from polefuse.server.api.authorization import PEER_ROLE, Authorizer
+from polefuse.server.api.authorization import PEER_ROLE, SECTOR_STREAM_PATH, Authorizer
 from polefuse.server.api.bundle_endpoints import BundleEndpoints
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.responses import ApiError
@@ -75,6 +75,7 @@ def build_application(
         "/v1/intersections/{intersection}/results": results.stream_results,
         "/v1/intersections/{intersection}/history": results.get_intersection_history,
         "/v1/intersections/{intersection}": results.get_route,
+        SECTOR_STREAM_PATH: results.stream_sector_results,
         "/v1/sectors/{sector}/history": results.get_sector_history,
         "/v1/sectors/{sector}/trace": results.get_trace,
         "/v1/site": node.get_site,

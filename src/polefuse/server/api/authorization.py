@@ -1,7 +1,7 @@
 """Bearer token checks."""
 
 import asyncio
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 from http import HTTPStatus
 from typing import Final
 
@@ -12,6 +12,17 @@ from polefuse.config.access import AccessList, hash_token
 from polefuse.server.api.responses import ApiError
 
 PEER_ROLE: Final = "peer"
+# The intersection IDs to which the request's token is limited; empty if it is not.
+SCOPE_KEY: Final = web.RequestKey[set[str]]("scope")
+# The handler of this route calls require_scope itself.
+SECTOR_STREAM_PATH: Final = "/v1/sectors/{sector}/results"
+
+
+def require_scope(scope: set[str], intersections: Collection[str | None]) -> None:
+    """Refuse a limited token unless the request names some intersections, all of them in scope."""
+    if scope and not (intersections and scope.issuperset(intersections)):
+        message = f"this token reads only intersections {', '.join(sorted(scope)):.200}"
+        raise ApiError(HTTPStatus.FORBIDDEN, message)
 
 
 class Authorizer:
@@ -46,10 +57,11 @@ class Authorizer:
                 raise ApiError(HTTPStatus.UNAUTHORIZED, "missing or invalid bearer token")
             if role not in roles:
                 raise ApiError(HTTPStatus.FORBIDDEN, f"a {role} token may not use this endpoint")
-            scope = self._scopes.get(digest)
-            if scope and request.match_info.get("intersection") not in scope:
-                message = f"this token reads only intersections {', '.join(sorted(scope)):.200}"
-                raise ApiError(HTTPStatus.FORBIDDEN, message)
+            scope, resource = self._scopes.get(digest, set()), request.match_info.route.resource
+            if resource is not None and resource.canonical == SECTOR_STREAM_PATH:
+                request[SCOPE_KEY] = scope
+            else:
+                require_scope(scope, [request.match_info.get("intersection")])
             transport = request.transport
             self._open_requests[transport] = digest
             try:

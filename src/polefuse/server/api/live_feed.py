@@ -1,71 +1,73 @@
 """Fan-out of a sector's newly decided results to its live subscribers."""
 
 import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection
 from typing import Final
 
-from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES, Chunks
-from polefuse.results.rendering import render_events, render_results
-from polefuse.results.row_stream import split_rows
-from polefuse.results.rows import decode_rows
+from polefuse.results.rendering import render_results
+from polefuse.server.api.live_subscriber import FrameMessages, LiveSubscriber
 
-# A subscriber with this much unsent data, beyond its socket buffer, skips frames.
-_MAX_UNSENT_BYTES: Final = 32 << 10
+# An intersection's first subscribers get every frame at once, whatever the load. Streams of one
+# intersection and streams of several each have this quota, so that neither displaces the other.
+PROTECTED_SUBSCRIBER_COUNT: Final = 4
 # A replay that has caught up reads from these frames instead of from the history.
 _RECENT_FRAME_COUNT: Final = 3
 
 
-def _format_gap_event(first_frame: int, last_frame: int) -> bytes:
-    return b'event: gap\ndata: {"first_frame":%d,"last_frame":%d}\n\n' % (first_frame, last_frame)
-
-
-class LiveSubscriber:
-    """A connection whose response headers have been sent. is_chunked is false for HTTP/1.0."""
-
-    __slots__ = ("is_binary", "is_chunked", "next_frame", "transport")
-
-    def __init__(self, transport: asyncio.Transport, is_chunked: bool, is_binary: bool) -> None:
-        self.is_binary = is_binary
-        self.transport = transport
-        self.is_chunked = is_chunked
-        self.next_frame: int | None = None
-
-    def report_gap(self, frame: int) -> None:
-        """Send the range of frames that this subscriber has missed before frame."""
-        if self.next_frame is not None and not self.is_binary:
-            gap = _format_gap_event(self.next_frame, frame - 1)
-            self.transport.write(b"%x\r\n%b\r\n" % (len(gap), gap) if self.is_chunked else gap)
-
-
 class LiveFeed:
-    """Writes each result directly to its subscribers' sockets, without waiting for any of them."""
+    """Writes each result directly to its subscribers' sockets, without waiting for any of them.
+
+    Subscribers beyond the protected ones are surplus. They are served as background work, oldest
+    first, and skip a frame if the next one is published before their turn.
+    """
 
     def __init__(self) -> None:
         self.newest_frame = -1
         self.is_closed = False
         self.skipped_event_count = 0
-        # By is_binary, then by intersection ID.
-        self._subscribers: tuple[dict[int, list[LiveSubscriber]], ...] = ({}, {})
+        # In the order of subscription, each with its keys in _protected_counts.
+        self._protected: dict[LiveSubscriber, list[tuple[bool, int]]] = {}
+        self._surplus: dict[LiveSubscriber, list[tuple[bool, int]]] = {}
+        self._protected_counts = Counter[tuple[bool, int]]()
+        self._acquire_slice: Callable[[], Awaitable[None]]
+        self._surplus_task: asyncio.Task[None] | None = None
+        self._surplus_messages: FrameMessages | None = None  # that _surplus_task has yet to start
         self._recent_outcomes: dict[int, bytes] = {}
         self._recent_results: dict[int, dict[int, bytes]] = {}
         self._published: asyncio.Event | None = None  # exists while a replay waits
 
     @property
     def subscriber_count(self) -> int:
-        return len(self._list_subscribers())
+        return len(self._protected) + len(self._surplus)
 
-    def _list_subscribers(self) -> list[LiveSubscriber]:
-        return [item for table in self._subscribers for items in table.values() for item in items]
+    def add_subscriber(
+        self,
+        subscriber: LiveSubscriber,
+        intersections: Collection[int],
+        acquire_slice: Callable[[], Awaitable[None]],
+    ) -> None:
+        """Serve subscriber, which now covers intersections, from the next frame on.
 
-    def add_subscriber(self, intersection: int, subscriber: LiveSubscriber) -> None:
-        """Send intersection's results to subscriber from the next frame on."""
-        self._subscribers[subscriber.is_binary].setdefault(intersection, []).append(subscriber)
+        acquire_slice paces the writes to surplus subscribers.
+        """
+        self._acquire_slice = acquire_slice
+        self._surplus[subscriber] = [(len(intersections) == 1, key) for key in intersections]
+        self._try_protect(subscriber)
 
-    def remove_subscriber(self, intersection: int, subscriber: LiveSubscriber) -> None:
+    def remove_subscriber(self, subscriber: LiveSubscriber) -> None:
         """Undo add_subscriber."""
-        subscribers = self._subscribers[subscriber.is_binary]
-        subscribers[intersection].remove(subscriber)
-        if not subscribers[intersection]:
-            del subscribers[intersection]
+        self._surplus.pop(subscriber, None)
+        if keys := self._protected.pop(subscriber, None):
+            self._protected_counts.subtract(keys)
+            for candidate in list(self._surplus):
+                self._try_protect(candidate)
+
+    def _try_protect(self, subscriber: LiveSubscriber) -> None:
+        keys = self._surplus[subscriber]
+        if any(self._protected_counts[key] < PROTECTED_SUBSCRIBER_COUNT for key in keys):
+            self._protected[subscriber] = self._surplus.pop(subscriber)
+            self._protected_counts.update(keys)
 
     def publish_outcome(self, frame: int, outcome: bytes) -> None:
         """Send the decided outcome of frame, unless a later frame has been published."""
@@ -77,35 +79,24 @@ class LiveFeed:
             oldest_frame = next(iter(self._recent_outcomes))
             del self._recent_outcomes[oldest_frame]
             self._recent_results.pop(oldest_frame, None)
-        text_subscribers, binary_subscribers = self._subscribers
-        if binary_subscribers or text_subscribers:
-            rows = decode_rows(outcome)
-            if binary_subscribers:
-                self._send_chunks(frame, split_rows(rows, frame), binary_subscribers)
-            if text_subscribers:
-                self._send_chunks(frame, render_events(rows, frame), text_subscribers)
+        messages = FrameMessages(frame, outcome)
+        self.skipped_event_count += messages.send_messages(self._protected)
+        if self._surplus:
+            self.skipped_event_count += len(self._surplus) if self._surplus_messages else 0
+            self._surplus_messages = messages
+            if self._surplus_task is None or self._surplus_task.done():
+                self._surplus_task = asyncio.create_task(self._serve_surplus())
         self._wake_replays()
 
-    def _send_chunks(
-        self, frame: int, chunks: Chunks, subscribers: dict[int, list[LiveSubscriber]]
-    ) -> None:
-        buffer, next_frame = chunks.buffer, frame + 1
-        for intersection, start, end in chunks.ranges:
-            for subscriber in subscribers.get(intersection, ()):
-                transport = subscriber.transport
-                if transport.is_closing():
-                    continue
-                if (unsent_bytes := transport.get_write_buffer_size()) > _MAX_UNSENT_BYTES:
-                    self.skipped_event_count += 1
-                    continue
-                if subscriber.next_frame != frame:
-                    subscriber.report_gap(frame)
-                subscriber.next_frame = next_frame
-                message = buffer[start:end]
-                if not subscriber.is_chunked:
-                    message = message[CHUNK_HEADER_BYTES:-CHUNK_TRAILER_BYTES]
-                # A queued view would keep the whole sector's buffer alive.
-                transport.write(bytes(message) if unsent_bytes else message)
+    async def _serve_surplus(self) -> None:
+        while messages := self._surplus_messages:
+            subscribers, self._surplus_messages = list(self._surplus), None
+            for index, subscriber in enumerate(subscribers):
+                await self._acquire_slice()
+                if self.newest_frame > messages.frame:
+                    self.skipped_event_count += len(subscribers) - index
+                    break
+                self.skipped_event_count += messages.send_messages([subscriber])
 
     def _wake_replays(self) -> None:
         if self._published is not None:
@@ -127,5 +118,5 @@ class LiveFeed:
         """Disconnect all subscribers, because the sector has left this worker."""
         self.is_closed = True
         self._wake_replays()
-        for subscriber in self._list_subscribers():
+        for subscriber in [*self._protected, *self._surplus]:
             subscriber.transport.abort()

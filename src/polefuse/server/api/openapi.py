@@ -64,6 +64,9 @@ _PARAMETERS: Final = {
             "frames", "query", "Up to 300 frames, with commas.", required=False, kind="string"
         ),
         _describe_parameter(
+            "intersections", "query", "IDs, with commas.", required=False, kind="string"
+        ),
+        _describe_parameter(
             "min_latency_ms", "query", "The latency from which a frame is slow.", required=False
         ),
         _describe_parameter(
@@ -114,6 +117,16 @@ _OPERATIONS: Final = (
         str,
         (204, *_READ_STATUSES),
         ("intersection", "Last-Event-ID", "until"),
+        "text/event-stream",
+    ),
+    _Operation(
+        "streamSectorResults",
+        "/v1/sectors/{sector}/results",
+        "Like a live streamResults, with one event per frame for each listed intersection. Without "
+        "a list, it covers all intersections of the sector that the token may read.",
+        str,
+        (400, 401, 403, 404, 421, 503),
+        ("sector", "intersections"),
         "text/event-stream",
     ),
     _Operation(

@@ -1,6 +1,7 @@
 """The endpoints that stream and reread results."""
 
 import asyncio
+import itertools
 import socket
 from collections.abc import Mapping
 from http import HTTPStatus
@@ -16,7 +17,8 @@ from polefuse.replication.limits import MAX_FRAME
 from polefuse.results.rendering import format_result_event, render_result, render_results
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, format_outcome_record
-from polefuse.server.api.live_feed import LiveSubscriber
+from polefuse.server.api.authorization import SCOPE_KEY, require_scope
+from polefuse.server.api.live_subscriber import LiveSubscriber
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.sector_driver import SectorDriver
@@ -27,7 +29,7 @@ _EVENT_STREAM_HEADERS: Final = {
     "X-Accel-Buffering": "no",
 }
 # Linux would otherwise queue megabytes of stale results for a subscriber that stopped reading.
-_LIVE_SEND_BUFFER_BYTES: Final = 64 << 10
+_LIVE_SEND_BUFFER_BYTES: Final = 64 << 10  # per intersection
 _MAX_INTEGER_DIGITS: Final = 30
 _MAX_TRACE_COUNT: Final = 300
 _READ_BATCH_FRAMES: Final = 64
@@ -189,6 +191,31 @@ class ResultEndpoints:
             raise ApiError(HTTPStatus.GONE, f"intersection {intersection} was removed")
         if "until" in request.query:
             raise ApiError(HTTPStatus.BAD_REQUEST, "until requires the Last-Event-ID header")
+        return await self._stream_live(request, driver, [intersection])
+
+    async def stream_sector_results(self, request: web.Request) -> web.StreamResponse:
+        """Answer with one live stream of the listed intersections, or all that the token reads."""
+        sector, scope = _parse_integer("sector", request.match_info["sector"]), request[SCOPE_KEY]
+
+        def is_served(key: int) -> bool:
+            route = self.routes.get(key)
+            return route is not None and route.sector == sector and not route.is_removed
+
+        ids = sorted(filter(is_served, map(int, scope)))
+        if "intersections" in request.query:
+            texts = ",".join(request.query.getall("intersections")).split(",")
+            ids = sorted({_parse_integer("intersections", text) for text in texts})
+        require_scope(scope, list(map(str, ids)))
+        driver = self._find_sector_driver(request)
+        for key in itertools.filterfalse(is_served, ids):
+            raise ApiError(HTTPStatus.NOT_FOUND, f"sector {sector} has no intersection {key}")
+        return await self._stream_live(request, driver, ids or None)
+
+    async def _stream_live(
+        self, request: web.Request, driver: SectorDriver, ids: list[int] | None
+    ) -> web.StreamResponse:
+        """Stream the intersections ids. None stands for all, even those that are added later."""
+        current_ids = ids or driver.intersection_ids
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
         media_type = request.headers.get("Accept", "")
         if is_binary := media_type.rpartition(".")[0] == ROW_STREAM_TYPE.rpartition(".")[0]:
@@ -200,14 +227,17 @@ class ResultEndpoints:
         if (transport := request.transport) is None:
             return response
         connection = transport.get_extra_info("socket")
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _LIVE_SEND_BUFFER_BYTES)
-        subscriber = LiveSubscriber(transport, request.version >= HttpVersion11, is_binary)
-        driver.feed.add_subscriber(intersection, subscriber)
+        connection.setsockopt(
+            socket.SOL_SOCKET, socket.SO_SNDBUF, _LIVE_SEND_BUFFER_BYTES * len(current_ids)
+        )
+        is_chunked = request.version >= HttpVersion11
+        subscriber = LiveSubscriber(transport, ids, is_chunked, is_binary)
+        driver.feed.add_subscriber(subscriber, current_ids, self._throttle.acquire_slice)
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.
             await asyncio.Event().wait()
         finally:
-            driver.feed.remove_subscriber(intersection, subscriber)
+            driver.feed.remove_subscriber(subscriber)
         return response
 
     async def _replay_results(

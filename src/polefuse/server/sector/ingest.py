@@ -93,7 +93,10 @@ class Ingest:
         for residue in dict.fromkeys(residues):
             if residue == NOT_AN_UPLOAD:
                 continue
-            if collection := self.collections.get(resolve_frame(residue, current_frame)):
+            collection = self.collections.get(resolve_frame(residue, current_frame))
+            if collection and collection.plan.is_shed:
+                drop_counts[DropReason.OVERLOAD] += residues.count(residue)
+            elif collection:
                 self._receive_uploads(collection, batch, entries, len(residues), clock_offset_ns)
             else:
                 drop_counts[DropReason.UNGRANTED] += residues.count(residue)

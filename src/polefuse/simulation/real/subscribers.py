@@ -47,8 +47,20 @@ def _list_endpoints(context: SectorContext) -> list[Endpoint]:
     ]
 
 
+def _build_stream_paths(context: SectorContext, stalls: SubscriberStalls) -> dict[int, str]:
+    """Return each stream's path, by its first intersection. A stalling subscriber shares none."""
+    ids: list[int] = context.layout.intersection_ids.tolist()
+    is_per_sector = context.scenario.subscribers.connections == "per_sector"
+    shared_ids = [key for key in ids if is_per_sector and not stalls.is_ever_stalled(key)]
+    paths = {key: f"/v1/intersections/{key}/results" for key in ids if key not in shared_ids}
+    if shared_ids:
+        query = "" if shared_ids == ids else f"?intersections={','.join(map(str, shared_ids))}"
+        paths[shared_ids[0]] = f"/v1/sectors/{context.sector.id}/results{query}"
+    return paths
+
+
 class _SectorSubscribers:
-    """Keeps one stream open per intersection and endpoint."""
+    """Keeps every intersection subscribed at every endpoint."""
 
     def __init__(
         self,
@@ -66,16 +78,17 @@ class _SectorSubscribers:
         self._format = RESULT_FORMATS[context.scenario.subscribers.stream]
         self._stalls = SubscriberStalls(context)
         self._intersections: list[int] = context.layout.intersection_ids.tolist()
+        self._paths = _build_stream_paths(context, self._stalls)
         self._read_time_ns = context.read_time_ns
         self._subscriptions: dict[tuple[int, Endpoint], asyncio.Task[None]] = {}
         self._connect_locks: dict[Endpoint, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._latest_messages: dict[int, bytes] = defaultdict(bytes)
+        self._messages: dict[bytes, bytes] = {}  # those of _deliveries
         self._deliveries: list[Delivery] = []
 
     def set_endpoints(self, endpoints: list[Endpoint]) -> None:
         """Subscribe at endpoints, and nowhere else."""
         self.endpoints = endpoints
-        streams = list(itertools.product(self._intersections, endpoints))
+        streams = list(itertools.product(self._paths, endpoints))
         for stream in self._subscriptions.keys() - streams:
             self._subscriptions.pop(stream).cancel()
         for stream in streams:
@@ -96,7 +109,7 @@ class _SectorSubscribers:
 
     def submit_deliveries(self) -> None:
         self._queue.submit_batch(self._deliveries)
-        self._deliveries = []
+        self._deliveries, self._messages = [], {}
 
     async def _fetch_route(self, source: Endpoint) -> list[Endpoint]:
         url = f"{source.base_url}/v1/intersections/{self._intersections[0]}"
@@ -119,7 +132,7 @@ class _SectorSubscribers:
         self, intersection: int, endpoint: Endpoint
     ) -> aiohttp.ClientResponse:
         """Retry until endpoint answers. Concurrent attempts would stall the other streams."""
-        url = f"{endpoint.base_url}/v1/intersections/{intersection}/results"
+        url = endpoint.base_url + self._paths[intersection]
         headers = {"Accept": self._format.live_media_type}
         async with self._connect_locks[endpoint]:
             while True:
@@ -136,9 +149,7 @@ class _SectorSubscribers:
                 await asyncio.sleep(_BLOCKED_POLL_INTERVAL_S)
                 blocked_ns = received_ns
             # Equal copies become one object, which the queue serializes once.
-            if message != self._latest_messages[intersection]:
-                self._latest_messages[intersection] = message
-            self._deliveries.append((self._latest_messages[intersection], received_ns))
+            self._deliveries.append((self._messages.setdefault(message, message), received_ns))
             if len(self._deliveries) >= _BATCH_DELIVERY_COUNT:
                 self.submit_deliveries()
             if (resumed_ns := received_ns - blocked_ns) < SECOND_NS:

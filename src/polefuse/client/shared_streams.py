@@ -1,0 +1,108 @@
+"""The live streams that a client's subscriptions to intersections of one sector share."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Final
+
+from polefuse.client.connection import READ_TIMEOUT_S, Connection, ServiceUnavailableError
+from polefuse.client.event_stream import StreamFormat
+from polefuse.constants import DEADLINE_NS, SECOND_NS
+
+Receiver = Callable[[int, bytes], None]  # takes a frame and a copy of its outcome
+
+# Subscriptions that start within this time get the same request.
+_GROUPING_DELAY_S: Final = 0.02
+# A stream stays open this long beside its replacement, so that no copy in transit is lost.
+_OVERLAP_S: Final = DEADLINE_NS / SECOND_NS
+
+
+class _Stream:
+    """One request. intersections is None until it is sent."""
+
+    task: asyncio.Task[None]
+
+    def __init__(self) -> None:
+        self.intersections: list[int] | None = None
+        self.opened = asyncio.Future[None]()
+        self.receive_times_s: dict[int, float] = {}  # by intersection, of its newest copy
+
+    def covers_intersection(self, intersection: int) -> bool:
+        is_listed = self.intersections is None or intersection in self.intersections
+        return is_listed and not self.task.done()
+
+
+class SharedStreams:
+    """Keeps one stream per replica of sector, for all intersections that have a receiver."""
+
+    def __init__(self, connection: Connection, sector: int, stream_format: StreamFormat) -> None:
+        self._connection, self._sector, self._format = connection, sector, stream_format
+        self._receivers: dict[int, list[Receiver]] = {}  # by intersection
+        self._streams = defaultdict[str, list[_Stream]](list)  # by base URL, oldest first
+
+    def add_receiver(self, intersection: int, receiver: Receiver) -> None:
+        """Pass every copy for intersection to receiver."""
+        self._receivers.setdefault(intersection, []).append(receiver)
+
+    async def remove_receiver(self, intersection: int, receiver: Receiver) -> None:
+        """Undo add_receiver, and close the streams after the last one."""
+        self._receivers[intersection].remove(receiver)
+        if not self._receivers[intersection]:
+            del self._receivers[intersection]
+        if not self._receivers:
+            tasks = [stream.task for streams in self._streams.values() for stream in streams]
+            self._streams.clear()
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def follow_stream(
+        self, base_url: str, intersection: int, report_open: Callable[[], None]
+    ) -> None:
+        """Have base_url stream intersection. Return when that ends, or raise the reason."""
+        while True:
+            stream = self._find_stream(base_url, intersection)
+            await asyncio.wait([stream.opened, stream.task], return_when=asyncio.FIRST_COMPLETED)
+            if stream.opened.done():
+                report_open()
+            while not stream.task.done():
+                start_s, times_s = time.monotonic(), stream.receive_times_s
+                await asyncio.wait([stream.task], timeout=READ_TIMEOUT_S)
+                newest_s = max(times_s.values(), default=0)
+                if times_s.get(intersection, 0) < start_s < newest_s - _OVERLAP_S:
+                    message = f"sector {self._sector} no longer has intersection {intersection}"
+                    raise ServiceUnavailableError(message)
+            if not stream.task.cancelled():
+                return stream.task.result()
+
+    def _find_stream(self, base_url: str, intersection: int) -> _Stream:
+        """Return the newest stream that covers intersection, after starting one if necessary."""
+        streams = [stream for stream in self._streams[base_url] if not stream.task.done()]
+        for stream in reversed(streams):
+            if stream.covers_intersection(intersection):
+                return stream
+        stream = _Stream()
+        stream.task = asyncio.create_task(self._read_stream(base_url, stream, streams))
+        # Its followers may have left before it fails.
+        stream.task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        self._streams[base_url] = [*streams, stream]
+        return stream
+
+    async def _read_stream(self, base_url: str, stream: _Stream, replaced: list[_Stream]) -> None:
+        await asyncio.sleep(_GROUPING_DELAY_S)
+        stream.intersections = sorted(self._receivers)
+        ids = ",".join(map(str, stream.intersections))
+        path = f"/v1/sectors/{self._sector}/results?intersections={ids}"
+        if len(stream.intersections) == 1:
+            path = f"/v1/intersections/{ids}/results"
+        headers = {"Accept": self._format.media_type}
+        async with self._connection.open_stream(base_url + path, headers) as content:
+            stream.opened.set_result(None)
+            for item in replaced:
+                asyncio.get_running_loop().call_later(_OVERLAP_S, item.task.cancel)
+            async for frame, data in self._format.iterate_results(content):
+                intersection = self._format.parse_intersection(data)
+                stream.receive_times_s[intersection] = time.monotonic()
+                for receiver in self._receivers.get(intersection, ()):
+                    receiver(frame, data)

@@ -1,0 +1,88 @@
+"""A live stream's connection, and the messages of one frame that are written to it."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES
+from polefuse.results.rendering import render_events
+from polefuse.results.row_stream import split_rows
+from polefuse.results.row_types import OutcomeRows
+from polefuse.results.rows import decode_rows
+
+# A subscriber with this much unsent data, beyond its socket buffer, skips frames.
+_MAX_UNSENT_BYTES: Final = 32 << 10
+
+
+class LiveSubscriber:
+    """A connection whose response headers have been sent.
+
+    intersections holds the IDs that it gets; None stands for all. is_chunked is false for HTTP/1.0.
+    """
+
+    __slots__ = ("chunk_key", "intersections", "is_binary", "is_chunked", "next_frame", "transport")
+
+    def __init__(
+        self,
+        transport: asyncio.Transport,
+        intersections: Sequence[int] | None,
+        is_chunked: bool,
+        is_binary: bool,
+    ) -> None:
+        self.transport, self.intersections = transport, intersections
+        self.is_chunked, self.is_binary = is_chunked, is_binary
+        self.next_frame: int | None = None
+        # The intersection whose chunk is the whole message, which then needs no copy.
+        self.chunk_key = None
+        if is_chunked and intersections is not None and len(intersections) == 1:
+            self.chunk_key = intersections[0]
+
+    def send_content(self, content: bytes) -> None:
+        """Write content as one chunk. An empty chunk would end the response."""
+        if content:
+            chunk = b"%x\r\n%b\r\n" % (len(content), content) if self.is_chunked else content
+            self.transport.write(chunk)
+
+    def report_gap(self, frame: int) -> None:
+        """Send the range of frames that this subscriber has missed before frame."""
+        if self.next_frame is not None and not self.is_binary:
+            data = b'{"first_frame":%d,"last_frame":%d}' % (self.next_frame, frame - 1)
+            self.send_content(b"event: gap\ndata: %b\n\n" % data)
+
+
+class FrameMessages:
+    """Renders the outcome of frame once in each format that a subscriber needs."""
+
+    def __init__(self, frame: int, outcome: bytes) -> None:
+        self.frame, self._outcome = frame, outcome
+        self._rows: OutcomeRows | None = None
+        self._chunks: list[dict[int, memoryview]] = [{}, {}]  # by is_binary and intersection ID
+
+    def send_messages(self, subscribers: Iterable[LiveSubscriber]) -> int:
+        """Write once to each of subscribers, and return how many were too slow to get it."""
+        frame, next_frame, skipped_count = self.frame, self.frame + 1, 0
+        for subscriber in subscribers:
+            transport = subscriber.transport
+            if transport.is_closing():
+                continue
+            if (unsent_bytes := transport.get_write_buffer_size()) > _MAX_UNSENT_BYTES:
+                skipped_count += 1
+                continue
+            if subscriber.next_frame != frame:
+                subscriber.report_gap(frame)
+            subscriber.next_frame = next_frame
+            chunks = self._chunks[subscriber.is_binary] or self._render_chunks(subscriber.is_binary)
+            if subscriber.chunk_key is None:
+                keys = filter(chunks.__contains__, subscriber.intersections or chunks)
+                contents = [chunks[key][CHUNK_HEADER_BYTES:-CHUNK_TRAILER_BYTES] for key in keys]
+                subscriber.send_content(b"".join(contents))
+            elif chunk := chunks.get(subscriber.chunk_key):
+                # A queued view would keep the whole sector's buffer alive.
+                transport.write(bytes(chunk) if unsent_bytes else chunk)
+        return skipped_count
+
+    def _render_chunks(self, is_binary: bool) -> dict[int, memoryview]:
+        self._rows = self._rows or decode_rows(self._outcome)
+        buffer, ranges = (split_rows if is_binary else render_events)(self._rows, self.frame)
+        chunks = self._chunks[is_binary] = {key: buffer[start:end] for key, start, end in ranges}
+        return chunks

@@ -1,0 +1,158 @@
+"""A client with several subscriptions, against the real endpoints of one replica."""
+
+import asyncio
+import itertools
+import json
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from types import SimpleNamespace
+from unittest import mock
+
+import numpy as np
+import pytest
+from aiohttp import test_utils
+
+from polefuse.client import Client, Gap, RequestError, Result
+from polefuse.client.event_stream import iterate_result_events
+from polefuse.config.access import hash_token
+from polefuse.config.topology import ReplicaUrl, SectorRoute
+from polefuse.replication.worker_load import WorkerLoad
+from polefuse.results.packing import pack_abstain
+from polefuse.results.rendering import render_results
+from polefuse.results.row_stream import split_rows
+from polefuse.results.rows import decode_rows
+from polefuse.results.tables import AbstainReason
+from polefuse.server.api.application import build_application
+from polefuse.server.api.authorization import Authorizer
+from polefuse.server.api.live_feed import LiveFeed
+from polefuse.server.api.node_endpoints import NodeEndpoints
+from polefuse.server.api.results import ResultEndpoints
+from polefuse.server.api.throttle import BackgroundThrottle
+
+SCOPES = {"unlimited": (), "limited": (0, 2, 9), "foreign": (9,)}
+
+
+def build_outcome(ids):
+    return pack_abstain("0" * 32, 0, np.array(ids), AbstainReason(1))
+
+
+class ReplicaServer:
+    def __init__(self):
+        self.drivers = {sector: SimpleNamespace(feed=LiveFeed()) for sector in (0, 1)}
+        throttle, authorizer = BackgroundThrottle(WorkerLoad(), lambda: 1.0), Authorizer()
+        tokens = [
+            SimpleNamespace(
+                sha256=hash_token(name), name=name, role="subscriber", intersections=ids
+            )
+            for name, ids in SCOPES.items()
+        ]
+        authorizer.set_access_list(SimpleNamespace(tokens=tokens), [])
+        self.results = ResultEndpoints(self.drivers, throttle)
+        node, bundles = mock.AsyncMock(NodeEndpoints), mock.AsyncMock()
+        self.server = test_utils.TestServer(
+            build_application(authorizer, node, self.results, bundles, throttle)
+        )
+
+    @property
+    def url(self):
+        return f"http://127.0.0.1:{self.server.port}"
+
+    def set_intersections(self, sector, ids, removed_ids=()):
+        self.drivers[sector].intersection_ids = ids
+        for key in (*ids, *removed_ids):
+            replicas = [ReplicaUrl(0, self.url)]
+            self.results.routes[key] = SectorRoute(sector, 0, replicas, key in removed_ids)
+
+    async def publish_frames(self):
+        for frame in itertools.count():
+            for driver in self.drivers.values():
+                driver.feed.publish_outcome(frame, build_outcome(driver.intersection_ids))
+            await asyncio.sleep(0.05)
+
+
+@asynccontextmanager
+async def connect_client(token):
+    split_rows(decode_rows(build_outcome([0])), 0)  # compiles the kernels before any timeout runs
+    render_results(build_outcome([0]), 0)
+    replica = ReplicaServer()
+    async with replica.server, Client(replica.url, token) as client, AsyncExitStack() as stack:
+        replica.set_intersections(0, [0, 1, 2])
+        replica.set_intersections(1, [9])
+        stack.callback(asyncio.create_task(replica.publish_frames()).cancel)
+
+        def subscribe(intersection, binary=True):
+            async def record_events():
+                async with aclosing(client.subscribe(intersection, binary=binary)) as stream:
+                    async for event in stream:
+                        if isinstance(event, Result | Gap):
+                            events.append(event)
+
+            events, task = [], asyncio.create_task(record_events())
+            stack.push_async_callback(asyncio.wait, [task])
+            stack.callback(task.cancel)
+            return events
+
+        async with asyncio.timeout(30):
+            yield replica, client, subscribe
+
+
+async def wait_for_events(event_lists, count):
+    expected_counts = [len(events) + count for events in event_lists]
+    while any(map(int.__lt__, map(len, event_lists), expected_counts)):
+        await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("binary", [False, True])
+@pytest.mark.parametrize("token", ["unlimited", "limited"])
+def test_later_subscription_joins_the_stream_without_a_gap(binary, token):
+    async def subscribe_in_turn():
+        async with connect_client(token) as (replica, _, subscribe):
+            await wait_for_events([first := subscribe(0, binary)], 2)
+            await wait_for_events([first, second := subscribe(2, binary)], 12)
+            assert replica.drivers[0].feed.subscriber_count == 1
+        for intersection, events in ((0, first), (2, second)):
+            frames = range(events[0].frame, events[-1].frame + 1)
+            keys = [(event.intersection, event.frame) for event in events]
+            assert keys == [(intersection, frame) for frame in frames]
+
+    asyncio.run(subscribe_in_turn())
+
+
+def test_moved_or_removed_intersection_does_not_disturb_the_others(monkeypatch):
+    async def change_site():
+        async with connect_client("unlimited") as (replica, _, subscribe):
+            await wait_for_events(event_lists := list(map(subscribe, range(3))), 2)
+            kept, moved, _ = event_lists
+            replica.set_intersections(0, [0], removed_ids=[2])
+            replica.set_intersections(1, [1, 9])
+            await wait_for_events([kept, moved], 10)
+            assert not any(isinstance(event, Gap) for event in kept)
+
+    monkeypatch.setattr("polefuse.client.shared_streams.READ_TIMEOUT_S", 0.5)
+    asyncio.run(change_site())
+
+
+@pytest.mark.parametrize(
+    ("token", "path", "expected"),
+    [
+        ("unlimited", "results", {0, 1, 2}),
+        ("limited", "results", {0, 2}),
+        ("limited", "results?intersections=2", {2}),
+        ("limited", "results?intersections=0,1", 403),
+        ("limited", "results?intersections=0&intersections=01", 403),
+        ("limited", "results?intersections=9", 404),
+        ("limited", "history?intersections=0&first_frame=1&last_frame=1", 403),
+        ("foreign", "results", 403),
+    ],
+)
+def test_sector_stream_has_only_the_intersections_of_its_token(token, path, expected):
+    async def read_intersections():
+        async with connect_client(token) as (replica, client, _):
+            url = f"{replica.url}/v1/sectors/0/{path}"
+            try:
+                async with client.connection.open_stream(url) as content:
+                    events = iterate_result_events(content)
+                    return {json.loads((await anext(events))[1])["intersection"] for _ in range(9)}
+            except RequestError as error:
+                return error.http_status
+
+    assert asyncio.run(read_intersections()) == expected
