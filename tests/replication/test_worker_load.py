@@ -69,6 +69,7 @@ def test_time_that_is_taken_from_a_worker_counts_once(lag_ms, expected_utilizati
 )
 def test_no_frame_is_skipped_without_a_backlog(utilization, latencies_ms, is_own):
     driver = LoadDriver()
+    driver.now_ns += 0 if is_own else SECOND_NS  # a pause
     levels = [driver.run_frame(utilization, latencies_ms, is_own) for _ in range(100)]
     assert LoadLevel.OVERLOADED not in levels
 

@@ -42,6 +42,7 @@ _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 # In each frame period, frame_share falls by the first, or grows by the second times the idle share.
 _DECREASE_FACTOR: Final = 0.8
 _INCREASE_FACTOR: Final = 0.06
+_MIN_IDLE_SHARE: Final = 0.2
 
 
 class WorkerLoad:
@@ -62,7 +63,7 @@ class WorkerLoad:
         self._work_end_ns = self._interval_start_ns = self._interval_busy_ns = 0
         self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
         self._latencies_ns: list[int] = []  # of this interval's decisions
-        self._idle_interval_count = 0  # since a decision that this worker proposed
+        self._own_decision_ns = 0  # the start of the newest interval with one
         self._level_ends_ns = dict.fromkeys(_THRESHOLDS, 0)
 
     @property
@@ -111,7 +112,7 @@ class WorkerLoad:
         """
         self._latencies_ns.append(latency_ns)
         if is_own:
-            self._idle_interval_count = 0
+            self._own_decision_ns = self._interval_start_ns
 
     def record_takeover(self, now_ns: int) -> None:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
@@ -126,7 +127,6 @@ class WorkerLoad:
         if self._latencies_ns:
             self._update_frame_share(sustained_sample)
             self._latencies_ns.clear()
-        self._idle_interval_count += 1
         is_saturated = sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]
         self._update_level(now_ns, sustained_sample if is_saturated else self.utilization)
 
@@ -145,7 +145,7 @@ class WorkerLoad:
             statistics.median_high(self._latencies_ns) <= self.latest_fusion_offset_ns
             or max(sustained_sample, self.utilization) <= _THRESHOLDS[LoadLevel.BUSY]
         ):
-            spare_share = max(1 - self._sample, 2 * _MIN_BACKGROUND_SHARE)
+            spare_share = max(1 - self._sample, _MIN_IDLE_SHARE)
             self.frame_share = min(self.frame_share + _INCREASE_FACTOR * spare_share, 1.0)
         elif self._min_latency_ns >= min(previous_ns, _LATEST_FUSION_NS):  # It is not draining.
             self.frame_share *= factor
@@ -155,7 +155,7 @@ class WorkerLoad:
         # After punctual frames, the cause may be a single stall.
         level = LoadLevel.BUSY if previous_ns > FRAME_PERIOD_NS else LoadLevel.SATURATED
         return (
-            self._idle_interval_count <= PLAN_LEAD_FRAMES
+            self._interval_start_ns - self._own_decision_ns < 2 * DEADLINE_NS
             and self._min_latency_ns > _TARGET_LATENCY_NS
             and sustained_sample > _THRESHOLDS[level]
         )
