@@ -23,7 +23,7 @@ from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
 from polefuse.server.control import SupervisorChannel
-from polefuse.server.heap import release_free_pages, use_single_arena
+from polefuse.server.heap import collapse_huge_pages, release_free_pages, use_single_arena
 from polefuse.server.logs import (
     BackgroundHandler,
     abort_worker,
@@ -200,6 +200,7 @@ def run_worker(
             abort_worker(error)
 
     use_single_arena()
+    collapse_huge_pages()
     configure_logging(BackgroundHandler(), node=context.node.name, worker=index)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     uvloop.run(serve())
