@@ -5,12 +5,23 @@ one: see journal/link-roofline.md.
 """
 
 from collections.abc import Iterable
+from typing import Final
 
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.server.sector.collection import FrameCollection
 
 
-def find_next_batch_ns(previous_batch_ns: int, collections: Iterable[FrameCollection]) -> int:
+# A replica that receives only hellos reads them when it is woken after this time, or else a frame
+# later.
+_HELLO_INTERVAL_NS: Final = 3 * FRAME_PERIOD_NS // 2
+
+
+def find_next_batch_ns(
+    time_ns: int, previous_batch_ns: int, collections: Iterable[FrameCollection], gets_uploads: bool
+) -> int:
     """Return the next batch that an open frame needs, or else a time to read the hellos."""
+    if not gets_uploads:
+        due_ns = previous_batch_ns + _HELLO_INTERVAL_NS
+        return time_ns if time_ns >= due_ns else due_ns + FRAME_PERIOD_NS
     batches_ns = [item.batch_ns for item in collections if item.batch_ns > previous_batch_ns]
     return min(batches_ns, default=previous_batch_ns + FRAME_PERIOD_NS)

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
+from polefuse.replication.values import NO_FRAME
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.datagram_batch import ENTRY_HEADER_BYTES, Address, unpack_entry
 from polefuse.server.sector.downlink import Downlink
@@ -40,6 +41,7 @@ class Ingest:
     Attributes:
         collections: By frame, for the newest decided plans.
         open_collections: Those of collections whose frames are not decided, oldest first.
+        gets_uploads: Whether any of collections names this replica as its owner or a receiver.
         relayed_batches_ns: By node, the time of its newest relayed batch.
     """
 
@@ -53,6 +55,8 @@ class Ingest:
     ) -> None:
         self.collections: dict[int, FrameCollection] = {}
         self.open_collections: list[FrameCollection] = []
+        self.gets_uploads = True
+        self._receiving_frame = NO_FRAME  # the newest that names this replica
         self._direct_hellos: list[Hello] = []
         self.relayed_batches_ns: dict[int, int] = {}
         self._queue: list[bytes] = []  # batches
@@ -65,6 +69,9 @@ class Ingest:
         """Start accepting uploads for the frame of collection."""
         self.collections[collection.frame] = collection
         self.open_collections.append(collection)
+        if self._node in (collection.owner_node, *collection.plan.receivers):
+            self._receiving_frame = collection.frame
+        self.gets_uploads = collection.frame - self._receiving_frame < _RETAINED_FRAME_COUNT
         while (oldest := next(iter(self.collections))) <= collection.frame - _RETAINED_FRAME_COUNT:
             del self.collections[oldest]
 

@@ -349,7 +349,8 @@ class SectorReplica:
         """Lag is measured from the deadline, so it is never backdated, and stays once it is due."""
         if self._batch_deadline_ns > time_ns - self.clock_offset_ns:
             previous_ns = min(self._batch_ns, time_ns)  # the group clock can step backwards
-            batch_ns = find_next_batch_ns(previous_ns, self._ingest.open_collections)
+            collections, gets_uploads = self._ingest.open_collections, self._ingest.gets_uploads
+            batch_ns = find_next_batch_ns(time_ns, previous_ns, collections, gets_uploads)
             self._batch_deadline_ns = max(batch_ns, time_ns) - self.clock_offset_ns
 
     def _process_batch(self, time_ns: int) -> None:
