@@ -7,6 +7,8 @@ is down or its queue is full, and the replication protocol retransmits what it s
 """
 
 import asyncio
+import itertools
+import operator
 import secrets
 import socket
 import struct
@@ -23,6 +25,7 @@ from polefuse.server.environment import NodeEnvironment
 from polefuse.server.logs import log_info, log_warning
 from polefuse.server.peer_socket import PeerSocket
 from polefuse.server.tls import TlsContexts
+from polefuse.server.transport.blocks import BLOCK_HEADER
 from polefuse.server.transport.channel import Burst, Channel, ChannelOffer, SectorMessage
 from polefuse.server.transport.endpoint import Endpoint
 
@@ -54,6 +57,7 @@ _MAX_IDLE_INTERVALS: Final = 3
 # TCP's retransmission back-off would keep a connection idle long after a partition has healed.
 _MAX_SILENT_INTERVALS: Final = 6
 _BULK_INTERVAL_FACTOR: Final = 3
+_get_block_header: Final = operator.itemgetter(slice(BLOCK_HEADER.size))
 
 # Called with the node ID and worker of each sender, and with its messages.
 MessageHandler = Callable[[list[tuple[tuple[int, int], list[SectorMessage]]]], None]
@@ -346,8 +350,9 @@ class PeerLinks:
 
     def _receive_buffers(self, buffers: list[bytes]) -> None:
         now_ns, received = time.monotonic_ns(), []
-        for packets in buffers:
-            received += self._endpoint.receive_packets(now_ns, packets)
+        # Without offload, each packet of a block arrives in its own buffer.
+        for _, packets in itertools.groupby(buffers, _get_block_header):
+            received += self._endpoint.receive_packets(now_ns, b"".join(packets))
         self.handle_messages(received)
 
     def remove_connection(self, connection: _Connection) -> None:

@@ -17,6 +17,8 @@ _UDP_GRO: Final = 104
 _MAX_SEGMENT_COUNT: Final = 54
 _MAX_BUFFER_BYTES: Final = 1 << 16
 _BUFFERS_PER_CALL: Final = 64
+# Bounds the time that one read can take under a flood.
+_MAX_CALLS_PER_READ: Final = 16
 # The kernel charges twice a packet's size, and several peers may send blocks at once.
 _BUFFER_BYTES_PER_BLOCK_BYTE: Final = 8
 _NO_OFFLOAD_ERRORS: Final = (errno.EIO, errno.EINVAL, errno.EMSGSIZE)
@@ -64,9 +66,13 @@ class PeerSocket:
     def read_buffers(self) -> None:
         """Handle what has arrived, if anything."""
         buffers, payloads = [], self._messages.payloads
-        for index in range(self._messages.receive_datagrams(self._descriptor)):
-            start = index * _MAX_BUFFER_BYTES
-            buffers.append(payloads[start : start + self._lengths[index]])
+        for _ in range(_MAX_CALLS_PER_READ):
+            count = self._messages.receive_datagrams(self._descriptor)
+            for index in range(count):
+                start = index * _MAX_BUFFER_BYTES
+                buffers.append(payloads[start : start + self._lengths[index]])
+            if count < _BUFFERS_PER_CALL:
+                break
         if buffers:
             self._handle_buffers(buffers)
 
