@@ -2,11 +2,14 @@ from collections import defaultdict
 
 import pytest
 
+from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.simulation.faults import NodeFaults, combine_faults
 from polefuse.simulation.links import compute_link_state
+from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.scenario import WARM_UP_NS, KillNode
 from polefuse.simulation.scenario_file import parse_scenario
+from tests.simulation.commands import SMALL_SITE, start_command, wait_for_cluster, wait_until
 from tests.simulation.test_virtual_run import ONE_INTERSECTION, compute_report
 
 CLUSTER = {"nodes": 6, "zones": 3, "zone_round_trip_ms": 10}
@@ -47,3 +50,21 @@ def test_packet_loss_between_the_survivors_makes_nothing_late(loss):
     events = [{"kind": "kill_node", "node": 2, "at_s": 0}, {"kind": "degrade_links", "loss": loss}]
     report = compute_report(ONE_INTERSECTION | {"duration_s": 20, "events": events})
     assert (report.violations, report.deadline_miss_count) == ([], 0)
+
+
+@pytest.mark.processes
+def test_real_nodes_experience_the_round_trip_and_the_loss(tmp_path):
+    settings = ["cluster.zones=3", "cluster.zone_round_trip_ms=40", "duration_s=600"]
+    settings.append('events=[{kind="degrade_links", loss=0.05}]')
+    options = [*SMALL_SITE, *(f"--set={item}" for item in settings), "--output", tmp_path]
+    with start_command("up", *options) as launcher:
+        url = wait_for_cluster(launcher, tmp_path)["sectors"][0]["replicas"][0]["url"]
+        api = NodeApi(SiteDirectory(tmp_path / "site"))
+
+        def is_link_degraded():
+            status = api.fetch_status(url)
+            peers = status.sectors[0].replication.peers if status else ()
+            is_delayed = [(peer.round_trip_ns or 0) > 35_000_000 for peer in peers] == [True, True]
+            return is_delayed and any(worker.peer_loss_count for worker in status.workers)
+
+        wait_until(is_link_degraded, timeout_s=60)
