@@ -57,6 +57,7 @@ def test_ring_forgets_a_frame_after_an_hour():
         ({"closed_ms": 190, "proposed_ms": 195}, {}, "uploads were slow or lost"),
         ({"closed_ms": 190, "proposed_ms": 195, "timer_lag_ms": 150}, {}, "behind its timers"),
         ({"closed_ms": 190, "proposed_ms": 195, "missing_receiver_node": 1}, {}, "through node 1"),
+        ({"planned_close_ms": 180, "closed_ms": 190, "proposed_ms": 195}, {}, "until 180 ms"),
         ({"closed_ms": 33, "proposed_ms": 195}, {}, "fusion on node 0 took 162 ms"),
         ({"closed_ms": 33, "proposed_ms": 37}, {"vote_write_ms": 160}, "disk of node 1"),
         ({"closed_ms": 33, "proposed_ms": 37}, {"vote_write_ms": 1}, "the network"),
@@ -65,7 +66,7 @@ def test_ring_forgets_a_frame_after_an_hour():
 def test_explanation_names_the_slow_stage(author_fields, voter_fields, expected):
     common = {"planned_close_ms": 32, "decided_ms": 199, "published_ms": 200}
     fields = author_fields, voter_fields
-    traces = {node: FrameTrace(7, 0, 0, **common, **fields[node]) for node in (0, 1)}
+    traces = {node: FrameTrace(7, 0, 0, **common | fields[node]) for node in (0, 1)}
     explanation = explain_frame(3, 7, traces)
     assert sum(explanation.stages_ms.values()) == explanation.latency_ms == 200
     (cause,) = explanation.causes

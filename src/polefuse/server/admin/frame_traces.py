@@ -14,6 +14,7 @@ from polefuse.server.sector.trace import FrameTrace
 
 # A stage that takes longer than this is named as a cause.
 _SLOW_STAGE_MS: Final = 25
+_SLOW_PLANNED_CLOSE_MS: Final = 75
 _ABSTAIN_CAUSES: Final = {
     "no_evidence": "no usable upload from their poles for three frames",
     "failover": "a standby decided the frame without its uploads",
@@ -88,7 +89,9 @@ def _describe_slow_stages(
     author: int, stages_ms: Mapping[str, float], traces: Mapping[int, FrameTrace]
 ) -> list[str]:
     trace, causes = traces[author], []
-    wait_ms = stages_ms["collect"] - (trace.planned_close_ms or 0)
+    if (planned_ms := trace.planned_close_ms or 0) > _SLOW_PLANNED_CLOSE_MS:
+        causes.append(f"the plan expected uploads until {planned_ms:.0f} ms")
+    wait_ms = stages_ms["collect"] - planned_ms
     if trace.owner_node == author and wait_ms > _SLOW_STAGE_MS:
         cause = "uploads were slow or lost"
         if (trace.timer_lag_ms or 0) > wait_ms / 2:

@@ -10,7 +10,6 @@ from typing import Final
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.server.sector.collection import FrameCollection
 
-
 # A replica that receives only hellos reads them when it is woken after this time, or else a frame
 # later.
 _HELLO_INTERVAL_NS: Final = 3 * FRAME_PERIOD_NS // 2
