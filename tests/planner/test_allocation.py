@@ -91,7 +91,7 @@ def test_pedestrian_has_a_higher_priority_than_a_car():
     levels = []
     for class_index in (CAR, PEDESTRIAN):
         sector = StaticSector(1, "dense")
-        for variance_m2 in np.geomspace(0.1, 2, 10):
+        for variance_m2 in np.geomspace(0.04, 0.4, 10):
             sector.add_slot(0, (0, 0), variance_m2, class_index)
         hint = sector.plan_next_frame(10_000).hints[0]
         levels.append(np.array([read_level(hint, position) for position in range(10)]))
