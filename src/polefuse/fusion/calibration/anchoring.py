@@ -35,9 +35,12 @@ from polefuse.jit import internal_kernel, kernel
 
 # Anchors are tried only if a pole is displaced by this much, and the errors are this improbable.
 _MIN_OFFSET_M: Final = 0.45
-_MIN_COST: Final = 9.0
+_MIN_COST: Final = 7.0
 # An anchor is adopted if it raises the log-probability by this much.
-_MIN_GAIN: Final = 4.0
+_MIN_GAIN: Final = 2.0
+# A group is ambiguous while an anchor that moves its poles this far is less than this much behind.
+_AMBIGUOUS_SHIFT_M: Final = 1.0
+_DECISIVE_LOG_ODDS: Final = 4.0
 # A standing object adds evidence as if it had this speed.
 _REST_SPEED_M_S: Final = 1.0
 _EVIDENCE_RETENTION: Final = 0.98
@@ -120,12 +123,13 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         largest_m = max(largest_m, abs(offset_m))
     all_mask, moved = (1 << count) - 1, bridge.current.errors
     cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
+    group.is_ambiguous = False
     if cost < _MIN_COST:
         return
     _add_guests(bridge, state, group)
     list_rows(state.scene[0], bridge, state.monitors, frame)
     score = _score_guests(state, count, elapsed_s)
-    best_anchor, best_gain = -1, _MIN_GAIN
+    best_anchor, best_gain, rival_gain = -1, _MIN_GAIN, -math.inf
     for anchor in range(count + 1):
         copy_errors(moved, errors, all_mask | 1 << COMMON)
         _fit_group_to_anchor(group, moved, anchor)
@@ -138,6 +142,9 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         is_trusted = anchor == count or is_confirmed(state.monitors[group.pole_rows[anchor]])
         if is_trusted and gain > best_gain and shift_m > count * _MIN_OFFSET_M / 2:
             best_anchor, best_gain = anchor, gain
+        if shift_m > count * _AMBIGUOUS_SHIFT_M:
+            rival_gain = max(rival_gain, gain)
+    group.is_ambiguous = rival_gain > -_DECISIVE_LOG_ODDS
     if best_anchor >= 0:
         _fit_group_to_anchor(group, errors, best_anchor)
         reset_estimate(group.current, group)

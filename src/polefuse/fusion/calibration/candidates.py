@@ -5,7 +5,6 @@ A search always finds a few coincidences, so only objects that have moved add fu
 
 from typing import Final
 
-from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
     get_sighting,
@@ -14,7 +13,7 @@ from polefuse.fusion.calibration.matching import (
     measure_speed,
     project_sightings,
 )
-from polefuse.fusion.calibration.search import copy_errors, measure_row_gain
+from polefuse.fusion.calibration.search import COST_WEIGHT, copy_errors, measure_row_gain
 from polefuse.fusion.calibration.state import COMMON
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
@@ -23,21 +22,21 @@ from polefuse.jit import internal_kernel, kernel
 ADOPTION_LEAD: Final = 10.0
 _MIN_GAIN: Final = 3.5
 _REJECTION_LEAD: Final = -12.0
-_COST_WEIGHT: Final = 0.5
 _MAX_AGE_FRAMES: Final = 150
 # The objects in view count once in total: partly in the search, and the rest in the next updates.
 _SEARCH_WEIGHT: Final = 0.3
-_INITIAL_WEIGHT: Final = 0.35
-_INITIAL_DECAY: Final = 0.6
+_INITIAL_WEIGHT: Final = 0.875
+_UPDATE_SHARE: Final = 0.4  # of the remaining weight, for an update in which all sightings are new
 
 
 @internal_kernel
 def propose_candidate(search: Record, group: Record, frame: int) -> None:
     """Make the best hypothesis of search the group's candidate, unless that has a larger lead."""
-    lead = _SEARCH_WEIGHT * search.best_gain - _COST_WEIGHT * search.best_cost
-    if search.best_gain > _MIN_GAIN and (not group.candidate_mask or lead > group.candidate_lead):
+    lead = _SEARCH_WEIGHT * search.best_gain - COST_WEIGHT * search.best_cost
+    is_promising = search.best_gain - min(search.best_cost, 0.0) > _MIN_GAIN
+    if is_promising and (not group.candidate_mask or lead > group.candidate_lead):
         group.candidate_mask, group.candidate_frame = search.best_mask, frame
-        group.candidate_lead = lead
+        group.candidate_lead, group.candidate_weight = lead, _INITIAL_WEIGHT
         copy_errors(group.candidate.errors, search.best_errors, -1)
         reset_estimate(group.candidate, group)
 
@@ -62,17 +61,18 @@ def evaluate_candidate(
         for side in range(2 * (scene.pair_ratios[pair] > 1)):
             row, other = scene.pair_rows[pair, side], scene.pair_rows[pair, 1 - side]
             scene.speeds_m_s[row] = max(scene.speeds_m_s[row], measure_speed(scene, other))
-    initial_weight = _INITIAL_WEIGHT * _INITIAL_DECAY ** min(candidate.update_count, 100)
-    total_gain = 0.0
+    initial_weight = _UPDATE_SHARE * group.candidate_weight
+    total_gain, new_count, row_count = 0.0, 0, 0
     for row in range(scene.starts[group.member_count]):
         if mask >> scene.members[row] & 1:
             gain = measure_row_gain(scene, group, row, mask)
             novelty = measure_novelty(scene.speeds_m_s[row], elapsed_s)
-            age_s = (
-                scene.frame - get_sighting(scene, group, sightings, row).frame
-            ) * FRAME_PERIOD_S
-            group.candidate_lead += gain * (novelty + initial_weight) * (age_s < elapsed_s)
-            total_gain += gain
+            frame = get_sighting(scene, group, sightings, row).frame
+            is_new = frame > max(group.compared_frame, group.candidate_frame)
+            weight = novelty * (frame > group.candidate_frame) + initial_weight * is_new
+            group.candidate_lead += gain * weight
+            total_gain, new_count, row_count = total_gain + gain, new_count + is_new, row_count + 1
+    group.candidate_weight -= initial_weight * new_count / max(row_count, 1)
     refine_estimate(scene, group, sightings, candidate, trusted_mask | mask, mask, elapsed_s)
     is_expired = scene.frame - group.candidate_frame > _MAX_AGE_FRAMES
     is_losing = group.candidate_lead < (0.0 if total_gain <= 0 else _REJECTION_LEAD)

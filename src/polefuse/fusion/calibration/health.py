@@ -8,6 +8,7 @@ in many directions in which it should see them.
 import cmath
 from typing import Final
 
+from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE, expire_movement
 from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility
 from polefuse.fusion.calibration.matching import (
     get_origin,
@@ -42,16 +43,17 @@ _RATE_GAIN: Final = 0.0002
 _FULL_EXPOSURE_ROWS: Final = 16
 _MAX_EXCESS: Final = 50.0
 _SEARCH_BACKOFF: Final = 1.4
+_SURVEY_TOLERANCE_M: Final = 1.0
 
 
 @internal_kernel
-def _count_matched_rows(scene: Record, sector: Record, member: int) -> int:
+def _count_matched_rows(scene: Record, sector: Record, member: int, rate_gain: float) -> int:
     """Return how many of member's sightings another pole has too."""
     count = 0
     for row in range(scene.starts[member], scene.starts[member + 1]):
         is_matched = scene.witness_masks[row] != 0
         count += is_matched
-        sector.match_rate += _RATE_GAIN * (is_matched - sector.match_rate)
+        sector.match_rate += rate_gain * (is_matched - sector.match_rate)
     return count
 
 
@@ -82,7 +84,11 @@ def _count_misses(
         witnesses = scene.witness_masks[row] & witness_mask
         # Of the rows of one object, the one of the first pole counts.
         own_bit = 1 << scene.members[row]
-        if not witness_mask & own_bit or not witnesses or witnesses & own_bit - 1:
+        if not witness_mask & own_bit or witnesses & own_bit - 1:
+            continue
+        # Against a pole whose view has moved, one pole whose view has not is enough.
+        log_odds = group.movement_log_odds[member] - group.movement_log_odds[scene.members[row]]
+        if not witnesses and not (log_odds > MOVED_EVIDENCE and trusted_mask & own_bit):
             continue
         ratio = scene.ratio_sums[row, member]
         match = ratio / (ratio + _EVEN_RATIO)
@@ -101,7 +107,8 @@ def _count_misses(
             # A latency displaces only the fast objects.
             speed_weight = min(measure_speed(scene, row) / _FAST_SPEED_M_S, 2.0) ** 2
             excess += (_TOLERATED_SHARE * sector.detection_rate - match) * speed_weight
-            sector.detection_rate += _RATE_GAIN * (match - sector.detection_rate)
+            if not monitor.is_excluded:
+                sector.detection_rate += _RATE_GAIN * (match - sector.detection_rate)
             # A miss means little where all poles miss much, as at night or at a small budget.
             surprise = max(0.0, 2.5 * sector.detection_rate - 0.5) * (1 - match)
             evidence = monitor.miss_evidence[index] + _MISS_RATE * elapsed_s * surprise
@@ -147,7 +154,8 @@ def check_members(
         if monitor.upload_frame <= group.compared_frame or monitor.is_frozen:
             continue
         row_count = scene.starts[member + 1] - scene.starts[member]
-        matched_row_count = _count_matched_rows(scene, sector, member)
+        rate_gain = _RATE_GAIN * (not monitor.is_excluded)
+        matched_row_count = _count_matched_rows(scene, sector, member, rate_gain)
         # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
         exposure = 1.0 if monitor.is_complete else min(1.0, row_count / _FULL_EXPOSURE_ROWS)
         match_count, miss_count, excess = _count_misses(
@@ -162,6 +170,10 @@ def check_members(
         monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
         if monitor.missed_excess + monitor.unmatched_excess == 0:
             monitor.search_count = max(0.0, monitor.search_count - elapsed_s)
+        offset_m = get_origin(group, group.current.errors, member)
+        offset_m -= get_origin(group, group.priors, member)
+        if not monitor.is_inconsistent and abs(offset_m) < _SURVEY_TOLERANCE_M:
+            expire_movement(monitor, elapsed_s)
 
 
 @internal_kernel

@@ -18,12 +18,19 @@ from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import load_vector, store_vector
 from polefuse.simd.functions import compute_log
-from polefuse.simd.vectors import LANE_COUNT, Vector, get_lane_indices, sum_lanes
+from polefuse.simd.vectors import (
+    LANE_COUNT,
+    Vector,
+    find_lowest_bit,
+    get_lane_indices,
+    pack_mask,
+    sum_lanes,
+)
 
 _STEP_S: Final = 0.075
 _ZERO_LANE: Final = 7
 _MIN_LANE_DISTANCE: Final = 2  # least squares follows a smaller change
-_MIN_SPEED_M_S: Final = 1.5
+_MIN_SPEED_M_S: Final = 0.7
 _MARGIN_M: Final = 3.0
 # The poles that see one object are all compared with the same token.
 _POLE_WEIGHT: Final = 0.6
@@ -39,12 +46,15 @@ def _score_changes(scene: Record, group: Record, row: int, speed_m_s: float) -> 
     product = 1 + 0 * changes_s
     for member in range(group.member_count):
         total = 1 + 0 * changes_s
-        for other in range(scene.starts[member], scene.starts[member + 1]):
-            offset_x, offset_y = (
-                scene.x_m[other] - scene.x_m[row],
-                scene.y_m[other] - scene.y_m[row],
-            )
-            if offset_x**2 + offset_y**2 < reach_m**2 and member != scene.members[row]:
+        end = scene.starts[member + (member != scene.members[row])]
+        for start in range(scene.starts[member], end, LANE_COUNT):
+            offset_x = load_vector(scene.x_m, start) - scene.x_m[row]
+            offset_y = load_vector(scene.y_m, start) - scene.y_m[row]
+            is_near = offset_x * offset_x + offset_y * offset_y < reach_m**2
+            lanes = int(pack_mask(is_near & (start + get_lane_indices() < end)))
+            while lanes:
+                other = start + find_lowest_bit(lanes)
+                lanes &= lanes - 1
                 x_m, y_m, xx, xy, yy, vx_m_s, vy_m_s = compute_residual(scene, row, other)
                 moved_x, moved_y = x_m + vx_m_s * changes_s, y_m + vy_m_s * changes_s
                 total += compute_ratio(moved_x, moved_y, xx, xy, yy)

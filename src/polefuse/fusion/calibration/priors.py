@@ -29,6 +29,7 @@ NEGATIVE_LATENCY_COST: Final = 24.0
 _WIDE_FACTOR: Final = 4.0
 _WIDE_ODDS: Final = 0.05
 _GROSS_ODDS: Final = 0.02
+_MAX_MOVEMENT_SHARE: Final = 0.9  # of an error's cost, which an observed movement removes
 
 
 class PolePrior(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -88,6 +89,14 @@ def evaluate_prior(deviation: float, member: int, column: int) -> tuple[float, f
     return density, weighted_precision / density
 
 
+@internal_kernel
+def _get_movement_log_odds(group: Record, member: int, column: int) -> float:
+    """Return how much more probable an error is because the views were seen to move."""
+    if member == COMMON:
+        return float(group.movement_log_odds.sum()) if column == HEADING else 0.0
+    return float(group.movement_log_odds[member]) if column in (X, HEADING) else 0.0
+
+
 @kernel
 def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float:
     """Return the negative log-density of the COMMON row and of the members in member_mask."""
@@ -102,5 +111,7 @@ def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float
                 if column == X:
                     deviation = math.hypot(deviation, measure_deviation(group, errors, member, Y))
                 if column != Y:
-                    cost -= math.log(evaluate_prior(deviation, member, column)[0])
+                    term = -math.log(evaluate_prior(deviation, member, column)[0])
+                    log_odds = _get_movement_log_odds(group, member, column)
+                    cost += term - min(log_odds, _MAX_MOVEMENT_SHARE * max(term, 0.0))
     return cost

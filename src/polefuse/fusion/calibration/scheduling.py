@@ -14,6 +14,7 @@ from polefuse.fusion.calibration.candidates import (
     evaluate_candidate,
     propose_candidate,
 )
+from polefuse.fusion.calibration.continuity import detect_movement
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
 from polefuse.fusion.calibration.health import (
     check_members,
@@ -31,6 +32,11 @@ from polefuse.fusion.calibration.matching import (
     score_row,
 )
 from polefuse.fusion.calibration.noise import update_noise
+from polefuse.fusion.calibration.pooling import (
+    compute_fault_log_odds,
+    compute_heading_log_odds,
+    pool_errors,
+)
 from polefuse.fusion.calibration.search import search_errors
 from polefuse.fusion.calibration.sightings import (
     add_sightings,
@@ -39,7 +45,6 @@ from polefuse.fusion.calibration.sightings import (
 )
 from polefuse.fusion.calibration.standstill import detect_standstill
 from polefuse.fusion.calibration.state import (
-    COMMON,
     HEADING,
     LATENCY,
     MAX_SIGHTING_AGE_FRAMES,
@@ -73,7 +78,7 @@ _ROUTINE_SEARCH_FRAMES: Final = 6000
 _TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
 _JUMP_S: Final = 0.15
-_POOL_PRIOR_COUNT: Final = 0.2  # the weight of zero in a mean over groups
+_UNSETTLED_LATENCY_EVIDENCE: Final = 3.0
 
 
 @kernel
@@ -136,10 +141,11 @@ def _score_scene(scene: Record, group: Record) -> None:
 
 @internal_kernel
 def _find_latency_change(
-    scene: Record, group: Record, monitors: RecordArray, elapsed_s: float
+    scene: Record, sector: Record, group: Record, monitors: RecordArray, elapsed_s: float
 ) -> tuple[int, float]:
     """Return a member and the change of its latency, which is 0 without enough evidence."""
-    best_member, best_change_s, best_log_odds = 0, 0.0, ADOPTION_LEAD
+    best_member, best_change_s = 0, 0.0
+    best_log_odds = ADOPTION_LEAD - compute_fault_log_odds(sector.latency_fault_count)
     for member in range(group.member_count):
         monitor = monitors[group.pole_rows[member]]
         if monitor.upload_frame > group.compared_frame:
@@ -149,31 +155,44 @@ def _find_latency_change(
     return best_member, best_change_s
 
 
+@internal_kernel
+def _compare_movements(group: Record, monitors: RecordArray) -> None:
+    lowest = math.inf
+    for row in group.pole_rows[: group.member_count]:
+        lowest = min(lowest, monitors[row].movement_evidence)
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        group.movement_log_odds[member] = monitors[row].movement_evidence - lowest
+
+
 @kernel
 def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
-    trusted_mask = _load_scene(state, group, frame)
+    sector, trusted_mask = state.sector[0], _load_scene(state, group, frame)
+    _compare_movements(group, monitors)
     elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
-    check_members(scene, group, state.sector[0], monitors, trusted_mask, elapsed_s)
-    delayed_member, change_s = _find_latency_change(scene, group, monitors, elapsed_s)
+    check_members(scene, group, sector, monitors, trusted_mask, elapsed_s)
+    delayed_member, change_s = _find_latency_change(scene, sector, group, monitors, elapsed_s)
     if group.candidate_mask:
         _score_scene(scene, group)
-    group.compared_frame, interval = frame, frame - group.updated_frame
-    current = group.current
+    current, interval = group.current, frame - group.updated_frame
     interval_s = min(interval * FRAME_PERIOD_S, _MAX_ELAPSED_S)
     if interval >= _REFINEMENT_PERIOD_FRAMES or current.update_count < _INITIAL_UPDATE_COUNT:
-        update_noise(scene, group, sightings, monitors, state.sector[0], trusted_mask)
+        update_noise(scene, group, sightings, monitors, sector, trusted_mask)
         refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
         group.updated_frame = frame
     if group.candidate_mask:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
-    is_adopted = group.candidate_mask and group.candidate_lead > ADOPTION_LEAD
+    group.compared_frame = frame
+    lead = group.candidate_lead + compute_fault_log_odds(sector.pose_fault_count)
+    is_adopted = group.candidate_mask and lead > ADOPTION_LEAD
     if is_adopted:
+        sector.pose_fault_count += 1
         for member in range(group.member_count):
             if group.candidate_mask >> member & 1:
                 clear_evidence(monitors[group.pole_rows[member]])
         adopt_candidate(group)
     elif change_s:
+        sector.latency_fault_count += 1
         current.errors[delayed_member, LATENCY] += change_s
         reset_estimate(current, group)
     if is_adopted or change_s:
@@ -200,12 +219,14 @@ def _select_suspect(state: CalibrationState, frame: int, rank: int) -> tuple[int
         )
         if is_testing or group.member_count < 2 or frame - group.compared_frame > 2:
             continue
+        is_turning = group.candidate_mask == (1 << group.member_count) - 1
+        weight = 1 + compute_heading_log_odds(state.sector[0], group) * (not is_turning)
         for member in range(group.member_count):
             monitor = state.monitors[group.pole_rows[member]]
             if frame - monitor.upload_frame >= _COMPARISON_PERIOD_FRAMES or monitor.is_frozen:
                 continue
             routine = _MIN_SUSPICION * (frame - monitor.search_frame) / _ROUTINE_SEARCH_FRAMES
-            suspicion = compute_suspicion(monitor) + min(routine, 3 * _MIN_SUSPICION)
+            suspicion = weight * compute_suspicion(monitor) + min(routine, 3 * _MIN_SUSPICION)
             if suspicion > best_suspicion and monitor.sighting_count:
                 best_row, best_member, best_suspicion = group_row, member, suspicion
     return best_row, best_member
@@ -222,23 +243,11 @@ def _search_suspects(state: CalibrationState, frame: int) -> None:
         group = state.groups[group_row]
         _load_scene(state, group, frame)
         _score_scene(state.scene[0], group)
-        search_errors(search, state.scene[0], group, state.sightings, member)
+        search_errors(search, state.scene[0], sector, group, state.sightings, member)
         propose_candidate(search, group, frame)
         record_search(state.monitors[group.pole_rows[member]], frame)
         sector.search_credit -= 1
         sector.search_count += 1
-
-
-@internal_kernel
-def _pool_common_errors(groups: RecordArray) -> None:
-    """Pull the biases that the encoder causes at every pole to their mean over the groups."""
-    for column in (RANGE_OFFSET, SURFACE_SHARE):
-        total = count = 0.0
-        for group in groups:
-            if group.current.errors[COMMON, column]:
-                total, count = total + group.current.errors[COMMON, column], count + 1
-        for group in groups:
-            group.priors[COMMON, column] = total / (count + _POOL_PRIOR_COUNT)
 
 
 @internal_kernel
@@ -250,6 +259,8 @@ def _choose_period(group: Record, monitors: RecordArray, frame: int) -> int:
     is_unsettled = group.current.update_count < _INITIAL_UPDATE_COUNT
     for row in group.pole_rows[: group.member_count]:
         is_unsettled |= monitors[row].unmatched_excess > _MIN_SUSPICION / 2
+        for evidence in monitors[row].latency_evidence:
+            is_unsettled |= evidence > _UNSETTLED_LATENCY_EVIDENCE
     return _COMPARISON_PERIOD_FRAMES if is_unsettled else _SETTLED_PERIOD_FRAMES
 
 
@@ -277,6 +288,8 @@ def calibrate_frame(
                 continue
             monitor.is_complete = is_complete
             detect_standstill(monitor, pole, own_tokens, frame)
+            if is_complete:
+                detect_movement(monitor, sightings, pole, own_tokens, frame)
             first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
             remove_sightings(monitor, sightings, own_tokens, first_frame)
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
@@ -285,5 +298,5 @@ def calibrate_frame(
             _compare_group(state, group, frame)
             _publish_group(state, group, poles)
     _search_suspects(state, frame)
-    _pool_common_errors(state.groups)
+    pool_errors(state.sector[0], state.groups)
     state.sector[0].frame_count += 1

@@ -20,6 +20,7 @@ from polefuse.fusion.calibration.matching import (
     project_sightings,
     score_row,
 )
+from polefuse.fusion.calibration.pooling import compute_heading_log_odds
 from polefuse.fusion.calibration.priors import Errors, compute_prior_cost
 from polefuse.fusion.calibration.state import (
     COMMON,
@@ -42,6 +43,8 @@ _MIN_BASELINE_M: Final = 8.0
 _MIN_SPEED_M_S: Final = 0.8
 # A match that a hypothesis loses counts this much more than one that it gains.
 LOSS_WEIGHT: Final = 1.5
+# A hypothesis starts with log-odds of minus this times its cost.
+COST_WEIGHT: Final = 0.5
 
 _ROTATION, _TRANSLATION, _DELAY, _RIGID_MOTION, _COMMON_ROTATION = range(5)
 # By kind: how many hypotheses are scored at most, and from how many draws.
@@ -55,6 +58,7 @@ SEARCH_DTYPE: Final = np.dtype(
         *((name, np.float64, ERRORS_SHAPE) for name in ("errors", "best_errors")),
         *((name, np.int64) for name in ("best_mask", "random_state", "partner")),
         *((name, np.float64) for name in ("best_gain", "best_cost")),
+        ("log_odds", np.float64),  # of errors, if other groups suggest them; otherwise 0
         # Under the current errors, for each of the pole's rows and each row of another pole:
         # that pole, where each puts the object at the time of the first, and its velocity.
         ("other_members", np.int32, TOKENS_PER_POLE * MAX_SCENE_ROWS),
@@ -235,16 +239,23 @@ def _score_hypothesis(
     if gain > max(1.0, 0.7 * search.best_gain):
         cost = compute_prior_cost(group, search.errors, mask)
         cost = max(0.0, cost - compute_prior_cost(group, current, mask))
+        cost = -search.log_odds / COST_WEIGHT if search.log_odds else cost
         if gain - cost / 4 > search.best_gain - search.best_cost / 4:
             search.best_gain, search.best_cost, search.best_mask = gain, cost, mask
             copy_errors(search.best_errors, search.errors, -1)
     project_sightings(scene, group, sightings, current, mask & ~(1 << member))
     copy_errors(search.errors, current, -1)
+    search.log_odds = 0.0
 
 
 @kernel
 def search_errors(
-    search: Record, scene: Record, group: Record, sightings: RecordArray, member: int
+    search: Record,
+    scene: Record,
+    sector: Record,
+    group: Record,
+    sightings: RecordArray,
+    member: int,
 ) -> None:
     """Set search.best_* to the best hypothesis that moves member. best_mask is 0 without one.
 
@@ -260,6 +271,10 @@ def search_errors(
     _score_hypothesis(search, scene, group, sightings, member, 1 << member)
     mask = _restore_group(group, search.errors, 0.0)
     _score_hypothesis(search, scene, group, sightings, member, mask)
+    search.log_odds = compute_heading_log_odds(sector, group)
+    if search.log_odds:
+        _restore_group(group, search.errors, sector.heading_rad)
+        _score_hypothesis(search, scene, group, sightings, member, mask)
     row_count = scene.starts[member + 1] - scene.starts[member]
     effort = min(1.0, _FULL_SEARCH_PAIR_COUNT / (row_count * scene.starts[group.member_count]))
     for kind in range(len(_DRAW_COUNTS)):

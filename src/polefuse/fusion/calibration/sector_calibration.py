@@ -44,13 +44,14 @@ _MAX_GUEST_DISTANCE_M: Final = 115.0
 
 
 def _list_guests(groups: RecordArray, layout: SectorLayout, members: NDArray[np.int64]) -> None:
-    """Give each group the nearest pole of each nearby intersection, as far as it has room."""
+    """Give each group the nearest pole of each nearby intersection, then further ones."""
     group_rows = layout.pole_intersection_rows
     for row, group in enumerate(groups):
         distances_m = np.hypot(*(layout.pole_xy_m - layout.intersection_xy_m[row]).T)
         order = distances_m.argsort(kind="stable")
         order = order[(distances_m[order] < _MAX_GUEST_DISTANCE_M) & (group_rows[order] != row)]
-        guests = order[np.sort(np.unique(group_rows[order], return_index=True)[1])]
+        nearest = np.sort(np.unique(group_rows[order], return_index=True)[1])
+        guests = np.append(order[nearest], np.delete(order, nearest))
         pole_rows = np.append(np.flatnonzero(group_rows == row), guests)[:MAX_MEMBERS]
         group["guest_count"] = len(pole_rows) - group["member_count"]
         group["bridge_groups"][: len(pole_rows)] = group_rows[pole_rows]

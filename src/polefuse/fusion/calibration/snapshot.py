@@ -16,7 +16,7 @@ _MONITOR_FIELDS: Final = [
     ("miss_evidence", "<f2", BEARING_BIN_COUNT),
     *((name, "<f2", ()) for name in ("log_variance", "variance_information")),
     ("search_frame", "<i8", ()),
-    ("standstill_evidence", "<f2", ()),
+    *((name, "<f2", ()) for name in ("standstill_evidence", "movement_evidence")),
     *((name, "?", ()) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
 ]
 # One record per pole.

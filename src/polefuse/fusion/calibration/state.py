@@ -57,6 +57,7 @@ MONITOR_DTYPE: Final = np.dtype(
         ("search_frame", np.int64),
         *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
         ("latency_evidence", np.float32, LANE_COUNT),  # see latency.py
+        ("movement_evidence", np.float32),  # see continuity.py
         # See standstill.py.
         *((name, np.int64) for name in ("fast_frame", "fast_count")),
         ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
@@ -88,10 +89,14 @@ GROUP_DTYPE: Final = np.dtype(
         # The members whose errors the candidate changes, or 0 if there is no candidate.
         *((name, np.int64) for name in ("candidate_mask", "candidate_frame")),
         ("candidate_lead", np.float64),  # its log-odds against current
+        ("candidate_weight", np.float64),  # how much the objects in view may still count
+        # By member: the monitor's movement_evidence, minus the lowest of the group.
+        ("movement_log_odds", np.float64, MAX_MEMBERS),
         # The members, followed by guest_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
         ("guest_count", np.int64),
         ("anchor_evidence", np.float64, MAX_MEMBERS + 1),
+        ("is_ambiguous", np.int64),  # another anchor is about as probable
         ("is_restored", np.int64),  # a snapshot has replaced current.errors
         ("current", ESTIMATE_DTYPE),
         ("candidate", ESTIMATE_DTYPE),
@@ -105,6 +110,10 @@ SECTOR_DTYPE: Final = np.dtype(
         *((name, np.float64) for name in ("match_rate", "detection_rate")),
         ("search_credit", np.float64),  # the number of searches that may start
         *((name, np.int64) for name in ("frame_count", "search_count")),
+        # See pooling.py: a heading error, how many groups have it, and recent corrections.
+        ("heading_rad", np.float64),
+        ("turned_group_count", np.int64),
+        *((name, np.float64) for name in ("pose_fault_count", "latency_fault_count")),
     ]
 )
 
