@@ -90,7 +90,15 @@ def delay_faulty_poles(batches, frame_count):
 
 @pytest.mark.parametrize(
     ("angle_deg", "offset_xy_m"),
-    [(8, (0, 0)), (-15, (0, 0)), (90, (0, 0)), (175, (0, 0)), (0, (3, 0)), (-40, (-4, 4))],
+    [
+        (8, (0, 0)),
+        (-15, (0, 0)),
+        (90, (0, 0)),
+        (175, (0, 0)),
+        (0, (3, 0)),
+        (-40, (-4, 4)),
+        (5, (24, -18)),
+    ],
 )
 def test_wrong_survey_of_one_pole_in_four_is_corrected_and_reported(angle_deg, offset_xy_m):
     layout, batches, _ = simulate_world()
@@ -136,6 +144,27 @@ def test_neighbours_show_which_of_four_disagreeing_poles_is_right():
     layout = dataclasses.replace(layout, pole_xy_m=layout.pole_xy_m - offsets_m)
     health = fuse_batches(layout, batches)[0].pole_health
     np.testing.assert_allclose(health.offset_xy_m, offsets_m, atol=0.6)
+
+
+def test_two_against_two_poles_without_neighbours_are_ambiguous():
+    layout, batches, _ = simulate_world(100, site={"intersections": 1})
+    for faulty_count, expected in ((1, False), (2, True)):
+        wrong_layout = survey_wrongly(layout, np.arange(4) < faulty_count, 0, (3, 0))
+        fusion = fuse_batches(wrong_layout, batches)[0]
+        assert fusion.pole_health.is_misaligned.sum() == faulty_count
+        np.testing.assert_equal(fusion.calibration.find_ambiguous_poles(), expected)
+
+
+def test_three_poles_that_move_do_not_outvote_the_fourth():
+    layout, batches, _ = simulate_world(site={"intersections": 1})
+    offsets_m = np.array([3, 0, 2.8 + 1j, -3j])
+    local_offsets_m = (offsets_m * np.exp(-1j * layout.pole_heading_rad))[:, None].view(float)
+    moved = [
+        replace_fields(batch, position_xy_m=batch[3].position_xy_m - local_offsets_m[batch[1]])
+        for batch in batches[50:]
+    ]
+    fusion = fuse_batches(layout, batches[:50] + moved)[0]
+    np.testing.assert_allclose(fusion.pole_health.offset_xy_m @ [1, 1j], offsets_m, atol=0.6)
 
 
 def test_views_that_are_300_ms_old_are_corrected_and_reported():

@@ -87,7 +87,10 @@ def adopt_corrections(
     ] = None,
     site: SiteOption = Path(),
 ) -> None:
-    """Write the pose corrections that `polefuse status` shows into the site file."""
+    """Write the pose corrections that `polefuse status` shows into the site file.
+
+    An ambiguous correction is adopted only if its pole is named.
+    """
     with connect_administrator(site) as administrator:
         administrator.require_no_local_edits()
         running = administrator.site
@@ -104,6 +107,11 @@ def adopt_corrections(
             if (item := corrections.get(pole_id)) is None:
                 raise InputError(f"fusion has no correction for pole {pole_id}")
             report_progress(f"Pole {pole_id}: {item.describe_offsets()}")
+            if item.is_ambiguous and not poles:
+                report_progress(
+                    f"Skipped pole {pole_id}. Name it to adopt its correction."
+                )
+                continue
             corrected.append(
                 pole_edits.correct_pose(by_id[pole_id], item.east_m, item.north_m, item.heading_deg)
             )

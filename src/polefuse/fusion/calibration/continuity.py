@@ -60,12 +60,11 @@ def detect_movement(
     evidence = min(_LOST_EVIDENCE * lost_count + _KEPT_EVIDENCE * kept_count, _MAX_EVIDENCE)
     monitor.movement_evidence = max(monitor.movement_evidence, evidence)
     if evidence > MOVED_EVIDENCE:
-        monitor.unmatched_excess += evidence
-        monitor.search_count = 0.0
+        monitor.moved_excess, monitor.search_count, monitor.is_corrected = evidence, 0.0, False
 
 
 @internal_kernel
 def expire_movement(monitor: Record, elapsed_s: float) -> None:
-    """Reduce the evidence of a pole that agrees with the other poles at its surveyed position."""
+    """Reduce the evidence of a pole that is consistent at its surveyed position."""
     evidence = monitor.movement_evidence * math.exp(-elapsed_s / _MEMORY_S)
     monitor.movement_evidence = evidence * (evidence > 0.1)

@@ -44,6 +44,7 @@ _FULL_EXPOSURE_ROWS: Final = 16
 _MAX_EXCESS: Final = 50.0
 _SEARCH_BACKOFF: Final = 1.4
 _SURVEY_TOLERANCE_M: Final = 1.0
+_MOVED_RATE: Final = 3.0  # suspicion per second of a pole that has moved and is not corrected
 
 
 @internal_kernel
@@ -168,12 +169,15 @@ def check_members(
         tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, _MIN_MATCH_RATE) * row_count
         excess = elapsed_s * (tolerated_count - matched_row_count)
         monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
-        if monitor.missed_excess + monitor.unmatched_excess == 0:
-            monitor.search_count = max(0.0, monitor.search_count - elapsed_s)
         offset_m = get_origin(group, group.current.errors, member)
         offset_m -= get_origin(group, group.priors, member)
         if not monitor.is_inconsistent and abs(offset_m) < _SURVEY_TOLERANCE_M:
             expire_movement(monitor, elapsed_s)
+        # Two poles that have moved alike match each other, which must not end the suspicion.
+        if group.movement_log_odds[member] > MOVED_EVIDENCE and not monitor.is_corrected:
+            monitor.moved_excess = min(monitor.moved_excess + _MOVED_RATE * elapsed_s, _MAX_EXCESS)
+        if compute_suspicion(monitor) == 0:
+            monitor.search_count = max(0.0, monitor.search_count - elapsed_s)
 
 
 @internal_kernel
@@ -185,14 +189,14 @@ def is_confirmed(monitor: Record) -> bool:
 @internal_kernel
 def compute_suspicion(monitor: Record) -> float:
     """Return the disagreement since the pole's last search, less after each fruitless search."""
-    excess = monitor.missed_excess + monitor.unmatched_excess
+    excess = monitor.missed_excess + monitor.unmatched_excess + monitor.moved_excess
     return float(excess / _SEARCH_BACKOFF**monitor.search_count) if excess > 0 else 0.0
 
 
 @internal_kernel
 def record_search(monitor: Record, frame: int) -> None:
     """Start counting the pole's disagreement again."""
-    monitor.missed_excess = monitor.unmatched_excess = 0.0
+    monitor.missed_excess = monitor.unmatched_excess = monitor.moved_excess = 0.0
     monitor.search_frame, monitor.search_count = frame, min(monitor.search_count + 1, 12.0)
 
 
@@ -200,5 +204,6 @@ def record_search(monitor: Record, frame: int) -> None:
 def clear_evidence(monitor: Record) -> None:
     """Forget what a pole's replaced errors caused. Only matches end its inconsistency."""
     monitor.missed_counts[:] = 0.0
-    monitor.missed_excess = monitor.unmatched_excess = 0.0
+    monitor.missed_excess = monitor.unmatched_excess = monitor.moved_excess = 0.0
+    monitor.is_corrected = True
     monitor.log_variance = monitor.variance_information = 0.0

@@ -22,10 +22,12 @@ USUAL_SIGMAS: Final = np.array([0.2, 0.2, math.radians(0.4), 0.012, 0.004, 0.05,
 _COMMON_SIGMAS: Final = np.array([1e-3, 1e-3, math.radians(0.1), 1e-4, 0.003, 0.08, 0.06])
 _GROSS_SIGMAS: Final = np.array([4.0, 4.0, 1.0, 0.5, 0.08, 1.0, 0.5])
 # A pole that needs a larger correction is excluded. The first two limit each axis.
-MAX_DEVIATIONS: Final = np.array([15.0, 15.0, math.inf, 5.0, 0.15, 3.0, 1.2])
+MAX_DISPLACEMENT_M: Final = 40.0
+MAX_DEVIATIONS: Final = np.array([*[MAX_DISPLACEMENT_M] * 2, math.inf, 5.0, 0.15, 3.0, 1.2])
 # A latency this far below the prior means that all other poles lag, which takes more evidence.
 MIN_LATENCY_DEVIATION_S: Final = -0.08
 NEGATIVE_LATENCY_COST: Final = 24.0
+_UNIFORM_DISPLACEMENT_M: Final = 14.0  # a larger displacement costs the same
 _WIDE_FACTOR: Final = 4.0
 _WIDE_ODDS: Final = 0.05
 _GROSS_ODDS: Final = 0.02
@@ -110,6 +112,7 @@ def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float
                 # A displacement is one fault, whatever its direction.
                 if column == X:
                     deviation = math.hypot(deviation, measure_deviation(group, errors, member, Y))
+                    deviation = min(deviation, _UNIFORM_DISPLACEMENT_M)
                 if column != Y:
                     term = -math.log(evaluate_prior(deviation, member, column)[0])
                     log_odds = _get_movement_log_odds(group, member, column)

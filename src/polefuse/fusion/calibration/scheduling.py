@@ -226,7 +226,8 @@ def _select_suspect(state: CalibrationState, frame: int, rank: int) -> tuple[int
             if frame - monitor.upload_frame >= _COMPARISON_PERIOD_FRAMES or monitor.is_frozen:
                 continue
             routine = _MIN_SUSPICION * (frame - monitor.search_frame) / _ROUTINE_SEARCH_FRAMES
-            suspicion = weight * compute_suspicion(monitor) + min(routine, 3 * _MIN_SUSPICION)
+            routine = min(weight**2 * routine, 3 * _MIN_SUSPICION)
+            suspicion = weight * (compute_suspicion(monitor) + routine)
             if suspicion > best_suspicion and monitor.sighting_count:
                 best_row, best_member, best_suspicion = group_row, member, suspicion
     return best_row, best_member

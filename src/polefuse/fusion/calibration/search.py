@@ -21,7 +21,7 @@ from polefuse.fusion.calibration.matching import (
     score_row,
 )
 from polefuse.fusion.calibration.pooling import compute_heading_log_odds
-from polefuse.fusion.calibration.priors import Errors, compute_prior_cost
+from polefuse.fusion.calibration.priors import MAX_DISPLACEMENT_M, Errors, compute_prior_cost
 from polefuse.fusion.calibration.state import (
     COMMON,
     ERROR_COUNT,
@@ -37,6 +37,9 @@ from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
 _MAX_OFFSET_M: Final = 12.0
+# A pole with a smaller share of matched sightings is also tried further away, but barely turned.
+_MAX_DISTANT_MATCH_SHARE: Final = 0.45
+_MAX_DISTANT_TURN_RAD: Final = math.radians(10)
 _MAX_LATENCY_S: Final = 2.5
 _TOLERANCE_M: Final = 1.5
 _MIN_BASELINE_M: Final = 8.0
@@ -46,10 +49,11 @@ LOSS_WEIGHT: Final = 1.5
 # A hypothesis starts with log-odds of minus this times its cost.
 COST_WEIGHT: Final = 0.5
 
-_ROTATION, _TRANSLATION, _DELAY, _RIGID_MOTION, _COMMON_ROTATION = range(5)
+_ROTATION, _TRANSLATION, _DELAY, _COMMON_ROTATION, _RIGID_MOTION, _MEAN_TRANSLATION = range(6)
+_DISTANT_MOTION: Final = 6
 # By kind: how many hypotheses are scored at most, and from how many draws.
-_HYPOTHESIS_COUNTS: Final = np.array([40, 20, 16, 50, 10])
-_DRAW_COUNTS: Final = np.array([300, 300, 600, 3000, 400])
+_HYPOTHESIS_COUNTS: Final = np.array([40, 12, 16, 10, 40, 16, 40])
+_DRAW_COUNTS: Final = np.array([300, 300, 600, 400, 3000, 3000, 10_000])
 # A larger scene gets fewer hypotheses, so that the time of a search is bounded.
 _FULL_SEARCH_PAIR_COUNT: Final = 2500
 
@@ -120,8 +124,10 @@ def _draw_index(search: Record, count: int) -> int:
 
 
 @internal_kernel
-def _list_correspondences(search: Record, scene: Record, group: Record, member: int) -> int:
-    """Fill search.vectors with the pairs of about equal range, and count them."""
+def _list_correspondences(
+    search: Record, scene: Record, group: Record, member: int, max_gap_m: float
+) -> int:
+    """Fill search.vectors with the pairs whose ranges differ by under max_gap_m, and count them."""
     origin_m, count = get_origin(group, group.current.errors, member), 0
     for row in range(scene.starts[member], scene.starts[member + 1]):
         source_m = get_position(scene, row)
@@ -132,7 +138,7 @@ def _list_correspondences(search: Record, scene: Record, group: Record, member: 
             vectors = search.vectors[count]
             vectors[0], vectors[1], vectors[2] = source_m, target_m, complex(vx_m_s, vy_m_s)
             gap_m = _measure_length(target_m - origin_m) - _measure_length(source_m - origin_m)
-            count += (scene.members[other] != member) & (abs(gap_m) < _MAX_OFFSET_M)
+            count += (scene.members[other] != member) & (abs(gap_m) < max_gap_m)
     return count
 
 
@@ -193,17 +199,26 @@ def _propose_errors(search: Record, group: Record, member: int, kind: int, count
     turn = 0.0
     if kind == _ROTATION:
         turn = _find_turn(source_m - origin_m, target_m - surveyed_m)
-    elif kind == _RIGID_MOTION:
+    elif kind >= _RIGID_MOTION:  # these kinds take a second correspondence
         second = search.vectors[_draw_index(search, count)]
-        turn = _find_turn(second[0] - source_m, second[1] - target_m)
+        source_span_m, target_span_m = second[0] - source_m, second[1] - target_m
+        rotation = target_span_m * source_span_m.conjugate()
+        if kind == _DISTANT_MOTION and abs(rotation.imag) > _MAX_DISTANT_TURN_RAD * rotation.real:
+            return 0
+        if kind != _MEAN_TRANSLATION:
+            turn = _find_turn(source_span_m, target_span_m)
+        elif source_span_m == 0 or _measure_length(target_span_m - source_span_m) > _TOLERANCE_M:
+            return 0
         source_m, target_m = (source_m + second[0]) / 2, (target_m + second[1]) / 2
     if math.isnan(turn):
         return 0
     new_origin_m = target_m - (source_m - origin_m) * cmath.rect(1.0, turn)
-    if _measure_length(new_origin_m - surveyed_m) > _MAX_OFFSET_M:
+    max_offset_m = MAX_DISPLACEMENT_M if kind == _DISTANT_MOTION else _MAX_OFFSET_M
+    if _measure_length(new_origin_m - surveyed_m) > max_offset_m:
         return 0
     shift_m = (surveyed_m if kind == _ROTATION else new_origin_m) - origin_m
-    mask = _select_movers(search, member, index) if kind == _TRANSLATION else 1 << member
+    is_translation = kind in (_TRANSLATION, _MEAN_TRANSLATION)
+    mask = _select_movers(search, member, index) if is_translation else 1 << member
     for moved in range(group.member_count):
         if mask >> moved & 1:
             move_pole(group, errors, moved, get_origin(group, errors, moved) + shift_m, turn)
@@ -263,7 +278,7 @@ def search_errors(
     """
     search.best_gain, search.best_cost, search.best_mask = 0.0, 0.0, 0
     copy_errors(search.errors, group.current.errors, -1)
-    count = _list_correspondences(search, scene, group, member)
+    count = _list_correspondences(search, scene, group, member, _MAX_OFFSET_M)
     if not count:
         return
     search.partner = _find_partner(scene, group, member)
@@ -277,9 +292,15 @@ def search_errors(
         _score_hypothesis(search, scene, group, sightings, member, mask)
     row_count = scene.starts[member + 1] - scene.starts[member]
     effort = min(1.0, _FULL_SEARCH_PAIR_COUNT / (row_count * scene.starts[group.member_count]))
-    for kind in range(len(_DRAW_COUNTS)):
+    matched_count = 0
+    for score in scene.current_scores[scene.starts[member] : scene.starts[member + 1]]:
+        matched_count += score > 1
+    for kind in range(_DISTANT_MOTION + (matched_count < _MAX_DISTANT_MATCH_SHARE * row_count)):
+        if kind == _DISTANT_MOTION:
+            project_sightings(scene, group, sightings, group.current.errors, 1 << member)
+            count = _list_correspondences(search, scene, group, member, MAX_DISPLACEMENT_M)
         remaining = effort * _HYPOTHESIS_COUNTS[kind]
-        for _ in range(min(_DRAW_COUNTS[kind], count ** (1 + (kind == _RIGID_MOTION)) * 2)):
+        for _ in range(min(_DRAW_COUNTS[kind], count ** (1 + (kind >= _RIGID_MOTION)) * 2)):
             mask = _propose_errors(search, group, member, kind, count)
             if mask:
                 _score_hypothesis(search, scene, group, sightings, member, mask)

@@ -133,6 +133,10 @@ class SectorCalibration:
             visibilities=self._poles["visibilities"].copy(),
         )
 
+    def find_ambiguous_poles(self) -> NDArray[np.bool_]:
+        """Return by pole row whether it is unknown which poles of its intersection have moved."""
+        return np.asarray(self._state.groups["is_ambiguous"][self._pole_index[0]], np.bool_)
+
     def export_priors(self) -> dict[str, Any]:
         """Return the estimates as the `calibration` section of a bundle's fusion parameters."""
         errors = self._state.groups["current"]["errors"][self._pole_index]

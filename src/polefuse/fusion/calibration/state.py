@@ -54,6 +54,8 @@ MONITOR_DTYPE: Final = np.dtype(
         # See health.py.
         ("miss_evidence", np.float32, BEARING_BIN_COUNT),
         *((name, np.float32) for name in ("unmatched_excess", "missed_excess", "search_count")),
+        ("moved_excess", np.float32),
+        ("is_corrected", np.bool_),  # since its view last moved
         ("search_frame", np.int64),
         *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
         ("latency_evidence", np.float32, LANE_COUNT),  # see latency.py

@@ -30,12 +30,14 @@ def add_calibration_faults(status: SectorStatus, pipeline: SectorPipeline) -> Se
     if not status.is_owner:
         return status
     pole_ids, health = pipeline.layout.pole_ids, pipeline.fusion.pole_health
+    is_ambiguous = pipeline.fusion.calibration.find_ambiguous_poles()
     corrections = tuple(
         PoseCorrection(
             pole=pipeline.pole_ids[row],
             east_m=round(float(health.offset_xy_m[row, 0]), 2),
             north_m=round(float(health.offset_xy_m[row, 1]), 2),
             heading_deg=round(-math.degrees(health.heading_error_rad[row]), 2),
+            is_ambiguous=bool(is_ambiguous[row]),
         )
         for row in health.is_misaligned.nonzero()[0].tolist()
     )

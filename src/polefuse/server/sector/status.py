@@ -47,12 +47,14 @@ class PoseCorrection(msgspec.Struct, frozen=True):
     east_m: float
     north_m: float
     heading_deg: float  # clockwise
+    is_ambiguous: bool = False  # other poles of its intersection may be the displaced ones
 
     def describe_offsets(self) -> str:
         """Return the offsets as text for operators."""
+        caveat = " (ambiguous: other poles of its intersection may be displaced instead)"
         return (
             f"{self.east_m:+.2f} m east, {self.north_m:+.2f} m north, "
-            f"{self.heading_deg:+.2f} degrees clockwise"
+            f"{self.heading_deg:+.2f} degrees clockwise{caveat if self.is_ambiguous else ''}"
         )
 
 
