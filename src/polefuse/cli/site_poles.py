@@ -108,9 +108,7 @@ def adopt_corrections(
                 raise InputError(f"fusion has no correction for pole {pole_id}")
             report_progress(f"Pole {pole_id}: {item.describe_offsets()}")
             if item.is_ambiguous and not poles:
-                report_progress(
-                    f"Skipped pole {pole_id}. Name it to adopt its correction."
-                )
+                report_progress(f"Skipped pole {pole_id}. Name it to adopt its correction.")
                 continue
             corrected.append(
                 pole_edits.correct_pose(by_id[pole_id], item.east_m, item.north_m, item.heading_deg)

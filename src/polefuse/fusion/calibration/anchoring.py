@@ -20,6 +20,7 @@ from polefuse.fusion.calibration.matching import (
     project_sightings,
     score_row,
 )
+from polefuse.fusion.calibration.pooling import score_heading
 from polefuse.fusion.calibration.priors import MIN_LATENCY_DEVIATION_S, Errors, compute_prior_cost
 from polefuse.fusion.calibration.search import copy_errors, move_pole
 from polefuse.fusion.calibration.state import (
@@ -129,6 +130,8 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     _add_guests(bridge, state, group)
     list_rows(state.scene[0], bridge, state.monitors, frame)
     score = _score_guests(state, count, elapsed_s)
+    sector = state.sector[0]
+    heading_score = score_heading(sector, errors[COMMON, HEADING])
     best_anchor, best_gain, rival_gain = -1, _MIN_GAIN, -math.inf
     for anchor in range(count + 1):
         copy_errors(moved, errors, all_mask | 1 << COMMON)
@@ -136,6 +139,7 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         group.anchor_evidence[anchor] *= _EVIDENCE_RETENTION
         group.anchor_evidence[anchor] += _score_guests(state, count, elapsed_s) - score
         gain = group.anchor_evidence[anchor] + cost - compute_prior_cost(group, moved, all_mask)
+        gain += score_heading(sector, moved[COMMON, HEADING]) - heading_score
         shift_m = 0.0
         for member in range(count):
             shift_m += abs(get_origin(group, moved, member) - get_origin(group, errors, member))

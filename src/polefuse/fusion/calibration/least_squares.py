@@ -43,6 +43,8 @@ from polefuse.jit import internal_kernel, kernel
 # The memory of the estimate, in independent pairs per pole. An empty road makes it forget nothing.
 _MEMORY_PAIR_COUNT: Final = 150.0
 _DAMPING: Final = 0.2  # in units of the usual prior precision
+# The surveyed heading of a pole that is displaced by more than this means little.
+_REMOUNTED_M: Final = 4.0
 # The first updates give each object in view about two measurements in total, whether it moves or
 # not, and the oldest of them are forgotten quickly because their pairs were the least reliable.
 _INITIAL_WEIGHT: Final = 0.5
@@ -127,6 +129,9 @@ def _add_prior(system: Record, group: Record, errors: Errors, column: int) -> No
     for member in range(group.member_count):
         deviation = measure_deviation(group, errors, member, column)
         precision = evaluate_prior(deviation, member, column)[1]
+        if column == HEADING:
+            offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
+            precision /= 1 + (abs(offset_m) / _REMOUNTED_M) ** 2
         total, moment = total + precision, moment + precision * deviation
         unknown = member * ERROR_COUNT + column
         system[unknown, unknown] += precision + _DAMPING / USUAL_SIGMAS[column] ** 2

@@ -56,12 +56,20 @@ def pool_errors(sector: Record, groups: RecordArray) -> None:
 
 
 @internal_kernel
-def compute_heading_log_odds(sector: Record, group: Record) -> float:
-    """Return what other groups add to the log-odds that group should adopt sector.heading_rad."""
-    difference_rad = wrap_angle(group.current.errors[COMMON, HEADING] - sector.heading_rad)
-    if sector.turned_group_count < 2 or abs(difference_rad) < _HEADING_TOLERANCE_RAD:
+def score_heading(sector: Record, heading_rad: float) -> float:
+    """Return the log-odds that the other groups give a common heading error of heading_rad."""
+    tolerance_rad = max(_HEADING_TOLERANCE_RAD, abs(sector.heading_rad) / 2)
+    is_shared = abs(wrap_angle(heading_rad - sector.heading_rad)) < tolerance_rad
+    if sector.turned_group_count < 2 or not is_shared:
         return 0.0
     return float(min(_LOG_ODDS_PER_GROUP * sector.turned_group_count, _MAX_HEADING_LOG_ODDS))
+
+
+@internal_kernel
+def compute_heading_log_odds(sector: Record, group: Record) -> float:
+    """Return what other groups add to the log-odds that group should adopt sector.heading_rad."""
+    own_score = score_heading(sector, group.current.errors[COMMON, HEADING])
+    return score_heading(sector, sector.heading_rad) - own_score
 
 
 @internal_kernel
