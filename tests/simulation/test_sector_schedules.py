@@ -42,3 +42,17 @@ def test_unserved_new_intersection_is_found(monkeypatch):
 def test_refill_from_unrecognized_copies_is_found(monkeypatch):
     monkeypatch.setattr(storage, "detect_copy", lambda *_: False)
     assert is_violated("P3", Severity.ACCIDENT, disk="stale")
+
+
+def test_hellos_of_poles_added_while_a_member_is_down_fit_the_budget(monkeypatch):
+    document = {
+        "duration_s": 8,
+        "site": {"intersections": 2, "budget_mbit_s": 0.03},
+        "events": [
+            {"kind": "kill_node", "node": "standby:0", "at_s": 0.1},
+            {"kind": "add_intersections", "count": 1, "at_s": 1},
+        ],
+    }
+    assert find_violations(document, Severity.ANY_NODES) == {}
+    monkeypatch.setattr(SectorSettings, "limit_budget", lambda self, _: self)
+    assert "P4" in find_violations(document, Severity.ANY_NODES)

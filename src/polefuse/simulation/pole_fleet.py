@@ -15,6 +15,7 @@ from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import RebootPoles, SkewClock
 from polefuse.simulation.scheduler import NEVER_NS, Scheduler
 from polefuse.simulation.sector_context import SectorContext
+from polefuse.simulation.site_history import find_sector
 
 # Real poles quantize their views at the same time, each in about 0.1 ms. One process would delay
 # the last pole by the sum, so the agents get their views early. They send nothing before capture.
@@ -23,6 +24,8 @@ _SUBMIT_LEAD_NS = 27 * MILLISECOND_NS
 _SUBMIT_WINDOW_NS = 12 * MILLISECOND_NS
 # A rollout reaches the last pole this much later than the first, which is after the nodes switch.
 _BUNDLE_COPY_NS = 5_000 * MILLISECOND_NS
+# From the command that adds a pole to the start of its agent.
+_KEY_COPY_NS = 1_000 * MILLISECOND_NS
 
 
 class PoleFleet:
@@ -52,7 +55,7 @@ class PoleFleet:
         self._power_off_counts = [1] * len(rows)
         self._clock_offsets_ns = [0] * len(rows)
         self._timers_ns = [NEVER_NS] * len(rows)
-        scheduler.call_at(context.power_on_ns, self._power_on, rows)
+        self._schedule_installation()
         self._schedule_events()
         layout = context.layout
         self._schedule_frame(layout.get_capture_ns(layout.get_frame(context.power_on_ns) + 1))
@@ -61,6 +64,17 @@ class PoleFleet:
         if agent := self._agents[row]:
             agent.receive_datagram(self._read_clock(row), payload)
             self._set_timer(row, agent)
+
+    def _schedule_installation(self) -> None:
+        """Start each pole when it has a key file. Those of a new sector use no running uplink."""
+        context, history = self._context, self._context.history
+        initial = find_sector(history.initial, context.sector.id) or context.sector
+        start_times_ns = {pole.id: context.power_on_ns for pole in initial.poles}
+        for offset_ns, target, _ in history.changes:
+            for pole in (find_sector(target, context.sector.id) or initial).poles:
+                start_times_ns.setdefault(pole.id, context.start_ns + offset_ns + _KEY_COPY_NS)
+        for row, pole in enumerate(context.sector.poles):
+            self._scheduler.call_at(start_times_ns[pole.id], self._power_on, [row])
 
     def _schedule_events(self) -> None:
         context, call_at = self._context, self._scheduler.call_at

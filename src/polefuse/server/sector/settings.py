@@ -4,6 +4,7 @@ import functools
 from dataclasses import dataclass, replace
 
 import msgspec
+import numpy as np
 
 from polefuse.config.geography import build_layout
 from polefuse.config.layout import SectorLayout
@@ -62,10 +63,18 @@ class SectorSettings:
     def limit_budget(self, target: "SectorSettings") -> "SectorSettings":
         """Return these settings with the budget of a later target, if that is lower.
 
-        Granting less is safe without an epoch, which would wait for a member that is down.
+        Granting less is safe without an epoch, which would wait for a member that is down. The
+        poles that target adds may run meanwhile, so the budget also leaves room for their hellos.
         """
-        budget_mbit_s = target.sector.budget_mbit_s
-        if target.revision <= self.revision or budget_mbit_s >= self.sector.budget_mbit_s:
+        if target.revision <= self.revision:
+            return self
+        lower = min(self.sector, target.sector, key=lambda sector: sector.budget_mbit_s)
+        added_ids, period = np.setdiff1d(target.pole_ids, self.pole_ids), self.sector.hello_period
+        hello_bytes = max(
+            int(compute_hello_bytes(added_ids, frame, period).sum()) for frame in range(period)
+        )
+        budget_mbit_s = lower.budget_mbit_s * max(1 - hello_bytes / lower.budget_bytes, 0)
+        if budget_mbit_s == self.sector.budget_mbit_s:
             return self
         return replace(
             self, sector=msgspec.structs.replace(self.sector, budget_mbit_s=budget_mbit_s)

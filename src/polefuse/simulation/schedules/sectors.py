@@ -85,24 +85,17 @@ def find_violations(document: Table, severity: Severity) -> dict[str, str]:
 
 
 def _draw_site_changes(random: Random) -> tuple[float, list[Table]]:
-    """Return the initial budget, and the site events.
-
-    A change waits for the previous one, but the report expects a lower budget or a new intersection
-    within a fixed time, so those come first.
-    """
+    """Return the initial budget, and the site events in any order."""
     lower, higher = sorted(random.sample(_BUDGETS_MBIT_S, 2))
     if random.randrange(5) == 0:
-        # Simulated poles send hellos even before they are added, and no plan reserves bytes for it.
-        return max(_BUDGETS_MBIT_S), [{"kind": "add_intersections", "count": 1}]
-    later_changes: list[Table] = [
+        # Epochs take effect one at a time, and the report expects the new results within 5 s.
+        return lower, [{"kind": "add_intersections", "count": 1}]
+    changes: list[Table] = [
+        {"kind": "set_budget", "budget_mbit_s": lower},
         {"kind": "set_budget", "budget_mbit_s": higher},
         {"kind": "replace_node", "node": random.randrange(REPLICA_COUNT), "by": REPLICA_COUNT},
     ]
-    changes: list[Table] = [{"kind": "set_budget", "budget_mbit_s": lower}] * random.randrange(2)
-    changes += random.sample(later_changes, random.randrange(3))
-    times_s = sorted(round(random.uniform(0, _LAST_EVENT_S), 3) for _ in changes)
-    events = [change | {"at_s": at_s} for change, at_s in zip(changes, times_s, strict=True)]
-    return random.choice((lower, higher, higher)), events
+    return random.choice((lower, higher, higher)), random.sample(changes, random.randrange(4))
 
 
 def _draw_pole_faults(random: Random) -> list[Table]:

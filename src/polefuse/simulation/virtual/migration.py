@@ -6,7 +6,7 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from polefuse.config.migration import plan_next_step
-from polefuse.config.site import Site
+from polefuse.config.site import Sector, Site
 from polefuse.constants import MILLISECOND_NS
 from polefuse.simulation.scheduler import Scheduler
 from polefuse.simulation.sector_context import SectorContext
@@ -46,9 +46,27 @@ class SectorMigration:
         return self.list_members() + retiring
 
     def _add_target(self, target: Site) -> None:
+        if self.site.sectors:
+            self._change_uplink(target.sectors[0])
         self.pending_targets.append(target)
         if len(self.pending_targets) == 1:
             self._advance_migration()
+
+    def _change_uplink(self, target: Sector) -> None:
+        """Apply the budget and poles of target. Their commands wait for no move and no fault."""
+
+        def change_site(site: Site) -> Site:
+            sector = replace(
+                site.sectors[0],
+                budget_mbit_s=target.budget_mbit_s,
+                intersections=target.intersections,
+            )
+            return replace(site, sectors=(sector,))
+
+        self.pending_targets = deque(map(change_site, self.pending_targets))
+        if step := plan_next_step(self.site, change_site(self.site), migrating_ids={target.id}):
+            self.site = step
+            self._apply_site()
 
     def _advance_migration(self) -> None:
         if all(map(self._is_settled, self._processes.values())):
