@@ -3,7 +3,6 @@ import json
 import os
 import signal
 import socket
-from datetime import UTC, datetime, timedelta
 
 import jsonschema
 import pytest
@@ -20,8 +19,7 @@ RESULTS = "/v1/intersections/0/results"
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    created_at = datetime.now(UTC).replace(microsecond=0) - timedelta(days=2)
-    with Cluster(tmp_path_factory.mktemp("api"), 2, 2, created_at=created_at) as running:
+    with Cluster(tmp_path_factory.mktemp("api"), 2, 2) as running:
         yield running
 
 
@@ -68,8 +66,9 @@ def test_sector_stream_has_the_saved_bytes_of_its_intersections(cluster, query, 
 
 
 def test_replay_has_no_gap_and_continues_into_live_frames(cluster, results):
-    url, first_frame = cluster.get_urls()[1], min(results) - 100
-    last_frame = max(cluster.receive_results(url, 0, 1)) + 10
+    sector = next(item for item in cluster.fetch_status("n0")["sectors"] if item["id"] == 0)
+    url, first_frame = cluster.get_urls()[1], sector["state"]["replica"]["first_retained_frame"]
+    last_frame = max(cluster.receive_results(url, 0, 100)) + 10
     headers = {"Last-Event-ID": str(first_frame - 1)}
     with cluster.open_request(url, f"{RESULTS}?until={last_frame}", headers) as response:
         events = [(int(event["id"]), event["data"]) for event in read_events(response)]

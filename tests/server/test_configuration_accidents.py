@@ -8,8 +8,10 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from polefuse.config import site_edits
 from polefuse.config.site import Replica
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.server.admin.administrator import Administrator
 from tests.server.cluster import Cluster, find_free_port, wait_until
 
 pytestmark = pytest.mark.processes
@@ -46,6 +48,21 @@ def test_concurrent_commands_are_serialized_or_refused(cluster):
     assert len({status["configuration_checksum"] for status in statuses}) == 1
     assert statuses[0]["site_revision"] == 1 + len(applied)
     assert fetch_sector(cluster, "n0")["budget_bytes"] / 12_500 in applied
+
+
+def test_command_that_finishes_last_keeps_a_later_revision_in_the_site_directory(cluster):
+    first = Administrator(cluster.directory, print)
+    apply_steps = first._apply_steps
+
+    def apply_steps_before_another_command(target):
+        apply_steps(target)
+        cluster.run_command("site", "set-budget", 0, 7)
+        cluster.run_command("keys", "add-token", "later")
+
+    first._apply_steps = apply_steps_before_another_command
+    first.change_site(site_edits.set_budget(first.site, "0", 6))
+    assert cluster.directory.load_site().sectors[0].budget_mbit_s == 7
+    assert cluster.directory.load_access().tokens[-1].name == "later"
 
 
 def test_spare_nodes_with_an_edited_file_adopt_the_configuration_in_use(cluster, tmp_path):

@@ -1,11 +1,12 @@
 """Accidents with the data directories of real nodes never change a delivered result."""
 
 import contextlib
+import json
 import shutil
 
 import pytest
 
-from tests.server.cluster import Cluster, wait_until
+from tests.server.cluster import Cluster, read_events, wait_until
 
 pytestmark = pytest.mark.processes
 
@@ -75,6 +76,22 @@ def test_unmounted_volumes_start_no_second_history(cluster):
     wait_until(lambda: reread_statuses(cluster, results) == {200})
 
 
+def test_second_bootstrap_from_a_stale_site_directory_rewrites_no_result(cluster):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 3)
+    with restart_nodes(cluster):
+        for name in NAMES:
+            shutil.rmtree(cluster.path / name)
+    cluster.directory.mark_new_sectors(range(2))
+    cluster.run_command("site", "bootstrap")
+    url, path = cluster.get_urls()[0], "/v1/intersections/0/results"
+    last_frame = max(cluster.receive_results(url, 0, 40))
+    assert reread_statuses(cluster, results) == {404}
+    with cluster.open_request(url, f"{path}?until={last_frame}", {"Last-Event-ID": "0"}) as replay:
+        frames = [int(event["id"]) for event in read_events(replay) if "id" in event]
+    assert max(results) < frames[0] <= last_frame - 40
+    assert frames == list(range(frames[0], last_frame + 1))
+
+
 def test_site_whose_data_is_lost_starts_anew_with_lost_results(cluster):
     results = cluster.receive_results(cluster.get_urls()[0], 0, 3)
     with restart_nodes(cluster):
@@ -102,7 +119,10 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
     def fetch_with_revoked_token():
         path = f"/v1/intersections/0/results/{min(early_results)}"
         headers = {"Authorization": f"Bearer {token}"}
-        return {cluster.fetch(url, path, headers)[0] for url in cluster.get_urls()}
+        paths = (path, "/v1/site", "/v1/status", "/metrics", "/v1/intersections/0")
+        return {
+            cluster.fetch(url, item, headers)[0] for url in cluster.get_urls() for item in paths
+        }
 
     with restart_nodes(cluster, site_path=installed_path):
         for name in NAMES:
@@ -116,7 +136,11 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
     assert fetch_with_revoked_token() == {401}
     assert reread_statuses(cluster, early_results) == {200}
     assert reread_statuses(cluster, late_results) == {410}
-    assert cluster.receive_results(cluster.get_urls()[0], 0, 1)
+    url, path = cluster.get_urls()[0], "/v1/intersections/0/results"
+    assert cluster.receive_results(url, 0, 1)
+    next_frame = json.loads(cluster.fetch(url, f"{path}/{min(late_results)}")[1])["next_frame"]
+    assert next_frame > max(late_results)
+    assert cluster.fetch(url, f"{path}/{next_frame}")[0] == 200
     cluster.run_command("site", "set-budget", 0, 2)
 
 

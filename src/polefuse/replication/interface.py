@@ -5,6 +5,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.storage_requests import StorageRequest
 from polefuse.replication.values import Owner
 
@@ -59,6 +60,8 @@ class Permit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     history_id: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] | None = None
     # The uncertain frames may be decided as lost. Without it, the sector has never run.
     accepts_loss: bool = False
+    # Nobody can prove that no other history served the frames before this one, so it omits them.
+    first_frame: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAME)] = 0
 
 
 class ReadStatus(Enum):
@@ -79,6 +82,7 @@ class ReadAnswer(NamedTuple):
     first_frame: int
     status: ReadStatus
     outcomes: list[bytes]
+    stop_frame: int = 0  # with BEFORE_START or LOST, the frame at which service begins, if known
 
 
 class Effects(msgspec.Struct, gc=False):
@@ -125,3 +129,5 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     history_id: str | None = None  # hexadecimal; None while the directory is empty
     # The missing frames that cannot be decided, because two members' disks were replaced.
     uncertain_frame_count: int = 0
+    is_confirmed: bool = False  # it has a history, and its directory awaits no confirmation
+    current_frame: int = 0  # by the group clock

@@ -214,8 +214,9 @@ class Learner:
         ):
             retention_frames = epoch.configuration.retention_frames
             # Full disks cannot decide an epoch, so a lower retention applies without one.
-            if self._membership.target.revision > epoch.configuration.revision:
-                retention_frames = min(retention_frames, self._membership.target.retention_frames)
+            target = self._membership.target
+            if target.revision > epoch.configuration.revision and self._membership.is_target_shared:
+                retention_frames = min(retention_frames, target.retention_frames)
             retention_frames = max(retention_frames, MIN_RETENTION_FRAMES)
             expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames)
         self.expiry_frame = expiry_frame

@@ -45,6 +45,7 @@ class Membership:
         self.identity = identity
         self.node = identity.node
         self.target = target
+        self.configuration_checksum = 0  # of target
         self.epochs = EpochList()
         self.peers: dict[int, Peer] = {}
         self._message_times_ns: dict[int, int] = {}  # of each node's latest message
@@ -63,6 +64,14 @@ class Membership:
     def has_sent_since(self, node: int, time_ns: int) -> bool:
         """Return whether a message from node has arrived after time_ns."""
         return self._message_times_ns.get(node, -NEVER_NS) > time_ns
+
+    @property
+    def is_target_shared(self) -> bool:
+        """Whether a reachable peer has the same target, so that it is no outdated site file's."""
+        checksum = self.configuration_checksum ^ self.epochs.history_id
+        return any(
+            item.target_checksum == checksum for item in self.get_current_summaries().values()
+        )
 
     def record_heartbeat(self, node: int, message: Heartbeat) -> Peer:
         """Make message the latest report of node."""

@@ -125,5 +125,11 @@ class Reader:
         del self._reads[read]
         if not self._reads:
             self.deadline_ns = NEVER_NS
-        answer = ReadAnswer(read.request_id, read.start, status, outcomes)
+        stop_frame = 0
+        if status is ReadStatus.BEFORE_START:
+            stop_frame = self._membership.epochs.items[0].first_frame
+        elif status is ReadStatus.LOST and read.start not in self._learner.service.frames:
+            edges = self._learner.service.frames.bounds
+            stop_frame = next((edge for edge in edges if edge > read.start), 0)
+        answer = ReadAnswer(read.request_id, read.start, status, outcomes, stop_frame)
         self._outbox.effects.read_answers.append(answer)

@@ -36,7 +36,7 @@ class Reconfigurer:
         self._learner = learner
         self._losses = losses
         self._permitted_history_id = NO_HISTORY
-        self._site_first_frame = site_first_frame
+        self._site_first_frame = self._first_frame = site_first_frame
         self._sealing_frame = NO_FRAME
         self._sealing_target = self._membership.target
         self._unsealed_nodes: set[int] = set()
@@ -49,19 +49,22 @@ class Reconfigurer:
                 f"members must be {REPLICA_COUNT} distinct nodes, got {target.members}"
             )
         self._membership.target = target
-        self._configuration_checksum = compute_checksum(Epoch(self._site_first_frame, target))
+        self._membership.configuration_checksum = compute_checksum(
+            Epoch(self._site_first_frame, target)
+        )
 
     @property
     def target_checksum(self) -> int:
         """Identifies the target, and the history that this replica holds or may start."""
         epochs = self._membership.epochs
         history_id = epochs.history_id if epochs.items else self._permitted_history_id
-        return self._configuration_checksum ^ history_id
+        return self._membership.configuration_checksum ^ history_id
 
     def apply_permit(self, permit: Permit) -> None:
         """Allow this run what permit states."""
         if permit.history_id is not None:
             self._permitted_history_id = permit.history_id
+            self._first_frame = max(self._site_first_frame, permit.first_frame)
         if permit.accepts_loss:
             self._losses.accept_losses()
         elif permit.history_id is not None and not self._learner.known.bounds:
@@ -80,9 +83,7 @@ class Reconfigurer:
         }
         is_founded = any(peer.summary.epoch_checksum for peer in self._membership.peers.values())
         if not is_founded and agreeing_nodes.issuperset(self._membership.target.members):
-            epoch = Epoch(
-                self._site_first_frame, self._membership.target, self._permitted_history_id
-            )
+            epoch = Epoch(self._first_frame, self._membership.target, self._permitted_history_id)
             self._learner.learn_epochs([epoch])
 
     def is_founding_pinned(self) -> bool:

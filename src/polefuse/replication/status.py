@@ -73,6 +73,8 @@ class StatusBuilder:
             history_id=f"{self._membership.epochs.history_id:016x}"
             if self._membership.epochs.items
             else None,
+            is_confirmed=bool(first_frames) and self._losses.is_confirmed,
+            current_frame=self._timeline.get_current_frame(),
             uncertain_frame_count=self._losses.count_uncertain_frames(
                 self._learner.find_undecided_frames()
             ),
@@ -90,6 +92,8 @@ class StatusBuilder:
             remedy = "correct them; if they are right, the service follows them shortly"
             if abs(step_ns) > MAX_STEP_NS:
                 remedy = "correct them; if they are right, stop all nodes, then start them again"
+            if step_ns < -MAX_STEP_NS:
+                remedy += f", which stops the results for {-step_ns / SECOND_NS:.0f} s"
             return (
                 f"most clocks are {step_ns / SECOND_NS:+.1f} s from the time by which frames are "
                 f"served: {remedy}"

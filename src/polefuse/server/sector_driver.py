@@ -60,7 +60,6 @@ class SectorDriver:
         sector: Sector,
     ) -> None:
         self.feed = LiveFeed()
-        self.first_frame = site.first_frame
         self.deadline_ns = NEVER_NS
         self._context = context
         self._environment = context.environment

@@ -1,6 +1,7 @@
 """Application of configuration changes to a running site, one safe step at a time."""
 
 import contextlib
+import fcntl
 import functools
 import statistics
 import time
@@ -156,7 +157,8 @@ class Administrator:
         """Make access the next revision of the access list."""
         access = seal_revision(access, self.access)
         self._commit_configuration(Configuration(self.site, access), self._fetch_view(self.site))
-        self._save_credentials(self.site)
+        with self._lock_directory():
+            self._save_credentials(self.site)
 
     def change_site(self, target: Site) -> None:
         """Move the running site to target, and update the site file and the pole files."""
@@ -174,7 +176,20 @@ class Administrator:
                 f"revision {self.site.revision} is decided and takes effect by itself, but the "
                 f"command stopped after it: {error}"
             ) from None
-        self._save_directory(initial)
+        with self._lock_directory():
+            self._save_directory(initial)
+
+    @contextlib.contextmanager
+    def _lock_directory(self) -> Iterator[None]:
+        """Exclude other commands, and adopt the later revisions that they have already saved."""
+        with self.directory.get_token_path("admin").open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            with contextlib.suppress(InputError):
+                if self.directory.load_header().revision > self.site.revision:
+                    self.site = choose_revision(self.site, self.directory.load_site())
+            with contextlib.suppress(InputError):
+                self.access = choose_revision(self.access, self.directory.load_access())
+            yield
 
     def describe_deletion(self, target: Site) -> str | None:
         """Return which saved results a change to target deletes at once, if any."""

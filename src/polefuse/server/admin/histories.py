@@ -3,6 +3,7 @@
 import secrets
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from statistics import median_low
 from typing import Final
 
 from polefuse.config.site import Sector, Site
@@ -46,7 +47,13 @@ class HistoryOperator:
                 "for good, run `polefuse site restore --without-data`"
             )
         self._mark_as_started()
-        permits = {sector: Permit(secrets.randbits(63)) for sector in empty_ids}
+        permits = {
+            sector: Permit(
+                secrets.randbits(63),
+                first_frame=median_low(item.current_frame for item in statuses[sector].values()),
+            )
+            for sector in empty_ids
+        }
 
         def send_permits(statuses: _Statuses) -> Iterator[str]:
             for sector, replicas in statuses.items():

@@ -83,7 +83,8 @@ def build_application(
         "/metrics": node.get_metrics,
     }
     for path, handler in read_handlers.items():
-        router.add_route("GET", path, authorizer.require_role({"subscriber", "admin"}, handler))
+        guarded = authorizer.require_role({"subscriber", "admin"}, handler, node.verify_access_list)
+        router.add_route("GET", path, guarded)
     configuration = router.add_resource("/v1/admin/configuration")
     configuration.add_route(
         "GET", authorizer.require_role({"admin", PEER_ROLE}, node.get_configuration)

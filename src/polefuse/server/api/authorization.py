@@ -1,7 +1,7 @@
 """Bearer token checks."""
 
 import asyncio
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Awaitable, Callable, Collection, Container, Iterable
 from http import HTTPStatus
 from typing import Final
 
@@ -29,6 +29,7 @@ class Authorizer:
     """Maps bearer tokens to roles, and disconnects the open requests of revoked tokens."""
 
     def __init__(self) -> None:
+        self._issued_digests: set[str] = set()  # of the tokens that no administrator needs
         self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
         self._roles: dict[str, str] = {}
         self._open_requests: dict[asyncio.Transport | None, str] = {}
@@ -37,6 +38,9 @@ class Authorizer:
         """Accept exactly the tokens of access and node_tokens from now on."""
         self._roles = {token.sha256: token.role for token in access.tokens}
         self._roles |= dict.fromkeys(map(hash_token, node_tokens), PEER_ROLE)
+        self._issued_digests = {
+            token.sha256 for token in access.tokens if token.role == "subscriber" != token.name
+        }
         self._scopes = {
             token.sha256: set(map(str, token.intersections))
             for token in access.tokens
@@ -46,8 +50,16 @@ class Authorizer:
             if transport is not None and digest not in self._roles:
                 transport.abort()
 
-    def require_role(self, roles: Container[str], handler: Handler) -> Handler:
-        """Return a handler that calls handler only for a token with one of roles."""
+    def require_role(
+        self,
+        roles: Container[str],
+        handler: Handler,
+        verify_list: Callable[[], Awaitable[None]] | None = None,
+    ) -> Handler:
+        """Return a handler that calls handler only for a token with one of roles.
+
+        For a token that was issued to a subscriber, verify_list may also raise an ApiError.
+        """
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             scheme, _, token = request.headers.get("Authorization", "").partition(" ")
@@ -65,6 +77,8 @@ class Authorizer:
             transport = request.transport
             self._open_requests[transport] = digest
             try:
+                if verify_list and digest in self._issued_digests:
+                    await verify_list()
                 return await handler(request)
             finally:
                 self._open_requests.pop(transport, None)

@@ -38,6 +38,17 @@ class NodeEndpoints:
         self._status = status
         self._supervisor = supervisor
         self._throttle = throttle
+        self._is_access_list_current = False
+
+    async def verify_access_list(self) -> None:
+        """Refuse while the node has only copies, whose access list may predate a revocation."""
+        if not self._is_access_list_current:
+            status = await self._status.read_node_status()
+            is_confirmed = any(sector.replication.is_confirmed for sector in status.sectors)
+            if not (status.is_ready or is_confirmed):
+                message = "this node waits for its peers, `site bootstrap` or `site restore`"
+                raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
+            self._is_access_list_current = True
 
     async def get_health(self, request: web.Request) -> web.Response:
         """Answer while this worker's event loop runs."""

@@ -54,8 +54,11 @@ def _parse_integer(name: str, text: str | None) -> int:
     return max(-1, min(int(text), MAX_FRAME - 1))
 
 
-def _build_read_error(status: ReadStatus, frame: int) -> ApiError:
+def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> ApiError:
     http_status, description = READ_ERRORS[status]
+    if stop_frame and status is ReadStatus.LOST:
+        message = f"frame {frame} {description}; the next served frame is {stop_frame}"
+        return ApiError(http_status, message, next_frame=stop_frame)
     return ApiError(http_status, f"frame {frame} {description}")
 
 
@@ -105,7 +108,7 @@ class ResultEndpoints:
         frame = _parse_integer("frame", request.match_info["frame"])
         answer = await self._find_driver(route).read_outcomes(frame, 1)
         if answer.status != ReadStatus.FOUND:
-            raise _build_read_error(answer.status, frame)
+            raise _build_read_error(answer.status, frame, answer.stop_frame)
         await self._throttle.acquire_slice()
         if (result := render_result(answer.outcomes[0], frame, intersection)) is None:
             raise _build_read_error(ReadStatus.BEFORE_START, frame)
@@ -162,7 +165,7 @@ class ResultEndpoints:
             answer = await self._read_outcomes(driver, frame, last_frame)
             if answer.status != ReadStatus.FOUND:
                 if not response.prepared:
-                    raise _build_read_error(answer.status, frame)
+                    raise _build_read_error(answer.status, frame, answer.stop_frame)
                 # Without the final chunk, the client cannot take the response for a complete one.
                 request.protocol.force_close()
                 break
@@ -247,9 +250,8 @@ class ResultEndpoints:
         if frame > last_frame:
             # A Server-Sent Events client reconnects after every stream that had status 200.
             return web.Response(status=HTTPStatus.NO_CONTENT)
-        frame = max(frame, driver.first_frame)
-        if (status := (await self._read_outcomes(driver, frame, frame)).status) in _GONE_STATUSES:
-            raise _build_read_error(status, frame)
+        if (answer := await self._read_outcomes(driver, frame, frame)).status in _GONE_STATUSES:
+            raise _build_read_error(answer.status, frame, answer.stop_frame)
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
         await response.prepare(request)
         feed = driver.feed
@@ -262,8 +264,11 @@ class ResultEndpoints:
                 frame += 1
             else:
                 answer = await self._read_outcomes(driver, frame, last_frame)
-                if answer.status in (*_GONE_STATUSES, ReadStatus.BEFORE_START):
+                if answer.status in _GONE_STATUSES:
                     break
+                if answer.status is ReadStatus.BEFORE_START:
+                    frame = answer.stop_frame
+                    continue
                 await self._replay_answer(response, driver, intersection, answer)
                 frame += len(answer.outcomes)
         return response

@@ -55,7 +55,11 @@ class FrameProposer:
 
     def set_target(self, settings: SectorSettings) -> None:
         """Adopt the settings of the site file, whose budget limits that of earlier epochs."""
-        if settings.sector.budget_bytes != self._target.sector.budget_bytes:
+        previous = self._target
+        if (
+            settings.sector.budget_bytes != previous.sector.budget_bytes
+            or settings.pole_ids != previous.pole_ids
+        ):
             self._settings.clear()
         self._target = settings
 

@@ -1,0 +1,52 @@
+# Independent attempt to break P2, P3 and P4
+
+**Problem.** The authors of the [accident handling](one-history.md) left several cases open, and no model
+covers it. A reviewer who wrote none of it repeated the accidents with the real commands, and read the
+register, the configuration rounds and the peer transport for counterexamples.
+
+## What broke
+
+| Steps | Got | Fix |
+|---|---|---|
+| Restore a site, then move the three original directories back. Or roll back the volumes. | Delivered results reread as `outage` | The host record, below |
+| Bootstrap empty disks from an old copy of `admin/` | The same | A history begins at its bootstrap |
+| Start copies with an old access list | A revoked token read `/v1/site` | Issued tokens get 503 until a replica is confirmed |
+| A node starts with a lower retention period that has since been raised | It expired history, and its peers adopt any expiry | A period outside an epoch needs two members with that site file |
+| Add intersections while a member is down, at a binding budget | The new poles' hellos exceeded the budget | Plans reserve them before the epoch |
+| Three `set-budget` commands at once | In 2 of 3 attempts the site directory ended one revision behind | Commands save under a lock, and keep later revisions |
+
+## Telling a rollback from a power failure
+
+A snapshot taken at time T has the same bytes as the disk after a power failure at T. Any rule that reads only
+the three disks must treat both alike.
+
+| Option | Outcome |
+|---|---|
+| Never fill a gap unless one member stayed up | Rejected on paper. Every power failure, and two restarts during a partition, would end a replay for good. The last results before the failure would also fall under the stricter rule of a restore. |
+| Ask the poles for their newest grant | Not built. It would cover snapshots of whole machines unless the poles reboot too, but filling would wait for the radio. |
+| Mark a directory as a copy whenever another one has run on the machine | Rejected on paper. Volumes that return one by one would need a restore. |
+| **Keep the vote log's position and the confirmations in the cache directory** | Chosen. The file is mapped, so a vote pays no system call. Without it, behaviour is as before. |
+
+The schedule generator no longer excludes three empty disks in turn. Snapshots of two or three whole machines
+still need the marker, because no state on them differs from a power failure.
+
+The host record could excuse `chown -R`, but it reaches the disk up to 30 s late, so a recent copy would pass too.
+That false alarm stays: it stops the site and loses nothing.
+
+## The checks
+
+Since copies are recognized, every stale disk in the register schedules was a recognized one, so no random
+schedule relied on the fence alone against a rollback. Half of them now leave no trace.
+
+The sector schedules had been narrowed after budget overruns that were called artefacts. With the old freedom,
+10 of 45 seeds with added poles and 5 of 45 with queued changes overran. The queued ones were an artefact: the
+simulated administrator held a budget change back during a move, which the real command does not. Poles that run
+before they are added are one too, but they hid the real overrun above. Both simulators now follow the commands,
+and the generator draws binding budgets and any order again.
+
+## Left as it is
+
+- A group that starts with all clocks ahead saves future frames. Moving back by itself would give those frames a
+  second outcome, so the only way back is a restore.
+- A replay stops at a lost frame, because it promises no gaps. The error names the frame at which service resumed.
+- If the site directory is rolled back with the nodes, nothing remembers a later revocation.
