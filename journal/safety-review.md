@@ -42,11 +42,14 @@ The sector schedules had been narrowed after budget overruns that were called ar
 10 of 45 seeds with added poles and 5 of 45 with queued changes overran. The queued ones were an artefact: the
 simulated administrator held a budget change back during a move, which the real command does not. Poles that run
 before they are added are one too, but they hid the real overrun above. Both simulators now follow the commands,
-and the generator draws binding budgets and any order again.
+and the generator draws binding budgets and any order again. The same 45 queued seeds then passed.
 
 ## Left as it is
 
 - A group that starts with all clocks ahead saves future frames. Moving back by itself would give those frames a
   second outcome, so the only way back is a restore.
 - A replay stops at a lost frame, because it promises no gaps. The error names the frame at which service resumed.
+- One restore that copied backups over the old directories, against the runbook, left 125 frames at HTTP 503. The
+  likely cause is a newer vote file that survived, so that two replicas took the frames for damaged and refused each
+  other's rounds. It did not recur with a site old enough to have both vote files.
 - If the site directory is rolled back with the nodes, nothing remembers a later revocation.
