@@ -64,6 +64,8 @@ class Relay:
         messages: dict[int, RelayMessage] = {}
         routes, self._routes = self._routes, {}
         for collection in collections:
+            if collection.capture_ns > batch_ns and collection.frame not in routes:
+                continue
             if collection.owner_node == self._node or not (
                 collection.direct_logs or self._node in collection.plan.receivers
             ):

@@ -45,6 +45,8 @@ from polefuse.wire.hello import compute_bundle_tag
 
 # Replication's messages are MessagePack, in which this byte is never used.
 _RELAY_PREFIX: Final = b"\xc1"
+# The planned frames, and the decided ones whose late uploads still inform the planner.
+_RELAYED_FRAME_COUNT: Final = 2 * PLAN_LEAD_FRAMES
 # A pole is reported as silent after this time, or three hello periods if that is longer.
 _SILENCE_FRAMES: Final = 3 * FRAMES_PER_SECOND
 
@@ -361,7 +363,8 @@ class SectorReplica:
         ingest.process_datagrams(time_ns, self.clock_offset_ns)
         if hellos := ingest.take_direct_hellos():
             self._plans.receivers.observe_hello(self.identity.node, layout.get_frame(time_ns))
-        collections, members = ingest.collections.values(), self._settings.members
+        collections = [*ingest.collections.values()][-_RELAYED_FRAME_COUNT:]
+        members = self._settings.members
         self._send_relays(
             self._relay.build_batch(time_ns, collections, self.owner_node, members, hellos)
         )
