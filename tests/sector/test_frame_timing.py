@@ -41,6 +41,16 @@ def test_slowest_frame_of_a_failover_takes_under_100_ms(offset_frames, dead_rank
     assert max(cluster.latencies_ns.values()) < 100 * MILLISECOND_NS
 
 
+def test_new_owner_does_not_take_a_spike_for_a_slow_pole():
+    cluster = start_cluster()
+    del cluster.replicas[cluster.owner_node]
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS * (4 if item.pole == 5 else 1)
+    cluster.run_frames(6)
+    cluster.latencies_ns.clear()
+    cluster.run_frames(6)
+    assert max(cluster.latencies_ns.values()) < 50 * MILLISECOND_NS
+
+
 @pytest.mark.parametrize("dead_rank", [0, 1])
 @pytest.mark.parametrize("radio_delay_ms", [20, 90])
 @pytest.mark.parametrize("offset_frames", [0.1, 0.7])

@@ -55,9 +55,9 @@ def update_best_delay_ns(histogram: NDArray[np.float64]) -> int:
 @internal_kernel
 def update_min_delay(link: Record, delay_ns: int) -> None:
     """Record that an upload of the pole of link took delay_ns."""
-    if link["min_delay_ns"]:
-        delay_ns = min(delay_ns, link["min_delay_ns"] + _DELAY_DRIFT_NS)
-    link["min_delay_ns"] = max(delay_ns, 1)
+    # The first upload that a new planner sees may be in a spike too.
+    previous_ns = link["min_delay_ns"] or 2 * POLL_INTERVAL_NS
+    link["min_delay_ns"] = max(min(delay_ns, previous_ns + _DELAY_DRIFT_NS), 1)
 
 
 @kernel

@@ -101,7 +101,9 @@ class FrameTiming:
 
         It is enough that the owner's proposal reaches the other standby first.
         """
-        return self.median_ns + MARGIN_NS // 2 - self._get_standby_round_trip_ns(owner_node) // 2
+        # A replica that has just started has measured round trips, but no frames yet.
+        duration_ns = max(self.median_ns, self.nearest_round_trip_ns + MARGIN_NS // 3)
+        return duration_ns + MARGIN_NS // 2 - self._get_standby_round_trip_ns(owner_node) // 2
 
     def _get_standby_round_trip_ns(self, owner_node: int | None) -> int:
         others_ns = [item for node, item in self._round_trips_ns.items() if node != owner_node]

@@ -65,8 +65,11 @@ class CloseTimer:
         if not self._has_asked:
             self._has_asked, self.is_request_due, self._poll_ns = True, True, None
             request_ns = time_ns + max(self._delays_ns.values())
-            self._first_batch_ns = collection.batch_ns = max(collection.batch_ns, request_ns)
-            return False
+            # A late takeover has no time for a long round trip.
+            if request_ns < max(self._last_batch_ns, time_ns + POLL_INTERVAL_NS):
+                self._first_batch_ns = collection.batch_ns = max(collection.batch_ns, request_ns)
+                return False
+            self._delays_ns, nodes = {}, []
         share = (len(nodes) + self._is_receiver) / len(collection.plan.receivers)
         delay_ns = max([POLL_INTERVAL_NS // 2, *self._delays_ns.values()])
         latest_ns = self._last_batch_ns + delay_ns
