@@ -12,6 +12,7 @@ from polefuse.constants import (
     MILLISECOND_NS,
     SECOND_NS,
 )
+from polefuse.replication.worker_load import LoadLevel
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
@@ -113,7 +114,7 @@ def test_only_a_failed_owner_is_replaced_by_a_busy_member(
     for time_ns in range(SECOND_NS, 8 * SECOND_NS, FRAME_PERIOD_NS):
         cluster.environment.run_until(time_ns)
         for node in cluster.processes.keys() & busy_nodes:
-            cluster.processes[node].replica.observe_lag(30 * MILLISECOND_NS)
+            cluster.processes[node].worker_load.level = LoadLevel.ECONOMY
     trace = cluster.run_schedule()
     assert find_violations(trace) == {}
     assert set(list_authors(trace, 5, 7)) == {expected_node}
