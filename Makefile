@@ -5,13 +5,13 @@ CORE_COUNT = $(shell $(PYTHON) -c "import os; print(len(os.sched_getaffinity(0))
 # A test cluster gets four cores to itself.
 CLUSTER_COUNT = $(shell echo $$(($(CORE_COUNT) / 4)))
 
-.PHONY: run test unit-tests cluster-tests lint kernels install
+.PHONY: run test unit-tests cluster-tests bounds-tests lint kernels install
 
 run: install
 	$(BIN)/polefuse run $(SCENARIO)
 
 # The BLAS threads of concurrent test workers would spin while they wait for each other.
-unit-tests cluster-tests: export OPENBLAS_NUM_THREADS = 1
+unit-tests cluster-tests bounds-tests: export OPENBLAS_NUM_THREADS = 1
 
 # The cluster tests mostly wait, so the unit tests run beside them at a lower priority.
 test: kernels
@@ -22,6 +22,14 @@ unit-tests: kernels
 
 cluster-tests: kernels
 	$(BIN)/pytest -q -n $(CLUSTER_COUNT) --dist loadfile -m processes
+
+# Compiles the kernels with bounds checks, which they lack in service, and repeats their tests.
+bounds-tests: export NUMBA_BOUNDSCHECK = 1
+bounds-tests: install
+	$(BIN)/polefuse run field --clock virtual --set duration_s=2 --set site.intersections=9 \
+		--output runs/bounds >/dev/null
+	$(BIN)/pytest -q -n $(CORE_COUNT) --maxprocesses 16 --dist worksteal -m "not processes" \
+		$(addprefix tests/,codec fusion planner pole results simd wire)
 
 # Fills the kernel cache once, so that the test workers do not each compile the same kernels.
 kernels: install

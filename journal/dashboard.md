@@ -45,3 +45,13 @@ crossings. A cluster that has just started shows few.
   to insert a name as HTML.
 - Limits shared with the service, such as the deadline and the alarm threshold, come from a module
   that the server generates.
+
+## Six windows, and stale data
+
+A browser opens six connections to a node, so six live streams left none for status requests, and every
+window reported an outage. Three windows now hold a Web Lock and stream, and the others poll saved
+frames. One shared stream would save more connections, but the windows can show different sectors.
+
+The overview stayed green for 6 s after a pause, because a status counted until two 3 s timeouts had
+passed. It now counts until a request has had no response headers for 0.9 s. A limit on the whole
+response would make a large status on a slow link look like a failed node.

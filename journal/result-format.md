@@ -43,3 +43,11 @@ only the first two tables; recording a decision takes 7 us instead of a full dec
 
 One bug reached the main branch: the padding word after the last column came from `np.empty`, so heap
 bytes were stored and two identical virtual runs differed. A test now fills the buffer both ways.
+
+## Adding fields without changing old results
+
+Format 3 adds `is_alarm` and `is_incomplete`, while results of format 2 must keep their bytes. A second
+renderer would have to be maintained for as long as such results exist. Instead each flag has a third
+value, "absent", which the decoder fills in for a column that the stored version lacks, and whose text
+is empty. A constant column takes no bits per row. The binary stream could not stay at version 1,
+because its parser rejects any record that is longer than its counts imply.

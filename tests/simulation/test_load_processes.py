@@ -2,7 +2,6 @@
 
 import multiprocessing
 from contextlib import closing
-from types import SimpleNamespace
 
 import pytest
 
@@ -10,23 +9,16 @@ from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, MILLISECOND_NS
 from polefuse.simulation.real.pole_link import PoleLink, compute_batch_interval_ns
 from polefuse.simulation.real.view_ring import ViewRing
 from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.world.sector_world import WorldFrame
 
 
 def test_views_arrive_in_order_and_stay_intact_until_their_frame_closes():
     ring, frame_count = ViewRing(pole_count=2, token_width=4, sector=3), 2_000
+    zero_frame = WorldFrame._make([0] * len(WorldFrame._fields))
 
     def write_frames():
         for step in range(frame_count):
-            ring.write_frame(
-                SimpleNamespace(
-                    step=step,
-                    tokens=step,
-                    salience=1,
-                    location_xy_m=2,
-                    is_blind=False,
-                    is_truncated=False,
-                )
-            )
+            ring.write_frame(zero_frame._replace(step=step, tokens=step))
 
     writer = multiprocessing.get_context("fork").Process(target=write_frames, daemon=True)
     writer.start()
