@@ -94,6 +94,8 @@ def main():
     parser.add_argument("--demand", type=float, help="as a multiple of capacity; needs root")
     parser.add_argument("--period-ms", type=float, default=4, help="of the last two options")
     parser.add_argument("--dead-node", action="store_true", help="kill node 0, confine only node 1")
+    parser.add_argument("--streams", type=int, default=0, help="to add; confines only node 1")
+    parser.add_argument("--readers", type=int, default=0, help="to add; confines only node 1")
     options, run_options = parser.parse_known_args()
     output_directory, cores = options.output_directory, sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[1:])
@@ -106,7 +108,8 @@ def main():
                 sys.exit(process.returncode)
             time.sleep(0.1)
         nodes = json.loads((output_directory / "cluster.json").read_text())["nodes"]
-        confined_nodes = nodes[1:2] if options.dead_node else nodes
+        has_clients = options.streams or options.readers
+        confined_nodes = nodes[1:2] if options.dead_node or has_clients else nodes
         set_server_cores(confined_nodes, cores[:1])
         time.sleep(BASELINE_S)
         demand = measure_cpu_share(confined_nodes, BASELINE_S)
@@ -114,7 +117,12 @@ def main():
         if options.dead_node:
             os.killpg(nodes[0]["pid"], signal.SIGKILL)
         shares = [stolen_share] + [1] * options.competitors
-        with run_competitors(shares, cores[0], options.period_ms / 1000):
+        with contextlib.ExitStack() as stack:
+            if has_clients:
+                script = Path(__file__).with_name("extra_clients.py")
+                arguments = script, output_directory, OVERLOAD_S, options.streams, options.readers
+                stack.enter_context(subprocess.Popen([sys.executable, *map(str, arguments)]))
+            stack.enter_context(run_competitors(shares, cores[0], options.period_ms / 1000))
             start_ns, used_share = time.time_ns(), measure_cpu_share(confined_nodes, OVERLOAD_S)
         set_server_cores(confined_nodes, cores)
     print_timeline(output_directory / "records", start_ns)
