@@ -44,11 +44,16 @@ def set_server_cores(nodes, cores):
                 os.sched_setaffinity(int(task.name), cores)
 
 
+def read_worker_cpu_s(nodes):
+    pids = filter(psutil.pid_exists, [node["pid"] for node in nodes])
+    return sum(sum(item.cpu_times()[:2]) for pid in pids for item in psutil.Process(pid).children())
+
+
 def measure_cpu_share(nodes, duration_s):
-    workers = [item for node in nodes for item in psutil.Process(node["pid"]).children()]
-    start_s = sum(sum(worker.cpu_times()[:2]) for worker in workers)
+    """The result is meaningless if a scenario's event kills one of nodes."""
+    start_s = read_worker_cpu_s(nodes)
     time.sleep(duration_s)
-    return (sum(sum(worker.cpu_times()[:2]) for worker in workers) - start_s) / duration_s
+    return (read_worker_cpu_s(nodes) - start_s) / duration_s
 
 
 @contextlib.contextmanager

@@ -138,9 +138,19 @@ def test_workers_that_thinning_relieves_stop_abstaining(bundle):
     assert_recovery(cluster, bundle)
 
 
+def test_saturated_workers_that_meet_their_deadlines_stop_abstaining():
+    cluster = start_cluster(bundle="dense")
+    normal_bytes, outcomes = run_overload(cluster, 30, frame_lag_ms=130)
+    assert not any(item.abstain_reasons.any() for item in outcomes[-30:])
+    assert len(outcomes) >= 58
+    assert max(item.tokens.rates.sum() for item in outcomes[-30:]) < normal_bytes / 2
+    assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+    assert_recovery(cluster, "dense")
+
+
 def test_overloaded_workers_abstain_on_time_and_recover():
     cluster = start_cluster(bundle="dense")
-    normal_bytes, outcomes = run_overload(cluster, upload_lag_ms=30, frame_lag_ms=130)
+    normal_bytes, outcomes = run_overload(cluster, upload_lag_ms=30, frame_lag_ms=160)
     assert {item.abstain_reasons[0] for item in outcomes[-30:]} == {
         AbstainReason.NONE,
         AbstainReason.OVERLOAD,
