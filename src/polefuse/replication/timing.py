@@ -107,4 +107,4 @@ class FrameTiming:
 
     def _get_standby_round_trip_ns(self, owner_node: int | None) -> int:
         others_ns = [item for node, item in self._round_trips_ns.items() if node != owner_node]
-        return max(others_ns, default=0)
+        return max(others_ns, default=self.farthest_round_trip_ns)
