@@ -5,6 +5,7 @@ import pytest
 
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from tests.sector.cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
+from tests.sector.shared_workers import SharedWorkers
 from tests.sector.test_ownership import assert_fresh_results
 
 
@@ -71,3 +72,19 @@ def test_distant_nodes_meet_the_deadline_through_a_failure_in_a_delay_spike(
 def test_status_reports_the_round_trips(monkeypatch):
     peers = start_distant_cluster(monkeypatch, 30).get_status().replica.peers
     assert np.allclose([peer.round_trip_ns for peer in peers], 30 * MILLISECOND_NS)
+
+
+@pytest.mark.parametrize("faulty_node", [0, 1])
+def test_busy_node_that_sends_but_cannot_receive_costs_no_result(faulty_node):
+    workers = SharedWorkers()
+    workers.set_cost_factor(1.0)
+    for cluster in workers.clusters:
+        cluster.filter_uplink = lambda _: 25 * MILLISECOND_NS
+    workers.run_frames(30 + faulty_node)
+    for cluster in workers.clusters:
+        cluster.cut_links = {(node, faulty_node) for node in range(3)}
+        cluster.filter_uplink = lambda item: (
+            None if item.node == faulty_node else 25 * MILLISECOND_NS
+        )
+    frames = workers.run_frames(20)[:15]
+    assert workers.compute_outcome_shares(frames).keys() == {"result"}

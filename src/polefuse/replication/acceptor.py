@@ -121,7 +121,10 @@ class Acceptor:
         if self._admit_vote(node, vote, message.revision):
             weight = compute_vote_weight(span.start, self._fence.frame)
             reply = Accepted(ballot, span.start, weight, self._membership.identity.incarnation)
-            self._cast_vote(message.learners or (node,), vote, reply, is_deferrable)
+            nodes = (
+                tuple({*message.learners, self._membership.node}) if message.learners else (node,)
+            )
+            self._cast_vote(nodes, vote, reply, is_deferrable)
 
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise not to vote in the possible new epoch until message.frame is decided."""

@@ -227,9 +227,9 @@ class Ownership:
         return min(candidates).owner if candidates else self._membership.identity
 
     def _record_miss(self, node: int, frame: int) -> None:
-        """Count consecutive takeovers as a failure. A single one is a brief stall."""
+        """Count two close takeovers as a failure. A single one is a brief stall."""
         previous_frame = self._missed_frames.get(node, NO_FRAME)
-        if frame == previous_frame + 1:
+        if 0 < abs(frame - previous_frame) < PLAN_LEAD_FRAMES:
             self._slowness[node].add_failure(frame)
         self._missed_frames[node] = max(previous_frame, frame)
 

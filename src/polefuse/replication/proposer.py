@@ -225,6 +225,10 @@ class Proposer:
         nodes = {*round_.voters.nodes} - round_.weights.keys()
         if not round_.retransmit_count and isinstance(round_.request, Accept):
             nodes = nodes.difference(round_.request.learners) or nodes
+            weight = round_.weights.get(self._membership.node)
+            if weight and round_.request.learners:  # With this vote, they can learn the value.
+                vote = Accepted(round_.ballot, round_.start, weight, round_.ballot.incarnation)
+                self._outbox.send_message(nodes, vote)
         round_.retransmit_count += 1
         self._send_request(round_, sorted(nodes))
 

@@ -400,10 +400,8 @@ class Replica:
         previous = self._membership.peers.get(node)
         if previous is None or previous.summary.incarnation != message.summary.incarnation:
             self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.
-        offset_ns = self._timeline.clock.offset_ns
         self._heartbeats.receive_heartbeat(node, message)
-        if self._timeline.clock.offset_ns != offset_ns or not self.is_ready:
-            self._takeovers.reset_deadline()
+        self._takeovers.reset_deadline()
 
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
         if node != self.identity.node:

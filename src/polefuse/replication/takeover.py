@@ -87,7 +87,7 @@ class TakeoverScheduler:
             timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns // 2
             if ballot.number == OWNER_BALLOT_NUMBER:
                 state.proposal_age_ns = self._timeline.get_age_ns(frame)
-            else:
+            elif self._get_owner(frame) != self._membership.identity:
                 timeout_ns = 2 * (timeout_ns + timing.median_ns)
             state.progress = ballot, phase
             state.hold_ns = max(state.hold_ns, self._timeline.now.monotonic_ns + timeout_ns)
@@ -187,18 +187,11 @@ class TakeoverScheduler:
 
     def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
         is_standby = self._membership.node != self._membership.target.members[0]
-        has_plan = self._frames[frame].receivers is not None
-        oldest_ns = capture_ns - FRAME_PERIOD_NS
+        peers, oldest_ns = self._membership.peers, capture_ns - FRAME_PERIOD_NS
         return (
             not self._proposer.has_round(frame, frame + 1)
-            # A replica with neither the plan nor a recent message may be unable to receive.
-            and (
-                has_plan
-                or any(
-                    self._membership.has_sent_since(node, oldest_ns)
-                    for node in self._membership.peers
-                )
-            )
+            # A replica that has had no message for a whole frame may be unable to receive.
+            and any(self._membership.has_sent_since(node, oldest_ns) for node in peers)
             # A new sector starts with a frame that can be on time. The earlier ones are an outage.
             and capture_ns >= self._learner.joined_ns + is_standby * _STANDBY_JOIN_DELAY_NS
             and not self._learner.is_left_to_copy(frame)
@@ -256,13 +249,11 @@ class TakeoverScheduler:
         return state is not None and bool(state.receivers or state.hold_ns)
 
     def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
-        """Return whether frame has had a round, or its owner has sent a message since its close."""
-        owner = self._get_owner(frame)
-        if (
-            state.attempt_count
-            or state.progress[0] != NO_BALLOT
-            or owner == self._membership.identity
-        ):
+        """Return whether a round for frame, or its owner, still shows progress."""
+        owner, (_, phase) = self._get_owner(frame), state.progress
+        if phase == 1:  # Its sender may be unable to receive the promises.
+            return self._timing.backlog_ns > MARGIN_NS
+        if phase or state.attempt_count or owner == self._membership.identity:
             return True
         close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
         return owner is not None and self._membership.has_sent_since(owner.node, close_ns)

@@ -29,7 +29,7 @@ class CloseTimer:
         relayed_batches_ns: Mapping[int, int],
     ) -> None:
         self.collection, self.plan = collection, plan
-        self._is_receiver = node in collection.plan.receivers
+        self._has_standby = collection.owner_node == node and bool(delays_ns)
         self._delays_ns, self._relayed_batches_ns = delays_ns, relayed_batches_ns
         self._first_batch_ns = collection.batch_ns
         is_owner = collection.owner_node == node  # Only an owner leaves time for a takeover.
@@ -70,9 +70,14 @@ class CloseTimer:
                 self._first_batch_ns = collection.batch_ns = max(collection.batch_ns, request_ns)
                 return False
             self._delays_ns, nodes = {}, []
-        share = (len(nodes) + self._is_receiver) / len(collection.plan.receivers)
+        # A receiver that delivers nothing while the others are complete has lost its poles.
+        source_count = len(collection.relaying_nodes) + bool(collection.direct_logs)
+        share = min(source_count / len(collection.plan.receivers), 1.0)
         delay_ns = max([POLL_INTERVAL_NS // 2, *self._delays_ns.values()])
         latest_ns = self._last_batch_ns + delay_ns
+        if self._has_standby and not (nodes or source_count):
+            # It may be unable to receive, and its empty proposal must not precede a takeover.
+            latest_ns = collection.capture_ns + 2 * FRAME_PERIOD_NS
         if time_ns >= latest_ns or pipeline.is_nearly_complete(collection, self.plan, share):
             return True
         self._poll_ns = min(time_ns + POLL_INTERVAL_NS, latest_ns)
