@@ -35,11 +35,13 @@ FRAME_BYTES = 335 * INTERSECTIONS_PER_SECTOR
 POLEFUSE = [sys.executable, "-m", "polefuse"]
 
 
-def create_site(directory: SiteDirectory, sector_count: int, frame_count: int, port: int) -> Site:
+def create_site(
+    directory: SiteDirectory, sector_count: int, frame_count: int, worker_count: int, port: int
+) -> Site:
     servers = ",".join(f"127.0.0.1:{port + 20 * node}" for node in range(3))
     options = ["--site", str(directory.path), "--servers", servers]
     options += ["--set", f"site.intersections={sector_count * INTERSECTIONS_PER_SECTOR}"]
-    options += ["--set", "cluster.workers_per_node=1"]
+    options += ["--set", f"cluster.workers_per_node={worker_count}"]
     command = [*POLEFUSE, "simulate", "init", "bolinas", *options]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     site = directory.load_site()
@@ -71,14 +73,23 @@ def time_copy(client: ClusterClient, site: Site) -> float:
                 start_s = start_s or time.monotonic()
             elif start_s:
                 return time.monotonic() - start_s
-        time.sleep(0.2)
+            print(
+                round(time.monotonic() % 1000, 1),
+                sum(s.replication.missing_frame_count for s in status.sectors)
+                * FRAME_BYTES
+                // 10**6,
+                end="; ",
+            )
+        time.sleep(1)
 
 
-def measure_copy(sector_count: int = 4, frame_count: int = 15_000, port: int = 17500) -> None:
-    """Copy frame_count frames of each of sector_count sectors to a node with one worker."""
+def measure_copy(
+    sector_count: int = 4, frame_count: int = 40_000, worker_count: int = 1, port: int = 17500
+) -> None:
+    """Copy frame_count frames of each of sector_count sectors to a node with worker_count workers."""
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         directory = SiteDirectory(Path(name, "site"))
-        site = create_site(directory, sector_count, frame_count, port)
+        site = create_site(directory, sector_count, frame_count, worker_count, port)
         for node in site.nodes[:-1]:
             for sector in site.sectors:
                 write_history(

@@ -65,6 +65,9 @@ class FileSystem(Protocol):
     def delete(self, name: str) -> None:
         """Remove name if it exists."""
 
+    def rename(self, name: str, new_name: str) -> None:
+        """Give the synced file name new_name, atomically and durably."""
+
     def read_host_record(self) -> bytes:
         """Return what this machine still has of write_host_record, perhaps with trailing bytes."""
 
@@ -150,6 +153,12 @@ class LocalFileSystem:
     def delete(self, name: str) -> None:
         self.close(name)
         (self._directory / name).unlink(missing_ok=True)
+
+    def rename(self, name: str, new_name: str) -> None:
+        self.close(name)
+        self.close(new_name)
+        os.rename(self._get_path(name), self._get_path(new_name))  # noqa: PTH104
+        sync_directory(self._directory)
 
     def read_host_record(self) -> bytes:
         return self._host_file.read_content() if self._host_file else b""

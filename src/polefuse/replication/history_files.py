@@ -12,12 +12,21 @@ from typing import Final
 
 import numpy as np
 
-from polefuse.replication.limits import MAX_READ_BYTES, MAX_READ_ENTRIES, SEGMENT_FRAMES
+from polefuse.replication.limits import (
+    BULK_BATCH_BYTES,
+    MAX_READ_BYTES,
+    MAX_READ_ENTRIES,
+    SEGMENT_FRAMES,
+)
 from polefuse.replication.replica_directory import ReplicaDirectory
+from polefuse.replication.storage_requests import InstallSegment
 from polefuse.replication.values import HistoryEntry
 
 _SEGMENT_PREFIX: Final = "history-"
 _OUTAGE_SEGMENT: Final = "outages"
+# A segment that is being copied. The suffix keeps its files out of backups.
+_STAGED_PREFIX: Final = "copy-"
+_STAGED_SUFFIX: Final = ".partial"
 _ENTRY_HEADER: Final = struct.Struct("<qq")  # start, stop
 _INDEX_ROW: Final = np.dtype(
     [("start", "<i8"), ("stop", "<i8"), ("offset", "<u8"), ("size", "<u4")]
@@ -72,6 +81,44 @@ class HistoryFiles:
                             return entries
         return entries
 
+    def verify_frames(self, start: int, stop: int) -> tuple[int, int]:
+        """Return the end of the intact frames from start, at most stop, and their size in bytes."""
+        byte_count = 0
+        while start < stop and (entries := self.read_entries(start, stop, BULK_BATCH_BYTES)):
+            start = entries[-1].stop
+            byte_count += sum([len(entry.outcome) for entry in entries])
+        return start, byte_count
+
+    def require_absent_segment(self, frame: int) -> None:
+        """Raise FileExistsError if the segment of frame has records, which nothing may replace."""
+        if self._directory.get_size(name := f"{_get_segment(frame)}.data"):
+            raise FileExistsError(f"{name} exists")
+
+    def stage_entries(self, copy_id: str, entries: list[HistoryEntry]) -> None:
+        """Append entries of one frame each durably to the staged files of copy_id."""
+        if entries:
+            self._append_to_segment(_STAGED_PREFIX + copy_id, entries, False, _STAGED_SUFFIX)
+
+    def install_segment(self, request: InstallSegment) -> None:
+        """Execute request. Its staged files are gone afterwards, also if it fails."""
+        outage_frame_count = sum(entry.stop - entry.start for entry in request.outages)
+        try:
+            if outage_frame_count < request.stop - request.start:
+                self.require_absent_segment(request.start)
+                # As in an append, a record is durable before its index row.
+                for extension in (".data", ".index"):
+                    name = f"{_STAGED_PREFIX}{request.copy_id}{extension}{_STAGED_SUFFIX}"
+                    self._directory.rename(name, _get_segment(request.start) + extension)
+            self.write_entries(request.outages, skip_existing=True)
+        except OSError:
+            self.delete_staged_files(request.copy_id)
+            raise
+
+    def delete_staged_files(self, copy_id: str = "") -> None:
+        """Delete the staged files of copy_id, or all of them."""
+        for name in self._directory.list_files(_STAGED_PREFIX + copy_id):
+            self._directory.delete(name)
+
     def find_damage_stop(self, start: int) -> int:
         """Return the first intact frame after start, or the end of the segment of start."""
         stop = start - start % SEGMENT_FRAMES + SEGMENT_FRAMES
@@ -95,13 +142,13 @@ class HistoryFiles:
         return {entry: row for row in rows for entry in self._read_rows(segment, [row], 0)}
 
     def _append_to_segment(
-        self, segment: str, entries: list[HistoryEntry], skip_existing: bool
+        self, segment: str, entries: list[HistoryEntry], skip_existing: bool, suffix: str = ""
     ) -> None:
         if segment != self._open_segment:
             self._directory.close(f"{self._open_segment}.data")
             self._directory.close(f"{self._open_segment}.index")
             self._open_segment = segment
-        data_name, index_name = f"{segment}.data", f"{segment}.index"
+        data_name, index_name = f"{segment}.data{suffix}", f"{segment}.index{suffix}"
         offset = self._directory.get_size(data_name)
         record_format = self._directory.get_record_format(data_name)
         records, rows = [], []

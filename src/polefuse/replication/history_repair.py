@@ -10,7 +10,6 @@ from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
     COPY_WRITE_BYTES,
     MAX_FRAME,
-    MAX_SCRUB_BYTES,
     MAX_SCRUB_FRAMES,
     NEVER_NS,
     READ_TIMEOUT_NS,
@@ -18,7 +17,8 @@ from polefuse.replication.limits import (
 )
 from polefuse.replication.membership import Membership
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.storage_requests import WriteHistory
+from polefuse.replication.segment_copier import SegmentCopier
+from polefuse.replication.storage_requests import ScrubHistory, StorageCompletion, WriteHistory
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import NO_FRAME, HistoryEntry
 from polefuse.replication.worker_load import WorkerLoad
@@ -34,7 +34,10 @@ class _Message(NamedTuple):
 
 
 class HistoryCopier:
-    """Keeps one message in flight, and stores the entries of several with one write."""
+    """Copies the missing frames that segments leaves out, through the replica's own messages.
+
+    It keeps one message in flight, and stores the entries of several with one write.
+    """
 
     def __init__(
         self,
@@ -44,6 +47,7 @@ class HistoryCopier:
         worker_load: WorkerLoad,
         learner: Learner,
         sources: HistorySources,
+        segments: SegmentCopier,
     ) -> None:
         self.deadline_ns = NEVER_NS
         self._timeline = timeline
@@ -52,6 +56,7 @@ class HistoryCopier:
         self._worker_load = worker_load
         self._learner = learner
         self._sources = sources
+        self._segments = segments
         self._is_writing = False
         self._message = _Message(0, 0, NO_FRAME, 0.0)  # the latest
         self._message_bytes = 0
@@ -65,7 +70,7 @@ class HistoryCopier:
     def request_entries(self) -> None:
         """Request the oldest missing frames. The peers that hold them take turns."""
         self.deadline_ns = NEVER_NS
-        missing = self._learner.find_missing_frames()
+        missing = self._segments.exclude_segments(self._learner.find_missing_frames())
         if self._unwritten:
             missing.remove_range(0, self._unwritten[-1].stop)
         offers = self._list_offers(missing)
@@ -138,8 +143,14 @@ class Scrubber:
     """Reads the stored history in a cycle. HistorySources marks what is corrupt as missing."""
 
     def __init__(
-        self, timeline: Timeline, membership: Membership, learner: Learner, sources: HistorySources
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        outbox: Outbox,
+        learner: Learner,
+        sources: HistorySources,
     ) -> None:
+        self._outbox = outbox
         self._timeline = timeline
         self._membership = membership
         self._learner = learner
@@ -150,7 +161,7 @@ class Scrubber:
         # The sectors of a node that has just started neither add to its load nor read together.
         interval_ns = MAX_SCRUB_FRAMES * SCRUB_PAUSE_PER_FRAME_NS
         delay_ns = interval_ns + self._membership.identity.incarnation % interval_ns
-        self._scrub_ns = self._timeline.now.monotonic_ns + delay_ns
+        self._scrub_ns = self._batch_ns = self._timeline.now.monotonic_ns + delay_ns
 
     def scrub_batch(self) -> None:
         """Read the next stored frames when that is due."""
@@ -167,19 +178,19 @@ class Scrubber:
             # A random start lets a node that restarts often cover its whole history.
             start += self._membership.identity.incarnation % (stop - start)
             self._cycle_stop = self._timeline.get_current_frame()
-        self._frame, self._scrub_ns = start + 1, NEVER_NS
-        stop = min(stop, start + MAX_SCRUB_FRAMES)
-        self._sources.fetch_entries(
-            self._membership.node,
-            start,
-            stop,
-            self._advance_cursor,
-            MAX_SCRUB_BYTES,
-            is_deferrable=True,
-        )
+        self._batch_ns, self._scrub_ns = self._timeline.now.monotonic_ns, NEVER_NS
+        request = ScrubHistory(start, min(stop, start + MAX_SCRUB_FRAMES))
+        self._outbox.effects.storage_requests.append(request)
 
-    def _advance_cursor(self, entries: list[HistoryEntry]) -> None:
-        self._scrub_ns = self._timeline.now.monotonic_ns
-        if entries:
-            self._frame = entries[-1].stop
-            self._scrub_ns += len(entries) * SCRUB_PAUSE_PER_FRAME_NS
+    def complete_batch(self, request: ScrubHistory, completion: StorageCompletion) -> None:
+        """Read the frame at which request ended, since only a read may declare it corrupt."""
+        frame = min(max(completion.intact_stop, request.start), request.stop - 1)
+        self._frame = frame + 1
+        scrub_ns = self._batch_ns + (self._frame - request.start) * SCRUB_PAUSE_PER_FRAME_NS
+
+        def schedule_batch(_: list[HistoryEntry]) -> None:
+            self._scrub_ns = scrub_ns
+
+        self._sources.fetch_entries(
+            self._membership.node, frame, frame + 1, schedule_batch, is_deferrable=True
+        )

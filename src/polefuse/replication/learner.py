@@ -191,11 +191,15 @@ class Learner:
             self._flushed_ns = None if has_recovered else self._timeline.now.monotonic_ns
         self.error = error
         if error is None:
-            for entry in request.entries:
-                self.stored.add_range(entry.start, entry.stop)
-            self._adopt_stored_frames()
-            self._trim_cache()
-            self._writer.defer_manifest(self.build_manifest())
+            self.add_stored_ranges([(entry.start, entry.stop) for entry in request.entries])
+
+    def add_stored_ranges(self, ranges: list[tuple[int, int]]) -> None:
+        """Record that the history files durably hold each (start, stop) of ranges."""
+        for start, stop in ranges:
+            self.stored.add_range(start, stop)
+        self._adopt_stored_frames()
+        self._trim_cache()
+        self._writer.defer_manifest(self.build_manifest())
 
     def discard_damaged_frames(self, start: int, stop: int) -> None:
         """Drop [start, stop), whose stored records are corrupt, so that they are repaired."""

@@ -33,10 +33,14 @@ from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.reader import Reader
 from polefuse.replication.reconfiguration import Reconfigurer
+from polefuse.replication.segment_copier import SegmentCopier
 from polefuse.replication.status import StatusBuilder
 from polefuse.replication.storage_requests import (
+    FetchSegment,
+    InstallSegment,
     LoadVotes,
     ReadHistory,
+    ScrubHistory,
     StorageCompletion,
     WriteHistory,
     WriteVotes,
@@ -118,8 +122,11 @@ class Replica:
         )
         self._sources = sources = HistorySources(timeline, membership, outbox, fence, learner)
         self._reader = Reader(timeline, membership, outbox, fence, learner, sources, losses)
-        self._copier = HistoryCopier(timeline, membership, outbox, worker_load, learner, sources)
-        self._scrubber = Scrubber(timeline, membership, learner, sources)
+        self._segments = segments = SegmentCopier(timeline, membership, outbox, learner)
+        self._copier = HistoryCopier(
+            timeline, membership, outbox, worker_load, learner, sources, segments
+        )
+        self._scrubber = Scrubber(timeline, membership, outbox, learner, sources)
         self._commits = CommitReceiver(membership, learner, losses, self._learn_span)
         self._status = StatusBuilder(
             timeline, membership, fence, learner, writer, ownership, sources, losses
@@ -180,6 +187,10 @@ class Replica:
                 self._write_checkpoint()
         elif isinstance(request, ReadHistory):
             self._sources.complete_read(request, completion)
+        elif isinstance(request, ScrubHistory):
+            self._scrubber.complete_batch(request, completion)
+        elif isinstance(request, FetchSegment | InstallSegment):
+            self._segments.complete_request(request, completion)
         elif isinstance(request, LoadVotes):
             self._restore_state(completion)
         self._finish_input()
@@ -386,6 +397,7 @@ class Replica:
         self._takeovers.reset_deadline()
         if self._timeline.clock.is_synchronized and not learner.is_backlogged:
             self._outages.fill_outages(self._acceptor.get_sealed_frame())
+            self._segments.request_segment()
             self._copier.resume_copy()
             self._scrubber.scrub_batch()
         self._heartbeats.send_heartbeats()

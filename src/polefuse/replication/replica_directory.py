@@ -136,6 +136,13 @@ class ReplicaDirectory:
         self._verified_names.discard(name)
         self._file_system.delete(name)
 
+    def rename(self, name: str, new_name: str) -> None:
+        """Give the synced file name new_name durably, replacing any file of this replica."""
+        self.verify_file(name)
+        self.verify_file(new_name)
+        self._verified_names.discard(name)
+        self._file_system.rename(name, new_name)
+
     def _encode_header(self) -> bytes:
         return _HEADER_FORMAT.encode_record(_FILE_HEADER.pack(*self._location, self.history_id))
 

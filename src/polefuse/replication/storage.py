@@ -22,11 +22,14 @@ from polefuse.replication.replica_directory import (
 from polefuse.replication.storage_requests import (
     DeleteHistory,
     EpochsRecord,
+    FetchSegment,
     FingerprintRecord,
+    InstallSegment,
     LoadVotes,
     LogRecord,
     LossRecord,
     ReadHistory,
+    ScrubHistory,
     StorageCompletion,
     StorageRequest,
     WriteHistory,
@@ -56,6 +59,11 @@ class Storage:
         self._is_copy = False
         self._fingerprint = FingerprintRecord(0)
         self._confirmations: list[tuple[int, int]] = []
+
+    @property
+    def history_id(self) -> int:
+        """The history to which the files belong; NO_HISTORY until that is known."""
+        return self._directory.history_id
 
     def execute_requests(self, requests: Sequence[StorageRequest]) -> list[StorageCompletion]:
         """Execute requests in order, blocking, and return one completion for each.
@@ -92,6 +100,13 @@ class Storage:
                     return self._read_history(request)
                 case DeleteHistory(expiry_frame):
                     self._history_files.delete_segments(expiry_frame)
+                case ScrubHistory(start, stop):
+                    intact_stop, _ = self._history_files.verify_frames(start, stop)
+                    return StorageCompletion(request, intact_stop=intact_stop)
+                case FetchSegment():
+                    return StorageCompletion(request, "only a history process reaches the peers")
+                case InstallSegment():
+                    self._history_files.install_segment(request)
                 case LoadVotes():
                     return self._load_votes(request)
         except MisplacedFileError as error:
@@ -122,6 +137,7 @@ class Storage:
                 raise MisplacedFileError(name, "it belongs to another site or sector")
         if not has_identity and directory.history_id == 0:
             directory.adopt_headerless_files("")
+        self._history_files.delete_staged_files()
         self._is_copy = detect_copy(self._file_system, records)
         confirmations = []
         payload = directory.record_format.decode_record(self._file_system.read_host_record())

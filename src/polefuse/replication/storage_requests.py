@@ -143,7 +143,51 @@ class ReadHistory(msgspec.Struct, frozen=True):
     is_deferrable: bool = False
 
 
-StorageRequest = LoadVotes | WriteVotes | WriteHistory | DeleteHistory | ReadHistory
+class ScrubHistory(msgspec.Struct, frozen=True):
+    """Find the first frame of [start, stop) that the files do not hold intact."""
+
+    lane: ClassVar[Lane] = Lane.READS
+    is_deferrable: ClassVar[bool] = True
+    start: int
+    stop: int
+
+
+class FetchSegment(msgspec.Struct, frozen=True):
+    """Copy the segment that begins at start from nodes into durable staged files named copy_id.
+
+    The copy may end early. An outage that outlasts the segment is copied up to stop.
+    """
+
+    lane: ClassVar[Lane] = Lane.READS
+    is_deferrable: ClassVar[bool] = False
+    copy_id: str
+    start: int
+    stop: int
+    nodes: tuple[int, ...]
+
+
+class InstallSegment(msgspec.Struct, frozen=True):
+    """Store [start, stop) durably, from outages and the staged files of a FetchSegment."""
+
+    lane: ClassVar[Lane] = Lane.HISTORY
+    is_deferrable: ClassVar[bool] = False
+    copy_id: str
+    start: int
+    stop: int
+    outages: list[HistoryEntry]
+
+
+# A node executes these in its history processes, outside the order of their lane.
+BulkRequest = ScrubHistory | FetchSegment
+StorageRequest = (
+    LoadVotes
+    | WriteVotes
+    | WriteHistory
+    | DeleteHistory
+    | ReadHistory
+    | InstallSegment
+    | BulkRequest
+)
 
 
 class StorageCompletion(msgspec.Struct, frozen=True):
@@ -155,6 +199,7 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     entries: list[HistoryEntry] = msgspec.field(default_factory=list)
     corrupt_record_count: int = 0
     damage_stop: int = 0  # of a ReadHistory without entries: the end of the unreadable frames
+    intact_stop: int = 0  # of a BulkRequest: the end of the verified or fetched frames
     is_copy: bool = False  # of a LoadVotes: the files are a copy of the replica's directory
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.

@@ -23,8 +23,10 @@ class NodeEnvironment:
         """Return the machine's Unix time."""
         return time.time_ns()
 
-    def open_file_system(self, directory: Path) -> FileSystem:
-        """Return the files of one sector replica. Called from a disk thread."""
+    def open_file_system(self, directory: Path, has_host_record: bool = True) -> FileSystem:
+        """Return the files of one sector replica, blocking. Only its worker has the host record."""
+        if not has_host_record:
+            return LocalFileSystem(directory)
         # systemd sets this variable.
         cache = Path(os.environ.get("CACHE_DIRECTORY") or platformdirs.user_cache_dir("polefuse"))
         name = hashlib.sha256(bytes(directory.absolute())).hexdigest()

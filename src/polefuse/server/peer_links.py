@@ -23,6 +23,7 @@ from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.errors import InputError
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.logs import log_info, log_warning
+from polefuse.server.peer_listener import PeerListener
 from polefuse.server.peer_socket import PeerSocket
 from polefuse.server.tls import TlsContexts
 from polefuse.server.transport.blocks import BLOCK_HEADER
@@ -226,7 +227,10 @@ class PeerLinks:
         return self._endpoint.loss_count
 
     async def start_server(
-        self, listener: socket.socket, datagram_port: int = 0
+        self,
+        listener: socket.socket,
+        datagram_port: int = 0,
+        pass_history: Callable[[socket.socket], None] = lambda _: None,
     ) -> asyncio.AbstractServer:
         """Accept the connections of nodes with lower IDs on listener. Call it before any await."""
         host = listener.getsockname()[0]
@@ -235,12 +239,8 @@ class PeerLinks:
         except InputError as error:
             log_warning("peer_port_unavailable", error=error)
             self.peer_socket = PeerSocket(host, 0, self._receive_buffers)
-        return await asyncio.get_running_loop().create_server(
-            lambda: _Connection(self, None),
-            sock=listener,
-            ssl=self._tls.peer_server,
-            ssl_handshake_timeout=5 * _CONNECT_TIMEOUT_S,
-        )
+        router = PeerListener(lambda: _Connection(self, None), self._tls.peer_server, pass_history)
+        return await asyncio.get_running_loop().create_server(lambda: router, sock=listener)
 
     def set_peers(self, peers: Set[tuple[Node, int]]) -> None:
         """Keep connections to peers, given as node and worker, and close those to other workers."""

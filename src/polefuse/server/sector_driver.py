@@ -5,7 +5,7 @@ import bisect
 import itertools
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Final
 
 from polefuse.config.site import Replica, Sector, Site
@@ -23,11 +23,12 @@ from polefuse.replication.interface import (
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica_directory import ReplicaLocation
 from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import StorageCompletion
+from polefuse.replication.storage_requests import BulkRequest, StorageCompletion
 from polefuse.replication.values import Owner
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.live_feed import LiveFeed
 from polefuse.server.disk_threads import DiskThreads
+from polefuse.server.history.jobs import ReplicaFiles
 from polefuse.server.logs import abort_worker
 from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_links import PeerLinks
@@ -44,6 +45,11 @@ _BUFFER_MARGIN: Final = 4
 # Linux charges 832 bytes for even the smallest datagram; a pole sends up to three and a hello.
 _MIN_BUFFER_BYTES_PER_POLE: Final = 4 * 832
 
+# Executes a request on a replica's files, given its peers by node ID.
+BulkExecutor = Callable[
+    [BulkRequest, ReplicaFiles, dict[int, Replica]], Awaitable[StorageCompletion]
+]
+
 
 class SectorDriver:
     """One run of a sector replica on the worker links.local."""
@@ -56,6 +62,7 @@ class SectorDriver:
         worker_load: WorkerLoad,
         pole_socket: PoleSocket,
         file_system: FileSystem,
+        execute_bulk_request: BulkExecutor,
         site: Site,
         sector: Sector,
     ) -> None:
@@ -70,8 +77,12 @@ class SectorDriver:
         self._sector = sector
         self._loop = asyncio.get_running_loop()
         self._settings = build_sector_settings(site, sector)
-        location = ReplicaLocation(site.compute_identity(), sector.id, context.node.id)
-        storage = Storage(file_system, location, self._settings.owns_epochs)
+        self._location = location = ReplicaLocation(
+            site.compute_identity(), sector.id, context.node.id
+        )
+        self._execute_bulk_request = execute_bulk_request
+        self._bulk_tasks: set[asyncio.Task[None]] = set()
+        self._storage = storage = Storage(file_system, location, self._settings.owns_epochs)
         self._disk = DiskThreads(storage, self._complete_storage, scheduler.finish_inputs)
         self._peers: dict[int, Replica] = {}  # by node ID
         self._pole_keys: dict[int, list[bytes]] = {}
@@ -125,6 +136,11 @@ class SectorDriver:
     @property
     def intersection_ids(self) -> list[int]:
         return [intersection.id for intersection in self._sector.intersections]
+
+    @property
+    def replica_files(self) -> ReplicaFiles:
+        path = self._context.data_directory.get_sector_path(self._sector.id)
+        return ReplicaFiles(path, self._location, self._storage.history_id)
 
     @property
     def is_owner(self) -> bool:
@@ -197,6 +213,8 @@ class SectorDriver:
         for future in self._reads.values():
             if not future.done():
                 future.set_result(None)
+        for task in self._bulk_tasks:
+            task.cancel()
         await self._disk.close()
         self._pole_socket.close()
 
@@ -206,6 +224,12 @@ class SectorDriver:
     def _complete_storage(self, completions: list[StorageCompletion]) -> None:
         for completion in completions:
             self._run_step(self._replica.complete_storage, completion)
+
+    async def _run_bulk_request(self, request: BulkRequest) -> None:
+        completion = await self._execute_bulk_request(request, self.replica_files, self._peers)
+        self._disk.deliver_completions()
+        self._complete_storage([completion])
+        self._scheduler.finish_inputs()
 
     def _poll_inputs(self, now: Instant) -> None:
         self._poll_ns = now.monotonic_ns + self._poll_interval_ns
@@ -252,7 +276,12 @@ class SectorDriver:
                 if future is not None and not future.done():
                     future.set_result(answer)
             for request in effects.storage_requests:
-                self._disk.submit_request(request)
+                if isinstance(request, BulkRequest):
+                    task = self._loop.create_task(self._run_bulk_request(request))
+                    self._bulk_tasks.add(task)
+                    task.add_done_callback(self._bulk_tasks.discard)
+                else:
+                    self._disk.submit_request(request)
         end_ns = time.monotonic_ns()
         self._busy_ns += end_ns - start_ns
         self._load.record_work(self._work_start_ns, end_ns)

@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import socket
 import sys
 from multiprocessing.connection import Connection
 from typing import Final
@@ -13,6 +14,7 @@ from polefuse.config.configuration import derive_node_token
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import SECOND_NS
 from polefuse.errors import InputError
+from polefuse.replication.storage_requests import BulkRequest, StorageCompletion
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
@@ -24,6 +26,8 @@ from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
 from polefuse.server.control import SupervisorChannel
 from polefuse.server.heap import collapse_huge_pages, release_free_pages, use_single_arena
+from polefuse.server.history.jobs import ReplicaFiles, RequestJob, ServeJob
+from polefuse.server.history.process import HistoryProcess
 from polefuse.server.logs import (
     BackgroundHandler,
     abort_worker,
@@ -55,7 +59,9 @@ class _Worker:
         index: int,
         configuration: WorkerConfiguration,
         connection: Connection,
+        history: HistoryProcess,
     ) -> None:
+        self._history = history
         self._context = context
         self._drivers: dict[int, SectorDriver] = {}
         self._reconfigured = asyncio.Event()
@@ -83,7 +89,7 @@ class _Worker:
         # Peers learn the port from the TLS link. A fixed one could belong to a node on this host.
         is_host_shared = any(item.host == node.host and item.id != node.id for item in nodes)
         port = 0 if is_host_shared else node.get_peer_datagram_port(self._links.local.worker)
-        await self._links.start_server(listeners.peers, port)
+        await self._links.start_server(listeners.peers, port, self._serve_segment)
         # The configuration on disk may predate a revocation, so nothing is served before this.
         await self._synchronizer.poll_nodes()
         application = build_application(
@@ -95,6 +101,7 @@ class _Worker:
         )
         tasks = [
             self._maintain_sectors(),
+            self._history.supervise_process(),
             serve_application(application, listeners.api, self._tls.api, self._throttle),
         ]
         if self._links.local.worker == 0:
@@ -171,12 +178,31 @@ class _Worker:
             self._worker_load,
             pole_socket,
             file_system,
+            self._execute_bulk_request,
             site,
             sector,
         )
         return True
 
+    def _serve_segment(self, stream: socket.socket) -> None:
+        replicas = {sector: driver.replica_files for sector, driver in self._drivers.items()}
+        job = ServeJob(replicas, self._node_ids, self._node.configuration.credentials)
+        self._history.serve_segment(job, stream)
+
+    async def _execute_bulk_request(
+        self, request: BulkRequest, replica: ReplicaFiles, peers: dict[int, Replica]
+    ) -> StorageCompletion:
+        configuration = self._node.configuration
+        addresses = {
+            node.id: (node.host, node.get_peer_port(peers[node.id].worker))
+            for node in configuration.site.nodes
+            if node.id in peers and node.id in self._node_ids
+        }
+        job = RequestJob(request, replica, addresses, configuration.credentials)
+        return await self._history.execute_request(job)
+
     def _run_checks(self) -> None:
+        self._history.pacer.set_copy_share(self._worker_load.copy_share)
         self._links.check_liveness()
         self._check_count += 1
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
@@ -195,11 +221,13 @@ def run_worker(
 
     async def serve() -> None:
         try:
-            await _Worker(context, index, configuration, connection).serve_forever(listeners)
+            worker = _Worker(context, index, configuration, connection, history)
+            await worker.serve_forever(listeners)
         except Exception as error:
             abort_worker(error)
 
     use_single_arena()
+    history = HistoryProcess(context.node, index, context.environment)
     collapse_huge_pages()
     configure_logging(BackgroundHandler(), node=context.node.name, worker=index)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)

@@ -63,6 +63,12 @@ class MemoryDisk:
         self._synced_sizes.pop(name, None)
         self._undo_logs.pop(name, None)
 
+    def rename(self, name: str, new_name: str) -> None:
+        if name not in self._files:
+            raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT))
+        self._files[new_name] = self._files.pop(name)
+        self._synced_sizes[new_name] = self._synced_sizes.pop(name, 0)
+
     def read_host_record(self) -> bytes:
         return self._host_record
 

@@ -35,7 +35,7 @@ class FaultyEnvironment(NodeEnvironment):
     def read_wall_ns(self) -> int:
         return super().read_wall_ns() + self._get_faults().clock_offset_ns
 
-    def open_file_system(self, directory: Path) -> FileSystem:
+    def open_file_system(self, directory: Path, has_host_record: bool = True) -> FileSystem:
         return FaultyFileSystem(directory, self._get_faults)
 
     def wrap_datagrams(self, node: int, send: Callable[[Burst], None]) -> Callable[[Burst], None]:

@@ -1,0 +1,49 @@
+"""Fetches a segment into staged files. It blocks, so a node runs it in a history process."""
+
+from collections.abc import Callable, Sequence
+
+from polefuse.replication.history_files import HistoryFiles
+from polefuse.replication.limits import SEGMENT_FRAMES
+from polefuse.replication.storage_requests import FetchSegment, StorageCompletion
+from polefuse.replication.values import HistoryEntry
+
+# Given a node and a frame, returns that node's consecutive entries from there, or raises OSError.
+FetchBatch = Callable[[int, int], list[HistoryEntry]]
+
+
+def stage_segment(
+    files: HistoryFiles, request: FetchSegment, fetch_batch: FetchBatch
+) -> StorageCompletion:
+    """Execute request. Where one source fails or has a corrupt record, the next one continues."""
+    files.require_absent_segment(request.start)
+    frame, segment_stop = request.start, request.start + SEGMENT_FRAMES
+    outages: list[HistoryEntry] = []
+    nodes, errors = list(request.nodes), list[str]()
+    try:
+        while frame < segment_stop and len(errors) < len(nodes):
+            try:
+                entries = fetch_batch(nodes[0], frame)
+                _check_batch(entries, frame, request)
+            except OSError as error:
+                errors.append(f"node {nodes[0]}: {error}")
+                nodes.append(nodes.pop(0))
+                continue
+            files.stage_entries(request.copy_id, [e for e in entries if e.stop == e.start + 1])
+            outages += [entry for entry in entries if entry.stop > entry.start + 1]
+            frame, errors = entries[-1].stop, []
+    except OSError:
+        files.delete_staged_files(request.copy_id)
+        raise
+    if frame == request.start:
+        return StorageCompletion(request, "; ".join(errors))
+    return StorageCompletion(request, entries=outages, intact_stop=frame)
+
+
+def _check_batch(entries: Sequence[HistoryEntry], frame: int, request: FetchSegment) -> None:
+    if not entries:
+        raise OSError(f"frame {frame} is absent or corrupt")
+    for entry in entries:
+        is_in_range = entry.start < request.start + SEGMENT_FRAMES and entry.stop <= request.stop
+        if not (frame == entry.start < entry.stop and is_in_range):
+            raise OSError(f"expected frame {frame}, got frames {entry.start} to {entry.stop}")
+        frame = entry.stop

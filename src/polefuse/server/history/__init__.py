@@ -1,0 +1,1 @@
+"""The low-priority process that copies and scrubs history for one worker."""

@@ -1,0 +1,158 @@
+"""The jobs of a history process. Each states all that it needs, so the process holds no state.
+
+The process writes only staged files, which nothing reads before the worker has installed them.
+It is therefore harmless if it outlives its worker or a replica.
+"""
+
+import contextlib
+import socket
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from polefuse.config.site import Node
+from polefuse.constants import PEER_PROTOCOL_VERSION
+from polefuse.replication.history_files import HistoryFiles
+from polefuse.replication.limits import BULK_BATCH_BYTES, SEGMENT_FRAMES
+from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
+from polefuse.replication.segment_staging import stage_segment
+from polefuse.replication.storage_requests import FetchSegment, ScrubHistory, StorageCompletion
+from polefuse.replication.values import NO_HISTORY, HistoryEntry
+from polefuse.server.credentials import Credentials
+from polefuse.server.environment import NodeEnvironment
+from polefuse.server.history.connection import (
+    BatchRequest,
+    HistoryConnection,
+    accept_connection,
+    open_connection,
+)
+from polefuse.server.history.pacer import Pacer
+from polefuse.server.tls import TlsContexts
+
+# Scrubbing a byte takes this share of the CPU time of sending it.
+_SCRUB_COST: Final = 0.25
+# A pause of this share of each batch's duration leaves a slow link or disk idle 30% of the time.
+_PAUSE_FACTOR: Final = 0.3 / 0.7
+_MAX_PAUSE_S: Final = 0.25
+
+
+class ReplicaFiles(NamedTuple):
+    """The directory of a running replica, and what the headers of its files must state."""
+
+    path: Path
+    location: ReplicaLocation
+    history_id: int
+
+
+class RequestJob(NamedTuple):
+    """Execute a replica's request. addresses holds the peer port of each other replica's node."""
+
+    request: FetchSegment | ScrubHistory
+    replica: ReplicaFiles
+    addresses: dict[int, tuple[str, int]]
+    credentials: Credentials
+
+
+class ServeJob(NamedTuple):
+    """Send one segment of one of replicas, which is by sector ID, to one of node_ids."""
+
+    replicas: dict[int, ReplicaFiles]
+    node_ids: set[int]
+    credentials: Credentials
+
+
+class JobExecutor:
+    """Runs jobs, each in the thread of its caller. Failures raise OSError."""
+
+    def __init__(self, node: Node, environment: NodeEnvironment, pacer: Pacer) -> None:
+        self._node = node
+        self._environment = environment
+        self._pacer = pacer
+        # A single batch in flight for each worker bounds the queues that votes must pass.
+        self._fetch_lock = threading.Lock()
+
+    def execute_request(
+        self, job: RequestJob, is_cancelled: Callable[[], bool]
+    ) -> StorageCompletion:
+        """Return the completion of job.request."""
+        request, files = job.request, self._open_files(job.replica)
+        if isinstance(request, FetchSegment):
+            with self._fetch_lock:
+                return self._fetch_segment(job, request, files, is_cancelled)
+        start_s = time.monotonic()
+        intact_stop, byte_count = files.verify_frames(request.start, request.stop)
+        self._pacer.wait_after_batch(start_s, _SCRUB_COST * byte_count)
+        return StorageCompletion(request, intact_stop=intact_stop)
+
+    def serve_segment(self, job: ServeJob, stream: socket.socket) -> None:
+        """Answer the requests on stream. A further segment needs a new job, with current keys."""
+        connection = accept_connection(stream, TlsContexts(self._node, job.credentials).peer_server)
+        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
+            node = connection.identify_peer(job.node_ids)
+            first = request = connection.receive_message(BatchRequest)
+            files = self._open_files(_select_replica(job, first))
+            segment_stop = (first.start // SEGMENT_FRAMES + 1) * SEGMENT_FRAMES
+            while first.start <= request.start < segment_stop:
+                self._check_link(node)
+                start_s = time.monotonic()
+                entries = files.read_entries(request.start, first.stop, BULK_BATCH_BYTES)
+                size = connection.send_message([e for e in entries if e.start < segment_stop])
+                self._pacer.wait_after_batch(start_s, size)
+                request = connection.receive_message(BatchRequest)
+
+    def _fetch_segment(
+        self,
+        job: RequestJob,
+        request: FetchSegment,
+        files: HistoryFiles,
+        is_cancelled: Callable[[], bool],
+    ) -> StorageCompletion:
+        tls = TlsContexts(self._node, job.credentials).peer_client
+        subject = PEER_PROTOCOL_VERSION, job.replica.location.sector, job.replica.history_id
+        connections: dict[int, HistoryConnection] = {}
+        start_s = time.monotonic()
+
+        def fetch_batch(node: int, frame: int) -> list[HistoryEntry]:
+            nonlocal start_s
+            self._check_link(node)
+            if node not in job.addresses or is_cancelled():
+                raise OSError("the node has left the site, or this replica has stopped")
+            if node not in connections:
+                connections[node] = open_connection(node, job.addresses[node], tls)
+                stack.callback(connections[node].close)
+            connection = connections.pop(node)  # After a failure, it is not used again.
+            connection.send_message(BatchRequest(*subject, frame, request.stop))
+            entries = connection.receive_message(list[HistoryEntry])
+            connections[node] = connection
+            # The duration includes the write of the previous batch.
+            pause_s = min(_PAUSE_FACTOR * (time.monotonic() - start_s), _MAX_PAUSE_S)
+            self._pacer.wait_after_batch(start_s, sum(len(e.outcome) for e in entries), pause_s)
+            start_s = time.monotonic()
+            return entries
+
+        with contextlib.ExitStack() as stack:
+            return stage_segment(files, request, fetch_batch)
+
+    def _open_files(self, replica: ReplicaFiles) -> HistoryFiles:
+        replica.path.stat()  # open_file_system would create a directory that has been removed.
+        file_system = self._environment.open_file_system(replica.path, has_host_record=False)
+        directory = ReplicaDirectory(file_system, replica.location)
+        directory.history_id = replica.history_id
+        directory.load_identity()
+        return HistoryFiles(directory)
+
+    def _check_link(self, node: int) -> None:
+        environment = self._environment
+        if not (environment.can_send_to_peer(node) and environment.can_receive_from_peer(node)):
+            raise ConnectionError(f"node {node} is unreachable")
+
+
+def _select_replica(job: ServeJob, request: BatchRequest) -> ReplicaFiles:
+    if request.protocol_version != PEER_PROTOCOL_VERSION:
+        raise OSError(f"protocol {request.protocol_version}; expected {PEER_PROTOCOL_VERSION}")
+    replica = job.replicas.get(request.sector)
+    if replica is None or not request.history_id == replica.history_id != NO_HISTORY:
+        raise OSError(f"no replica of sector {request.sector} has history {request.history_id:x}")
+    return replica

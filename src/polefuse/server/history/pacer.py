@@ -1,0 +1,35 @@
+"""Limits the work of a history process to the time that its worker can spare."""
+
+import mmap
+import threading
+import time
+from typing import Final
+
+# Bytes per second that a whole core sends or receives; see journal/history-process.md.
+_RATE_PER_SHARE: Final = 200e6
+# Twice the rate at which twelve sectors produce history, so that every copy ends.
+_MIN_RATE: Final = 2e6
+
+
+class Pacer:
+    """One rate limit for all threads. Create it before the fork that starts the process."""
+
+    def __init__(self) -> None:
+        self._copy_share = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self._available_s = 0.0
+        self._lock = threading.Lock()
+
+    def set_copy_share(self, copy_share: float) -> None:
+        """Publish WorkerLoad.copy_share, from the worker."""
+        self._copy_share[0] = copy_share
+
+    def charge_bytes(self, start_s: float, byte_count: float) -> float:
+        """Account for a batch that began at the monotonic start_s; return when the next may."""
+        rate = max(_RATE_PER_SHARE * self._copy_share[0], _MIN_RATE)
+        with self._lock:
+            self._available_s = max(self._available_s, start_s) + byte_count / rate
+            return self._available_s
+
+    def wait_after_batch(self, start_s: float, byte_count: float, min_pause_s: float = 0) -> None:
+        """Charge a batch, and sleep until the next one may begin."""
+        time.sleep(max(self.charge_bytes(start_s, byte_count) - time.monotonic(), min_pause_s))
