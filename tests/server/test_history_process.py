@@ -187,7 +187,7 @@ def test_empty_node_copies_segments_despite_corruption_and_killed_processes(tmp_
 
     def is_caught_up():
         (sector,) = cluster.fetch_status("n2")["sectors"] or [None]
-        status = sector and sector["status"]["replication"]
+        status = sector and sector["state"]["replica"]
         return status and status["is_ready"] and not status["missing_frame_count"]
 
     with contextlib.ExitStack() as stack:
