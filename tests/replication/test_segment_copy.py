@@ -175,7 +175,8 @@ def test_messages_copy_everything_if_no_segment_can_be_fetched(build_cluster):
 
 
 def test_one_source_supplies_the_records_that_are_corrupt_on_the_other(build_cluster):
-    cluster = build_cluster(ENTRIES, Schedule(1))
+    late_start = build_fault(0, 1, FaultKind.CRASH, 2)
+    cluster = build_cluster(ENTRIES, Schedule(1, (late_start,)))
     for index, frame in enumerate(range(START, STOP, 700)):
         corrupt_frame(cluster.disks[index % 2], frame)
     cluster.run_until_caught_up()
