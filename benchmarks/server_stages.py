@@ -59,7 +59,7 @@ STAGES = {
     "receive from peers": ["server.peer_socket:PeerSocket.read_buffers"],
     "render events": [
         "server.api.live_subscriber:render_events",
-        "server.api.live_subscriber:split_rows",
+        "server.api.live_subscriber:split_outcome",
     ],
     "decode outcome": ["server.api.live_subscriber:decode_rows"],
     "send events": ["server.api.live_feed:LiveFeed.publish_outcome"],

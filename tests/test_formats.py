@@ -26,7 +26,7 @@ from polefuse.replication.values import HistoryEntry
 from polefuse.results import rows
 from polefuse.results.packing import pack_outcome
 from polefuse.results.row_records import ROW_STREAM_TYPE
-from polefuse.results.row_stream import split_rows
+from polefuse.results.row_stream import split_outcome
 from polefuse.server.sector import frame_plan
 from polefuse.server.sector.relay import RelayMessage
 from polefuse.server.sector.settings import SectorSettings
@@ -102,7 +102,7 @@ def sample_outcome():
 
 
 def sample_row_stream():
-    return sorted(split_rows(rows.decode_rows(sample_outcome()), 7).extract_contents().items())
+    return sorted(split_outcome(rows.decode_rows(sample_outcome()), 7).extract_contents().items())
 
 
 FORMATS = {

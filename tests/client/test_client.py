@@ -19,8 +19,7 @@ from polefuse.errors import InputError
 from polefuse.results.packing import pack_outcome
 from polefuse.results.rendering import render_result
 from polefuse.results.row_records import ROW_STREAM_TYPE
-from polefuse.results.row_stream import split_rows
-from polefuse.results.rows import decode_rows
+from polefuse.results.row_stream import split_outcome
 from polefuse.results.schema import parse_result
 from tests.results.outcomes import build_outcome
 
@@ -58,8 +57,8 @@ class ScriptedReplica:
         await response.prepare(request)
         for frame in self.frames:
             if request.headers["Accept"] == ROW_STREAM_TYPE:
-                rows = decode_rows(pack_outcome(build_outcome(frame, 1)))
-                await response.write(split_rows(rows, frame).extract_contents()[0])
+                packed = pack_outcome(build_outcome(frame, 1))
+                await response.write(split_outcome(packed, frame).extract_contents()[0])
             elif (
                 int(request.headers.get("Last-Event-ID", 0))
                 < frame

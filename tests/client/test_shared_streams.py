@@ -18,8 +18,7 @@ from polefuse.config.topology import ReplicaUrl, SectorRoute
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.results.packing import pack_abstain
 from polefuse.results.rendering import render_results
-from polefuse.results.row_stream import split_rows
-from polefuse.results.rows import decode_rows
+from polefuse.results.row_stream import split_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.application import build_application
 from polefuse.server.api.authorization import Authorizer
@@ -71,7 +70,7 @@ class ReplicaServer:
 
 @asynccontextmanager
 async def connect_client(token):
-    split_rows(decode_rows(build_outcome([0])), 0)  # compiles the kernels before any timeout runs
+    split_outcome(build_outcome([0]), 0)  # compiles the kernels before any timeout runs
     render_results(build_outcome([0]), 0)
     replica = ReplicaServer()
     async with replica.server, Client(replica.url, token) as client, AsyncExitStack() as stack:

@@ -10,8 +10,7 @@ from polefuse.constants import CLASS_NAMES
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import parse_record
-from polefuse.results.row_stream import render_record, split_rows
-from polefuse.results.rows import decode_rows
+from polefuse.results.row_stream import render_record, split_outcome
 from polefuse.results.schema import parse_result
 from polefuse.results.tables import AbstainReason
 from tests.results.outcomes import build_outcome
@@ -88,7 +87,7 @@ def test_version_2_outcome_renders_the_same_bytes():
     fixture = json.loads(Path(__file__).with_name("outcome_version_2.json").read_text())
     lines = render_results(bytes.fromhex(fixture["packed"]), FRAME)
     assert [line.decode() for line in lines.values()] == fixture["lines"]
-    records = split_rows(decode_rows(bytes.fromhex(fixture["packed"])), FRAME).extract_contents()
+    records = split_outcome(bytes.fromhex(fixture["packed"]), FRAME).extract_contents()
     for intersection, record in records.items():
         assert render_record(record[4:]) == lines[intersection]
         assert parse_record(record[4:]) == parse_result(lines[intersection])

@@ -8,9 +8,8 @@ from hypothesis import strategies as st
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.rendering import render_results
 from polefuse.results.row_records import iterate_records, parse_record
-from polefuse.results.row_stream import render_record, split_rows
+from polefuse.results.row_stream import render_record, split_outcome
 from polefuse.results.row_types import ROW_DTYPES
-from polefuse.results.rows import decode_rows
 from polefuse.results.schema import parse_result
 from polefuse.results.tables import AbstainReason
 from tests.results.outcomes import build_outcome
@@ -22,7 +21,7 @@ FRAME = 17_993_760_123
 @given(st.integers(0, 100), st.integers(1, 3000))
 def test_records_render_the_same_json_for_any_chunk_size(seed, chunk_size):
     packed = pack_outcome(build_outcome(seed, intersection_count=4))
-    body = b"".join(split_rows(decode_rows(packed), FRAME).extract_contents().values())
+    body = b"".join(split_outcome(packed, FRAME).extract_contents().values())
 
     async def iterate_chunks():
         for start in range(0, len(body), chunk_size):
@@ -38,9 +37,7 @@ def test_records_render_the_same_json_for_any_chunk_size(seed, chunk_size):
 @given(st.integers(0, 200), st.integers(0, 3), st.binary(max_size=3))
 def test_damaged_record_is_rendered_or_raises_value_error(start, length, insertion):
     (prefixed,) = (
-        split_rows(decode_rows(pack_outcome(build_outcome(0, 1, 3, 5))), FRAME)
-        .extract_contents()
-        .values()
+        split_outcome(pack_outcome(build_outcome(0, 1, 3, 5)), FRAME).extract_contents().values()
     )
     record = prefixed[4:]
     damaged = record[:start] + insertion + record[start + length :]
@@ -61,6 +58,6 @@ def test_parsed_record_equals_parsed_json(reason):
     packed = (
         pack_abstain("ab", 0, np.arange(2), reason) if reason else pack_outcome(build_outcome())
     )
-    records = split_rows(decode_rows(packed), FRAME).extract_contents().values()
+    records = split_outcome(packed, FRAME).extract_contents().values()
     expected = list(map(parse_result, render_results(packed, FRAME).values()))
     assert [parse_record(record[4:]) for record in records] == expected

@@ -3,6 +3,7 @@
 Each kernel appends to buffer[:end] and returns the new end.
 """
 
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -30,7 +31,7 @@ class Chunks(NamedTuple):
     """Each range is an intersection ID, and the start and end of its chunk in buffer."""
 
     buffer: memoryview
-    ranges: list[list[int]]
+    ranges: Sequence[Sequence[int]]
 
     def extract_contents(self, prefix_bytes: int = 0, suffix_bytes: int = 0) -> dict[int, bytes]:
         """Return each chunk's content, without a prefix and a suffix, by intersection ID."""

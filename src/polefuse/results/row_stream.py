@@ -12,7 +12,6 @@ from polefuse.results.chunks import (
     CHUNK_HEADER_BYTES,
     CHUNK_TRAILER_BYTES,
     Chunks,
-    Ranges,
     Text,
     close_chunk,
     write_text,
@@ -29,6 +28,7 @@ from polefuse.results.row_types import (
     OutcomeRows,
     Rows,
 )
+from polefuse.results.rows import count_table_bytes, decode_all_tables, parse_header
 from polefuse.results.tables import AbstainReason, HazardKind
 
 # A sector's history without rendering: each record is a frame and its stored outcome.
@@ -47,16 +47,12 @@ def _write_rows(buffer: Text, end: int, rows: Rows) -> int:
 
 @kernel
 def _write_records(
-    results: Rows,
-    objects: Rows,
-    hazards: Rows,
-    poles: Rows,
-    tokens: Rows,
-    header: Text,
-    buffer: Text,
-    ranges: Ranges,
-) -> None:
-    end = 0
+    packed: bytes, word_count: int, row_counts: tuple[int, ...], prefix: bytes, output: bytearray
+) -> list[tuple[int, int, int]]:
+    """Fill output, and return the ranges of Chunks. With cold caches, each NumPy call is slow."""
+    results, objects, hazards, poles, tokens = decode_all_tables(packed, word_count, row_counts)
+    header, buffer = np.frombuffer(prefix, np.uint8), np.frombuffer(output, np.uint8)
+    end, ranges = 0, np.empty((len(results), 3), np.int64)
     for index, result in enumerate(results):
         object_count, hazard_count = result["object_count"], result["hazard_count"]
         pole_count, token_count = result["pole_count"], 0
@@ -72,17 +68,19 @@ def _write_records(
         for byte in range(_SIZE_BYTES):
             buffer[start + CHUNK_HEADER_BYTES + byte] = (end - record_start) >> 8 * byte
         end = close_chunk(buffer, start, end, result["intersection"], ranges[index])
+    return [(item[0], item[1], item[2]) for item in ranges]
 
 
-def split_rows(rows: OutcomeRows, frame: int) -> Chunks:
-    """Return one size-prefixed record per intersection of the outcome of frame."""
-    model_hash, tables = rows.model_hash.encode(), rows.tables
-    header = RECORD_HEADER.pack(frame, rows.phase_ns, len(model_hash)) + model_hash
-    byte_count = len(rows.results) * (_FRAMING_BYTES + len(header))
-    buffer = np.empty(byte_count + sum([table.nbytes for table in tables]), np.uint8)
-    ranges = np.empty((len(rows.results), 3), np.int64)
-    _write_records(*tables, np.frombuffer(header, np.uint8), buffer, ranges)
-    return Chunks(buffer.data, ranges.tolist())
+def split_outcome(packed: bytes, frame: int) -> Chunks:
+    """Return one size-prefixed record per intersection of the stored outcome of frame."""
+    model_hash, phase_ns, word_count, row_counts = parse_header(packed)
+    header = RECORD_HEADER.pack(frame, phase_ns, len(model_hash)) + model_hash
+    buffer = bytearray(
+        row_counts[0] * (_FRAMING_BYTES + len(header)) + count_table_bytes(row_counts)
+    )
+    return Chunks(
+        memoryview(buffer), _write_records(packed, word_count, row_counts, header, buffer)
+    )
 
 
 def format_outcome_record(frame: int, packed: bytes) -> bytes:

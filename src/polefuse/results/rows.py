@@ -7,7 +7,9 @@ from operator import mul
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
+from polefuse.jit import kernel
 from polefuse.results.column_code import (
     MIN_WORD_COUNT,
     compute_max_word_count,
@@ -32,14 +34,14 @@ FORMAT_VERSION: Final = 3
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, POLE_ROW, TOKEN_ROW)
 _STORED_FIELDS: Final = describe_fields(_STORED_DTYPES)
 _FIELD_NAMES: Final = [name for dtype in _STORED_DTYPES for name in dtype.names or ()]
-_FIELDS_BY_VERSION: Final = {
-    2: _STORED_FIELDS[~np.isin(_FIELD_NAMES, ("incomplete_flag", "alarm_flag"))],
-    FORMAT_VERSION: _STORED_FIELDS,
-}
+_VERSION_2_FIELDS: Final = _STORED_FIELDS[~np.isin(_FIELD_NAMES, ("incomplete_flag", "alarm_flag"))]
+_VERSIONS: Final = [2, FORMAT_VERSION]
 _ROW_BYTES: Final = tuple(dtype.itemsize for dtype in _STORED_DTYPES)
 # Version, whether any row is not an abstain, length of the model hash, phase_ns, word count, and
 # one row count per entry of _STORED_DTYPES. Its size keeps the words aligned.
 _HEADER: Final = struct.Struct("<B?HII5I")
+_HEADER_BYTES: Final = _HEADER.size
+_WORD_BYTES: Final = 8
 _HAS_RESULT_OFFSET: Final = 1
 _CHECKSUM: Final = struct.Struct("<I")
 # The CRC-32 of any bytes that end with the CRC-32 of the others.
@@ -66,27 +68,68 @@ def has_any_result(packed: bytes) -> bool:
     return bool(packed[_HAS_RESULT_OFFSET])
 
 
-def _decode_tables(packed: bytes, table_count: int) -> tuple[str, int, list[Rows]]:
-    """Return the model hash, phase_ns and the first table_count stored tables."""
+def parse_header(packed: bytes) -> tuple[bytes, int, int, tuple[int, ...]]:
+    """Verify packed, and return its model hash, phase_ns, word count and stored row counts."""
     if len(packed) < _HEADER.size:
         raise ValueError(f"outcome has {len(packed)} bytes, expected at least {_HEADER.size}")
     version, _, hash_length, phase_ns, word_count, *row_counts = _HEADER.unpack_from(packed)
-    if version not in _FIELDS_BY_VERSION:
-        raise ValueError(
-            f"outcome has format version {version}, expected one of {list(_FIELDS_BY_VERSION)}"
-        )
-    if zlib.crc32(packed) != _CHECKSUM_RESIDUE or word_count < MIN_WORD_COUNT:
+    if version not in _VERSIONS:
+        raise ValueError(f"outcome has format version {version}, expected one of {_VERSIONS}")
+    max_word_count = (len(packed) - _HEADER_BYTES) // _WORD_BYTES
+    if (
+        zlib.crc32(packed) != _CHECKSUM_RESIDUE
+        or not MIN_WORD_COUNT <= word_count <= max_word_count
+    ):
         raise ValueError(f"outcome of {len(packed)} bytes has a wrong checksum or word count")
-    words = np.frombuffer(packed, np.uint64, word_count, _HEADER.size)
+    hash_start = _HEADER_BYTES + _WORD_BYTES * word_count
+    return packed[hash_start : hash_start + hash_length], phase_ns, word_count, tuple(row_counts)
+
+
+def count_table_bytes(row_counts: tuple[int, ...]) -> int:
+    """Return the size of the decoded tables."""
+    return sum(map(mul, _ROW_BYTES, row_counts))
+
+
+@kernel
+def _decode_content(
+    packed: bytes, word_count: int, row_counts: tuple[int, ...], byte_count: int
+) -> NDArray[np.uint8]:
+    """Return the first stored tables, whose sizes sum to byte_count."""
+    body = np.frombuffer(packed, np.uint8)[_HEADER_BYTES:][: _WORD_BYTES * word_count]
+    content = np.full(byte_count, ABSENT_FLAG, np.uint8)
+    fields = _STORED_FIELDS if packed[0] == FORMAT_VERSION else _VERSION_2_FIELDS
+    decode_tables(content, fields, row_counts, body.view(np.uint64))
+    return content
+
+
+@kernel
+def decode_all_tables(
+    packed: bytes, word_count: int, row_counts: tuple[int, ...]
+) -> tuple[Rows, Rows, Rows, Rows, Rows]:
+    """Return OutcomeRows.tables to a kernel. The counts come from parse_header."""
+    ends = np.zeros(len(row_counts), np.int64)
+    for index in range(len(ends)):
+        ends[index] = ends[index - 1] + _ROW_BYTES[index] * row_counts[index]
+    content = _decode_content(packed, word_count, row_counts, ends[-1])
+    return (
+        content[: ends[0]].view(RESULT_ROW),
+        content[ends[1] : ends[2]].view(OBJECT_ROW),
+        content[ends[0] : ends[1]].view(HAZARD_ROW),
+        content[ends[2] : ends[3]].view(POLE_ROW),
+        content[ends[3] :].view(TOKEN_ROW),
+    )
+
+
+def _decode_tables(packed: bytes, table_count: int) -> tuple[str, int, list[Rows]]:
+    """Return the model hash, phase_ns and the first table_count stored tables."""
+    model_hash, phase_ns, word_count, row_counts = parse_header(packed)
     *offsets, content_bytes = accumulate(map(mul, _ROW_BYTES[:table_count], row_counts), initial=0)
-    content = np.full(content_bytes, ABSENT_FLAG, np.uint8)
-    decode_tables(content, _FIELDS_BY_VERSION[version], tuple(row_counts), words)
+    content = _decode_content(packed, word_count, row_counts, content_bytes)
     tables: list[Rows] = [
         np.ndarray(row_counts[index], _STORED_DTYPES[index], content, offset)
         for index, offset in enumerate(offsets)
     ]
-    hash_start = _HEADER.size + words.nbytes
-    return str(packed[hash_start : hash_start + hash_length], "ascii"), phase_ns, tables
+    return str(model_hash, "ascii"), phase_ns, tables
 
 
 def decode_results_and_hazards(packed: bytes) -> list[Rows]:

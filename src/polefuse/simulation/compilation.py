@@ -16,8 +16,7 @@ from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.pole.upload_builder import compile_pole_kernels
 from polefuse.results.packing import pack_abstain, pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
-from polefuse.results.row_stream import split_rows
-from polefuse.results.rows import decode_rows
+from polefuse.results.row_stream import split_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.simulation.real.watchdog import Watchdog
 from polefuse.wire.plan import allocate_plan
@@ -90,4 +89,4 @@ def _compile_results(layout: SectorLayout, bundle: ModelBundle) -> None:
     abstain = pack_abstain(bundle.hash, 0, layout.intersection_ids, AbstainReason.OUTAGE)
     outcome = pack_outcome(unpack_outcome(abstain))
     render_results(outcome, 0)
-    split_rows(decode_rows(outcome), 0)
+    split_outcome(outcome, 0)

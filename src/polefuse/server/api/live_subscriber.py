@@ -6,8 +6,7 @@ from typing import Final
 
 from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES
 from polefuse.results.rendering import render_events
-from polefuse.results.row_stream import split_rows
-from polefuse.results.row_types import OutcomeRows
+from polefuse.results.row_stream import split_outcome
 from polefuse.results.rows import decode_rows
 
 # A subscriber with this much unsent data, beyond its socket buffer, skips frames.
@@ -55,7 +54,6 @@ class FrameMessages:
 
     def __init__(self, frame: int, outcome: bytes) -> None:
         self.frame, self._outcome = frame, outcome
-        self._rows: OutcomeRows | None = None
         self._chunks: list[dict[int, memoryview]] = [{}, {}]  # by is_binary and intersection ID
 
     def send_messages(self, subscribers: Iterable[LiveSubscriber]) -> int:
@@ -82,7 +80,9 @@ class FrameMessages:
         return skipped_count
 
     def _render_chunks(self, is_binary: bool) -> dict[int, memoryview]:
-        self._rows = self._rows or decode_rows(self._outcome)
-        buffer, ranges = (split_rows if is_binary else render_events)(self._rows, self.frame)
+        if is_binary:
+            buffer, ranges = split_outcome(self._outcome, self.frame)
+        else:
+            buffer, ranges = render_events(decode_rows(self._outcome), self.frame)
         chunks = self._chunks[is_binary] = {key: buffer[start:end] for key, start, end in ranges}
         return chunks

@@ -9,8 +9,7 @@ from polefuse.planner.modes import PlanMode
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.results.packing import pack_outcome, unpack_outcome
 from polefuse.results.rendering import render_results
-from polefuse.results.row_stream import split_rows
-from polefuse.results.rows import decode_rows
+from polefuse.results.row_stream import split_outcome
 from polefuse.results.tables import AbstainReason, ObjectTable
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
@@ -75,7 +74,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         outcomes.add_outcome(frame, outcome, is_own=False)
         outcomes.list_intersections()
         render_results(outcome, frame)
-        split_rows(decode_rows(outcome), frame)
+        split_outcome(outcome, frame)
 
 
 def _add_object(packed: bytes) -> bytes:
