@@ -1,6 +1,6 @@
 """Measures how fast degraded poles are found, and what they cost until then.
 
-A quarter of one sector's poles degrade 2 s into a run, which is scored as a whole.
+A quarter of one sector's poles degrade during a run, which is scored as a whole.
 """
 
 import argparse
@@ -19,7 +19,6 @@ from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 
-ONSET_S = 2
 WORLDS = {
     "standard": {},
     "field": {"sensors": {"profile": "field"}, "traffic": {"behaviour": "rough"}},
@@ -49,9 +48,11 @@ def record_health(scenario: Scenario) -> list:
     return healths
 
 
-def measure_case(world: str, budget_mbit_s: float, fault: str, seed: int, duration_s: float) -> str:
+def measure_case(
+    world: str, budget_mbit_s: float, fault: str, seed: int, duration_s: float, onset_s: int
+) -> str:
     """Return one row of the table."""
-    event = FAULTS[fault] and {"kind": "degrade_poles", "at_s": ONSET_S} | FAULTS[fault]
+    event = FAULTS[fault] and {"kind": "degrade_poles", "at_s": onset_s} | FAULTS[fault]
     site = {"intersections": 25, "budget_mbit_s": budget_mbit_s}
     document = {
         "seed": seed,
@@ -66,7 +67,7 @@ def measure_case(world: str, budget_mbit_s: float, fault: str, seed: int, durati
     is_faulty, delays = np.zeros(is_excluded.shape[1], np.bool_), ""
     if event:
         is_faulty = select_poles(scenario, scenario.events[0])
-        reports = is_reported[WARM_UP_FRAMES + ONSET_S * FRAMES_PER_SECOND :, is_faulty]
+        reports = is_reported[WARM_UP_FRAMES + onset_s * FRAMES_PER_SECOND :, is_faulty]
         delays_s = np.where(reports.any(axis=0), reports.argmax(axis=0) * FRAME_PERIOD_S, np.inf)
         delays = f"{np.median(delays_s):.1f}, {delays_s.max():.1f}"
     counts = [flags[:, ~is_faulty].any(axis=0).sum() for flags in (is_reported, is_excluded)]
@@ -85,10 +86,16 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--seeds", nargs="+", type=int, default=[4101])
     parser.add_argument("--duration-s", type=float, default=30)
+    parser.add_argument("--onset-s", type=int, default=2)
     parser.add_argument("--processes", type=int)
     options = parser.parse_args()
     cases = itertools.product(
-        options.worlds, options.budgets, options.faults, options.seeds, [options.duration_s]
+        options.worlds,
+        options.budgets,
+        options.faults,
+        options.seeds,
+        [options.duration_s],
+        [options.onset_s],
     )
     print("| World | Mbit/s | Fault | Seed | mAP | Accuracy | False alarms per hour ", end="")
     print("| Seconds until reported: median, last | Healthy poles ever reported, excluded |")

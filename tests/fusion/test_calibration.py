@@ -242,6 +242,16 @@ def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
     np.testing.assert_allclose(np.degrees(health.heading_error_rad), 8 * is_turned, atol=2)
 
 
+def test_heading_error_of_all_poles_is_found_within_5_s_at_a_small_budget():
+    _, health, _ = replay_scenario(
+        duration_s=5,
+        site={"intersections": 16, "budget_mbit_s": 0.16},
+        sensors={"profile": "field"},
+        events=[{"kind": "degrade_poles", "mode": "misaligned", "fraction": 1, "at_s": 0}],
+    )
+    assert health.is_misaligned.mean() > 0.9
+
+
 @pytest.mark.parametrize("rate_hz", [4, 7])
 def test_repeated_views_of_a_slow_camera_are_not_frozen(rate_hz):
     layout, batches, _ = simulate_world(100, sensors={"frame_rate_hz": rate_hz})
