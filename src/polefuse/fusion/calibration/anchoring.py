@@ -118,10 +118,10 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     """Move all members together if that makes their errors more probable. Overwrites the scene."""
     errors, count, bridge = group.current.errors, group.member_count, state.bridge[0]
     _anchor_latencies(group, state.monitors)
-    largest_m = 0.0
+    smallest_m, largest_m = math.inf, 0.0
     for member in range(count):
         offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
-        largest_m = max(largest_m, abs(offset_m))
+        smallest_m, largest_m = min(smallest_m, abs(offset_m)), max(largest_m, abs(offset_m))
     all_mask, moved = (1 << count) - 1, bridge.current.errors
     cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
     group.is_ambiguous = False
@@ -140,6 +140,8 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         group.anchor_evidence[anchor] += _score_guests(state, count, elapsed_s) - score
         gain = group.anchor_evidence[anchor] + cost - compute_prior_cost(group, moved, all_mask)
         gain += score_heading(sector, moved[COMMON, HEADING]) - heading_score
+        # If every member was seen to move, none of them is likely to be at its surveyed pose.
+        gain += group.lowest_movement_evidence * (1 if anchor == count else -1)
         shift_m = 0.0
         for member in range(count):
             shift_m += abs(get_origin(group, moved, member) - get_origin(group, errors, member))
@@ -148,7 +150,8 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
             best_anchor, best_gain = anchor, gain
         if shift_m > count * _AMBIGUOUS_SHIFT_M:
             rival_gain = max(rival_gain, gain)
-    group.is_ambiguous = rival_gain > -_DECISIVE_LOG_ODDS
+    # Without a member at its surveyed position, the mean of the offsets is unknown.
+    group.is_ambiguous = rival_gain > -_DECISIVE_LOG_ODDS or smallest_m > _AMBIGUOUS_SHIFT_M
     if best_anchor >= 0:
         _fit_group_to_anchor(group, errors, best_anchor)
         reset_estimate(group.current, group)

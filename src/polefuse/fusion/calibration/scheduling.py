@@ -162,6 +162,7 @@ def _compare_movements(group: Record, monitors: RecordArray) -> None:
         lowest = min(lowest, monitors[row].movement_evidence)
     for member, row in enumerate(group.pole_rows[: group.member_count]):
         group.movement_log_odds[member] = monitors[row].movement_evidence - lowest
+    group.lowest_movement_evidence = lowest
 
 
 @kernel

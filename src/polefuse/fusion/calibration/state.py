@@ -94,6 +94,7 @@ GROUP_DTYPE: Final = np.dtype(
         ("candidate_weight", np.float64),  # how much the objects in view may still count
         # By member: the monitor's movement_evidence, minus the lowest of the group.
         ("movement_log_odds", np.float64, MAX_MEMBERS),
+        ("lowest_movement_evidence", np.float64),
         # The members, followed by guest_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
         ("guest_count", np.int64),
