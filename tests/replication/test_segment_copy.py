@@ -175,8 +175,7 @@ def test_messages_copy_everything_if_no_segment_can_be_fetched(build_cluster):
 
 
 def test_one_source_supplies_the_records_that_are_corrupt_on_the_other(build_cluster):
-    late_start = build_fault(0, 1, FaultKind.CRASH, 2)
-    cluster = build_cluster(ENTRIES, Schedule(1, (late_start,)))
+    cluster = build_cluster(ENTRIES, Schedule(1))
     for index, frame in enumerate(range(START, STOP, 700)):
         corrupt_frame(cluster.disks[index % 2], frame)
     cluster.run_until_caught_up()
@@ -209,10 +208,10 @@ def test_frames_count_as_stored_only_when_durable_through_crashes_and_a_full_dis
     rng, entries = Random(seed), MONTH_ENTRIES[-3000:]
     faults = [
         build_fault(at_s + rng.random(), 0.2, FaultKind.CRASH, 2, disk=DiskState.POWER_LOSS)
-        for at_s in (0.5, 2, 3.5)
+        for at_s in (3, 7, 11)
     ]
-    faults.append(build_fault(rng.uniform(1, 4), 0.3, FaultKind.FILL_DISK, 2))
-    faults.append(build_fault(rng.uniform(1, 4), 1, FaultKind.CRASH, seed % 2))
+    faults.append(build_fault(rng.uniform(6, 7), 0.3, FaultKind.FILL_DISK, 2))
+    faults.append(build_fault(rng.uniform(2.5, 4), 1, FaultKind.CRASH, seed % 2))
     cluster = build_cluster(entries, Schedule(seed, tuple(faults), is_single_fault=False))
     assert cluster.run_until_caught_up().corrupt_record_count == 0
     assert read_history(copy_synced_files(cluster.disks[2]), entries[0].start) == entries

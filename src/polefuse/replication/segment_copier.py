@@ -33,6 +33,8 @@ class SegmentCopier:
         self._request_count = 0
         self._cursor_frame = 0  # A segment that fails does not hold up the later ones.
         self._retry_ns = -NEVER_NS
+        # A node that has just started is still opening connections, and may have heard one peer.
+        self._start_ns = timeline.now.monotonic_ns + SEGMENT_RETRY_INTERVAL_NS
 
     def exclude_segments(self, missing: FrameSet) -> FrameSet:
         """Return missing without the frames that this copier will fetch."""
@@ -42,7 +44,8 @@ class SegmentCopier:
 
     def request_segment(self) -> None:
         """Start to copy the next segment, if there is one. The peers take turns as its source."""
-        if self._is_copying or self._learner.is_backlogged:
+        is_starting = self._timeline.now.monotonic_ns < self._start_ns
+        if is_starting or self._is_copying or self._learner.is_backlogged:
             return
         missing = self._learner.find_missing_frames()
         later_missing = missing.subtract(FrameSet((0, self._cursor_frame)))
