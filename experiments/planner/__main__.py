@@ -32,7 +32,6 @@ ABLATIONS = {
     "no error correlation": {"parameters": {"repeat_independence": 1.0}},
     "no discovery value": zero_parameters("discovery_value"),
     "no innovation": zero_parameters("speed_innovation_weight"),
-    "two wildcards": {"replay_type": variants.TwoWildcards},
 }
 CLOSE_RULES = {
     "timeout 55 ms": {"replay_type": variants.Timeout55},

@@ -35,13 +35,6 @@ class WithoutLateFeedback(Replay):
         return super().run_frames()
 
 
-class TwoWildcards(Replay):
-    def get_plan(self, frame):
-        plan = super().get_plan(frame)
-        np.minimum(plan.wildcard_counts, 2, out=plan.wildcard_counts)
-        return plan
-
-
 class EconomyMode(Replay):
     """The plans of a server that sheds load."""
 

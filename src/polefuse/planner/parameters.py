@@ -102,9 +102,10 @@ class StandingRules(NamedTuple):
     full_min_confidence: Fraction = 0.15  # of a token that is then sent
     full_repeat_loss: Fraction = 0.25  # a pole that loses more of its uploads then repeats them
     # The rest applies while a server sheds load.
-    shedding_retained_information: Fraction = 0.8  # of the one rate
+    shedding_retained_information: Fraction = 0.85  # of the one rate
     shedding_upload_fraction: Fraction = 0.5  # of an intersection's poles, in each frame
-    shedding_min_staleness: Positive = 1.7  # of a token that is sent: see RankingWeights
+    shedding_min_staleness: Positive = 0.3  # of a token that is sent: see RankingWeights
+    shedding_staleness_per_byte: NonNegative = 0.005  # added to that minimum
     staleness_range_m: Range = 80.0  # at which a token's value is halved
     # A mode has no effect unless a pole's share of the budget holds this many tokens.
     economy_min_token_count: TokenCount = 16

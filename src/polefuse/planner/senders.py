@@ -18,7 +18,7 @@ FLOOR_UPLOAD_COUNT: Final = MAX_FLOOR_PRIORITY
 # The value of discovery stops growing at this many frames since a pole's last upload.
 MAX_DISCOVERY_AGE: Final = 30
 # A pole that fusion excludes sends about this many tokens at this period, from which fusion can
-# correct it or see that it has recovered.
+# correct it or see that it has recovered. So does any pole after MAX_DISCOVERY_AGE without a grant.
 CHECK_TOKEN_COUNT: Final = 20
 CHECK_PERIOD_FRAMES: Final = 10
 MIN_POLE_WEIGHT: Final = 1e-6
@@ -72,7 +72,8 @@ def build_senders(
         sender["arrival_probability"], sender["wildcard_decay"] = probability, decay
         sender["discovery_value"] = rules.discovery_value * probability * exposure * age
         sender["wildcard_value"] = rules.novelty_value * probability * decay
-        if not sender["is_trusted"] and frame - history["granted_frame"] >= CHECK_PERIOD_FRAMES:
+        period_frames = MAX_DISCOVERY_AGE if sender["is_trusted"] else CHECK_PERIOD_FRAMES
+        if frame - history["granted_frame"] >= period_frames:
             sender["wildcard_decay"] = 1 - 2 / CHECK_TOKEN_COUNT
             sender["wildcard_value"] = 2 * rules.novelty_value
         for granted_frame in (history["granted_frame"], history["earlier_granted_frame"]):

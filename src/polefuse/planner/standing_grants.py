@@ -68,7 +68,6 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
         header["ranking"] = RANK_BY_VALUE
         header["novelty_priority"] = encode_priority(UNSENT_STALENESS_FRAMES)
         header["novelty_range_m"] = min(rules.staleness_range_m + 1, UNLIMITED_RANGE)
-        header["min_priority"] = encode_priority(rules.shedding_min_staleness)
         retained_information = rules.shedding_retained_information
         is_minimal = mode == PlanMode.MINIMAL
         min_token_count = (
@@ -78,6 +77,9 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
         upload_fraction, repeat_loss = rules.shedding_upload_fraction, np.inf
     is_sufficient = bundle.rate_noise.retained_information >= retained_information
     rate = int(bundle.rates[is_sufficient].min(initial=bundle.rates[-1]))
+    if mode != PlanMode.NORMAL:
+        min_staleness = rules.shedding_min_staleness + rate * rules.shedding_staleness_per_byte
+        header["min_priority"] = encode_priority(min_staleness)
     min_byte_limit = _compute_byte_limit(min_token_count, rate)
     max_byte_limit = _compute_byte_limit(TOKENS_PER_POLE, rate)
     if mode == PlanMode.MINIMAL:
