@@ -44,6 +44,19 @@ simulated administrator held a budget change back during a move, which the real 
 before they are added are one too, but they hid the real overrun above. Both simulators now follow the commands,
 and the generator draws binding budgets and any order again. The same 45 queued seeds then passed.
 
+## Rare schedules
+
+Tens of thousands of new schedules found what a few thousand had not:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 50017746 | Two replacement disks decided a frame, and the third member had heard of only one. The originals filled it as an outage. | Requiring the third member's confirmation was not enough, because an unconfirmed disk still voted. It now stays fenced. |
+| 50025228 | Two originals promised to a proposer that still had their replacements' heartbeats | Every promise waits for the proposer's echo |
+| 50021980 | A copy had accepted a decided value again, so a restore found no common ballot and lost it | A vote keeps all its unfenced ballots |
+| 50012510 | A rejection named the first higher promise, so a range took one round for each | It names the highest |
+| 50014093 | Corrupt headers made a vote file look like another site's from storage format 1 | Only a history of that format is checked so |
+| 50011806, 50026707 | The harness read frames before the restore, and lost a second disk while a destroyed node was still a member | It waits in both cases |
+
 ## Left as it is
 
 - A group that starts with all clocks ahead saves future frames. Moving back by itself would give those frames a

@@ -70,7 +70,9 @@ class ScriptedGroup:
 
     def send_heartbeat(self, node, echoed_incarnation=IDENTITY.incarnation, **fields):
         summary = replace(
-            self.summary, **{"known_bounds": [0, 1], "highest_frame": FRAME - 5, **fields}
+            self.summary,
+            incarnation=5,
+            **{"known_bounds": [0, 1], "highest_frame": FRAME - 5, **fields},
         )
         self.send_message(
             node, messages.Heartbeat(summary, messages.Echo(echoed_incarnation, self.now_ns, 0))

@@ -74,6 +74,9 @@ def test_random_accidents_keep_the_promises(kind):
         pytest.param(52751, id="two restore rounds compete"),
         pytest.param(53656, id="a copy accepts a proposal that had lost"),
         pytest.param(50999, id="promises arrive before the heartbeats of two copies"),
+        pytest.param(50017746, id="one replacement confirms another"),
+        pytest.param(50025228, id="two returning disks promise before the proposer has heard them"),
+        pytest.param(50012510, id="an outage overlaps many promises"),
     ],
 )
 def test_regression_accident_keeps_the_promises(seed):

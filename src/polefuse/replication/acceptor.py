@@ -175,7 +175,9 @@ class Acceptor:
             return False
         for old_start, old_stop, old_ballot, _ in self._votes if start < self._vote_stop else ():
             if start < old_stop and old_start < stop and old_ballot > ballot:
-                self._outbox.send_message((node,), Reject(ballot, start, old_ballot.number))
+                # A range may overlap many promises, which would each cost one more round.
+                number = max(item.number for _, _, item, _ in self._votes)
+                self._outbox.send_message((node,), Reject(ballot, start, number))
                 return False
         # Only the local proposer knows that it must not get a new value.
         if (

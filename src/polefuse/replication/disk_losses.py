@@ -63,10 +63,10 @@ class DiskLosses:
         self.record = LossRecord(lost.bounds, merged)
         return True
 
-    def confirm_disk(self, witness: LossRecord | None) -> None:
+    def confirm_disk(self, witness: int | None) -> None:
         """Limit this disk's loss to the frames on which an earlier run could have voted.
 
-        witness is the record of a confirmed member, or None for an administrator. The member must
+        witness is the node of a confirmed member, or None for an administrator. The member must
         hold the confirmation first, since it will have to tell a returning disk about this one.
         """
         node, epochs = self._membership.node, self._membership.epochs
@@ -77,7 +77,7 @@ class DiskLosses:
             self._announced_stop = stop = max(self._compute_vote_stop(self._start_ns), stop + 1)
             confirmations = _keep_newest([*self.record.confirmations, (stop, node)])
             self._save_record(LossRecord(self.record.lost_bounds, confirmations))
-        if witness is None or witness.find_confirmed_frame(node) == stop:
+        if witness is None or self._is_confirmation_held(witness, stop):
             lost = FrameSet(self.record.lost_bounds)
             lost.remove_range(stop, MAX_FRAME)
             self._save_record(LossRecord(lost.bounds, self.record.confirmations))
@@ -109,8 +109,11 @@ class DiskLosses:
         return not is_uncertain or stop <= self._accepted_stop
 
     def is_known_to(self, ballot: Ballot) -> bool:
-        """Return whether the proposer of ballot has heard of the losses that this disk records."""
-        if ballot.node == self._membership.node or self.record == _NO_LOSSES:
+        """Return whether the proposer of ballot has heard this run, and so can judge its losses.
+
+        Even a disk that records none may have been replaced for a while, as the proposer knows.
+        """
+        if ballot.node == self._membership.node:
             return True
         peer = self._membership.peers.get(ballot.node)
         return peer is not None and peer.is_fresh and peer.summary.incarnation == ballot.incarnation
@@ -128,6 +131,18 @@ class DiskLosses:
         records = [self.record, *(peer.summary.losses for peer in self._membership.peers.values())]
         edges = [edge for record in records for edge in record.lost_bounds]
         return [self._accepted_stop, *edges, *(stop for stop, _ in self.record.confirmations)]
+
+    def _is_confirmation_held(self, witness: int, stop: int) -> bool:
+        """A witness that is a replacement may leave with this disk, so all members must hold it."""
+        membership, nodes = self._membership, {witness}
+        records = {node: peer.summary.losses for node, peer in membership.peers.items()}
+        if records[witness].find_confirmed_frame(witness):
+            nodes.update(membership.epochs.get_members(MAX_FRAME))
+            nodes.difference_update((membership.node, *membership.target.destroyed_nodes))
+        return all(
+            records.get(node, _NO_LOSSES).find_confirmed_frame(membership.node) == stop
+            for node in nodes
+        )
 
     def _may_have_lost(self, node: int, frame: int) -> bool:
         membership, record = self._membership, self.record

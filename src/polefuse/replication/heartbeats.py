@@ -79,9 +79,11 @@ class Heartbeats:
             # The first decision takes three fenced votes, so all three disks hold the founding
             # epoch, and the sector cannot be founded again.
             if summary.known_bounds or self._learner.known.bounds:
-                self._fence.add_report(node, summary)
                 if summary.losses.is_confirmed and self._is_current_member(node, summary):
-                    self._losses.confirm_disk(summary.losses)
+                    self._losses.confirm_disk(node)
+                # Until then, no member may be able to tell a returning disk about this one's votes.
+                if self._losses.is_confirmed:
+                    self._fence.add_report(node, summary)
                 confirmed_frame = self._losses.record.find_confirmed_frame(self._membership.node)
                 self._fence.cover_lost_frame(confirmed_frame - 1)
 

@@ -148,6 +148,8 @@ class AccidentCluster(Cluster):
 
     def find_violations(self) -> dict[str, str]:
         """Play the accident, and return the first violation of each checker that fails."""
+        # A loss extends past the last start, and the status omits frames that are still live.
+        self.environment.run_until(self._accident.schedule.end_ns + 3 * SECOND_NS // 2)
         violations = find_violations(self.run_schedule())
         for checker in (self.check_losses, self.check_foreign_files):
             if (text := next(checker(), None)) is not None:

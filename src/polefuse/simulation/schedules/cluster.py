@@ -200,6 +200,7 @@ class Cluster:
             node in status.members and node not in old_members and _is_caught_up(status)
             for node, status in statuses.items()
             if not any(fault.node == node for fault in self.environment.active_faults)
+            and set(status.members).isdisjoint(self._site.destroyed_nodes)
         )
         poll_count = poll_count + 1 if is_replaced else 0
         if poll_count == _RECOVERY_POLL_COUNT:
