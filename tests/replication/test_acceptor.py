@@ -71,8 +71,7 @@ class ScriptedGroup:
     def send_heartbeat(self, node, echoed_incarnation=IDENTITY.incarnation, **fields):
         summary = replace(
             self.summary,
-            incarnation=5,
-            **{"known_bounds": [0, 1], "highest_frame": FRAME - 5, **fields},
+            **{"incarnation": 5, "known_bounds": [0, 1], "highest_frame": FRAME - 5, **fields},
         )
         self.send_message(
             node, messages.Heartbeat(summary, messages.Echo(echoed_incarnation, self.now_ns, 0))
@@ -138,7 +137,7 @@ def test_no_fence_is_learned_before_the_first_decision():
     group = ScriptedGroup()
     echo = messages.Echo(IDENTITY.incarnation, group.now_ns, 0)
     for node in (1, 2):
-        group.send_message(node, messages.Heartbeat(group.summary, echo))
+        group.send_message(node, messages.Heartbeat(replace(group.summary, incarnation=5), echo))
     assert group.request_vote(FRAME + 50) == FENCED_WEIGHT
 
 

@@ -76,6 +76,7 @@ def test_random_accidents_keep_the_promises(kind):
         pytest.param(50999, id="promises arrive before the heartbeats of two copies"),
         pytest.param(50017746, id="one replacement confirms another"),
         pytest.param(50025228, id="two returning disks promise before the proposer has heard them"),
+        pytest.param(50021980, id="one copy has accepted a decided value again"),
         pytest.param(50012510, id="an outage overlaps many promises"),
     ],
 )

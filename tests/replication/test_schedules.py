@@ -27,6 +27,7 @@ def test_random_schedules_keep_the_promises(first_seed):
     "seed",
     [
         pytest.param(9107800, id="standby founds just before a capture"),
+        pytest.param(50014093, id="a vote file and the identity file have corrupt headers"),
         pytest.param(9121123, id="corrupt frame has expired only on the peers"),
     ],
 )

@@ -116,7 +116,7 @@ class Acceptor:
             span.start,
             span.stop,
             ballot,
-            AcceptRecord(ballot, span, self._find_unfenced_ballot(message)),
+            AcceptRecord(ballot, span, self._list_unfenced_ballots(message)),
         )
         if self._admit_vote(node, vote, message.revision):
             weight = compute_vote_weight(span.start, self._fence.frame)
@@ -151,13 +151,14 @@ class Acceptor:
             ballot, start = max(vote.ballot for vote in oldest), min(vote.start for vote in oldest)
             self._add_vote(_build_vote(PromiseRecord(ballot, start, oldest[-1].stop)))
 
-    def _find_unfenced_ballot(self, message: Accept) -> Ballot | None:
-        if message.span.start > self._fence.frame:
-            return message.ballot
-        for *_, record in self._votes:
+    def _list_unfenced_ballots(self, message: Accept) -> tuple[Ballot, ...]:
+        ballots: tuple[Ballot, ...] = ()
+        for *_, record in self._votes if message.span.start < self._vote_stop else ():
             if isinstance(record, AcceptRecord) and record.span == message.span:
-                return record.unfenced_ballot
-        return None
+                ballots = record.unfenced_ballots
+        if message.span.start > self._fence.frame and message.ballot not in ballots:
+            return (*ballots, message.ballot)
+        return ballots
 
     def _admit_vote(self, node: int, vote: _Vote, revision: int) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""

@@ -278,8 +278,9 @@ class Proposer:
 
 def _count_unfenced_votes(record: AcceptRecord | None, accepted: list[AcceptRecord]) -> int:
     """Return the most acceptors that accepted the span of record unfenced, at one ballot."""
-    ballots = [item.unfenced_ballot for item in accepted if record and item.span == record.span]
-    return max(map(ballots.count, filter(None, ballots)), default=0)
+    records = [item for item in accepted if record and item.span == record.span]
+    ballots = [ballot for item in records for ballot in item.unfenced_ballots]
+    return max(map(ballots.count, ballots), default=0)
 
 
 def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, Value | None]]:

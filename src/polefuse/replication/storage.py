@@ -132,10 +132,12 @@ class Storage:
         self._vote_log = VoteLog(directory)
         records, damaged_file_count = self._vote_log.load_records()
         epochs = self._update_history_id(records)
+        # In a later history, a file without a header is only damaged.
+        is_format_1 = directory.history_id == 0
         for name in directory.list_files(VOTE_FILE_PREFIX):
-            if not directory.verify_file(name) and epochs and not self._owns_epochs(epochs):
+            if not directory.verify_file(name) and is_format_1 and not self._owns_epochs(epochs):
                 raise MisplacedFileError(name, "it belongs to another site or sector")
-        if not has_identity and directory.history_id == 0:
+        if not has_identity and is_format_1:
             directory.adopt_headerless_files("")
         self._history_files.delete_staged_files()
         self._is_copy = detect_copy(self._file_system, records)

@@ -30,8 +30,8 @@ class AcceptRecord(_Record, frozen=True, tag=2):
 
     ballot: Ballot
     span: Span
-    # Its latest ballot for span above its fence, where it cannot have forgotten a promise.
-    unfenced_ballot: Ballot | None = None
+    # Its ballots for span above its fence, where it cannot have forgotten a promise.
+    unfenced_ballots: tuple[Ballot, ...] = ()
 
 
 class SealRecord(_Record, frozen=True, tag=3):
