@@ -33,7 +33,7 @@ One guess was wrong: estimates of 2° on healthy field poles looked like drift, 
 the true errors. In 40 s the field world's pose error falls from 0.47° and 0.35 m to 0.25° and
 0.21 m, which is about the part that four poles share and no comparison can show.
 
-## Result
+## First result
 
 `benchmarks/pole_calibration.py --duration-s 20`, with 25 intersections and the first weights of the
 set-based filter. A random quarter of the poles degrade at once after 2 s, and the score includes the
@@ -67,10 +67,67 @@ false alarm is 7 per hour.
 Calibration takes 0.33 to 0.36 ms per sector and frame once settled, 0.5 to 0.6 ms in the first 15 s,
 and at most 1.4 ms, on a busy machine.
 
+## Offsets, several faulty poles and small budgets
+
+Nearly all of the remaining loss was at intersections with two or more faulty poles. "Wrong" below is
+the share of pole-frames with a wrong estimate. The first four changes were measured together, each
+on the fault that it addresses, so their separate gains are not known.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Pairs cannot show which pole has changed. | Each pole is compared with its own previous upload. | 3 m, field: 8.9% wrong to 3.7%; healthy poles reported 2 to 0. |
+| Exclusion needed two witnesses. | One unmoved pole suffices against a moved one. | 30 m, standard: 20 of 25 excluded to 25. |
+| Each intersection found a common heading error alone, and at small budgets a candidate's initial weight decayed on frames without new tokens. | Intersections share the heading, and the weight decays with the share of new sightings. | All 5°, field, 0.25 Mbit/s: 31.9% wrong to 11.4%. No extra bytes were needed. |
+| Latency evidence ignored pedestrians and the sector's other faults. | Both count. | 300 ms: 3.0% wrong to 1.7% (standard), 7.0% to 5.3% (field). |
+| Two poles that moved alike ended each other's suspicion, and single correspondences are noisy. | A moved pole stays suspect, and translations are also drawn from two correspondences. | 3 m, field: 3.7% wrong to 2.3%. |
+| A pole beyond the search range was fitted to coincidences, and faulty poles could outvote a healthy one. | A poorly matched pole is searched up to 40 m away. | Survey 30 m wrong, field: 18.0% and 11.2% wrong to 7.7% and 2.9%. For a move during the run, 5.3% to 7.9%, since exclusion had counted as right. |
+| The narrow heading prior kept a rotation absorbed in the offsets. | The prior widens with displacement, and anchoring prefers the sector's heading. | All 5°, field: 6.5% wrong to 4.4%. 30 m at 0.25 Mbit/s: 13.7% to 10.6%. |
+| With all four poles moved, one was taken as the anchor. | The mean position is preferred. | Little: reported after 15 to 18 s instead of never (standard), and mAP is unchanged. |
+
+Giving the filter a latency from log-odds of 4.5, before its adoption, lowered the false alarms of
+four runs from 65 to 56 per hour on average. It was rejected because healthy poles reach 5.2.
+
+On seeds 5201 and 5202, which guided these changes, the field world's mAP with 3 m rose from 93.2 and
+89.3 to 96.9 and 98.6. With all poles 5° off at 0.25 Mbit/s it rose from 65.1 and 77.5 to 91.7 and
+90.5, and seeds 6101 and 6102 gave 89.9 and 89.6. In the next table, the fault starts after 5 s for
+seed 6203 at 20 Mbit/s, and otherwise at 0 s. Seeds 6101 and 6102 each displace all four poles of one
+intersection.
+
+| World | Mbit/s | Fault | Seed | mAP | Accuracy | False alarms per hour | Seconds until reported: median, last | Healthy poles ever reported, excluded |
+|---|---|---|---|---|---|---|---|---|
+| standard | 20 | 3m | 6101 | 93.0 | 91.6 | 43 | 0.5, 15.4 | 0, 0 |
+| standard | 20 | 3m | 6102 | 97.3 | 93.9 | 65 | 0.4, 18.0 | 0, 0 |
+| field | 20 | 3m | 6101 | 91.1 | 87.6 | 14 | 0.5, inf | 0, 0 |
+| field | 20 | 3m | 6102 | 94.9 | 92.0 | 36 | 0.5, inf | 0, 0 |
+| standard | 20 | none | 6203 | 99.8 | 99.2 | 0 |  | 0, 0 |
+| standard | 20 | 3m | 6203 | 99.8 | 98.8 | 29 | 0.5, 1.0 | 0, 0 |
+| standard | 20 | 300ms | 6203 | 99.8 | 94.9 | 94 | 1.3, 5.0 | 0, 0 |
+| standard | 20 | 30m | 6203 | 99.8 | 98.4 | 29 | 0.5, 1.5 | 0, 0 |
+| field | 20 | none | 6203 | 99.6 | 95.3 | 29 |  | 0, 0 |
+| field | 20 | 3m | 6203 | 98.6 | 94.8 | 22 | 0.5, 0.9 | 2, 0 |
+| field | 20 | 300ms | 6203 | 99.4 | 94.4 | 43 | 2.0, 8.0 | 0, 0 |
+| field | 20 | 30m | 6203 | 98.5 | 93.2 | 58 | 0.5, 2.1 | 0, 0 |
+| field | 0.25 | none | 6203 | 97.5 | 91.8 | 7 |  | 0, 0 |
+| field | 0.25 | all-5deg | 6203 | 93.7 | 85.1 | 43 | 2.1, 2.9 | 0, 0 |
+| field | 0.25 | 3m | 6203 | 92.0 | 85.8 | 29 | 2.5, inf | 1, 0 |
+| field | 0.25 | 300ms | 6203 | 97.0 | 89.6 | 14 | 3.9, 12.5 | 0, 0 |
+
+CPU time is unchanged within the noise: 0.33 to 0.41 ms before and 0.33 to 0.40 ms after, in four
+runs each of the field world.
+
+Fault-free runs of 240 s (standard at 20 Mbit/s, field at 20 and 0.25 Mbit/s) reported and excluded
+no pole, and the root mean square of the estimated offsets changed by at most 0.01 m after the first minute.
+
+`site adopt-corrections` was run against `polefuse up` with four poles 3 m and 8° off. The adopted
+survey was within 0.4 m and 0.4°, and further calls, at once and after 10 s, adopted nothing.
+
 ## Open
 
-- Offsets and latencies are not always found in 18 s, and everything is slower at 0.25 Mbit/s. The
-  planner could give a suspect pole more bytes, which was not tried.
-- With poles 30 m off, which cannot be corrected, one healthy pole was excluded. The cause is unknown.
+- With all four poles displaced, or three from the first frame, an intersection can stay shifted as
+  a whole. Remembering standing objects as landmarks could settle the first case, and was not tried.
+- Movement is detected only in complete uploads, so offsets cost 5 points of mAP or more at 0.25 Mbit/s.
+- A latency causes false alarms during the second or so in which the first fast vehicle reveals it.
+- With only pedestrians, latencies of 0.2 to 0.35 s on PETS were not found. This was not measured
+  again after pedestrians began to count.
 - On PETS without declared priors, AP at 0.5 m was 74.1 against the plain tracker's 76.8. Its truth
   follows one camera, which comparing cameras cannot discover.
