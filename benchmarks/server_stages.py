@@ -36,7 +36,7 @@ STAGES = {
     "parse uploads": ["server.sector.collection:parse_upload_log"],
     "relay": ["server.sector.replica:SectorReplica._receive_relay"],
     "close rule": ["server.sector.pipeline:SectorPipeline.is_nearly_complete"],
-    "dequantize, token head": ["server.sector.pipeline:decode_measurements"],
+    "dequantize, token head": ["server.sector.bundles:decode_measurements"],
     "fuse": ["fusion.sector_fusion:SectorFusion.fuse_frame"],
     "batch, pack outcome": ["server.sector.pipeline:SectorPipeline.fuse_frame"],
     "planner: observe": ["planner.sector_planner:SectorPlanner.observe_frame"],
