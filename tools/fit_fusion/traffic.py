@@ -22,6 +22,7 @@ SPEED_SCALE_RANGE = (0.75, 1.35)
 MAX_CURVATURE_PER_M = 0.012
 MOTORCYCLE_FRACTION = 0.2
 MOTORCYCLE_SCALE = 0.48
+MAX_TRUCK_GROWTH = 1.8
 DELAYED_FRACTION = 0.04
 MAX_DELAY_S = 2.5
 GROUPED_PEDESTRIAN_FRACTION = 0.25
@@ -81,6 +82,15 @@ def _convert_to_motorcycles(tracks: Columns, generator: np.random.Generator) -> 
         tracks[name][rows] *= MOTORCYCLE_SCALE
 
 
+def _lengthen_trucks(tracks: Columns, generator: np.random.Generator) -> None:
+    """Extend some trucks forwards, so that their followers keep the same distance."""
+    growth = generator.uniform(-MAX_TRUCK_GROWTH, MAX_TRUCK_GROWTH, tracks["id"].max() + 1)
+    added_m = growth.clip(0)[tracks["id"]] * tracks["length_m"] * (tracks["class"] == TRUCK)
+    tracks["length_m"] = tracks["length_m"] + added_m
+    tracks["x_m"] = tracks["x_m"] + added_m / 2 * np.cos(tracks["heading_rad"])
+    tracks["y_m"] = tracks["y_m"] + added_m / 2 * np.sin(tracks["heading_rad"])
+
+
 def _add_sway(tracks: Columns, generator: np.random.Generator) -> None:
     """Make speeds uneven, and the directions of pedestrians too."""
     shape = tracks["id"].max() + 1, 2, len(SWAY_PERIODS_S)
@@ -116,6 +126,7 @@ def write_distorted_traffic(scenario: Scenario, path: Path) -> None:
     for _ in range(generator.integers(MAX_GROUPING_PASSES + 1)):
         tracks = _add_companions(tracks, generator)
     _convert_to_motorcycles(tracks, generator)
+    _lengthen_trucks(tracks, generator)
     _add_sway(tracks, generator)
     _bend_roads(tracks, generator)
     id_count = tracks["id"].max() + 1

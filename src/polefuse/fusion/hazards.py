@@ -51,6 +51,8 @@ _MIN_OVERLAP_PROBABILITY: Final = 0.002
 _PROXIMITY_PREVIEW_S: Final = 0.7
 _PROXIMITY_SCALE_M: Final = 0.7
 _MAX_FORECAST_GAP: Final = 0.4
+# In log-odds. The network cannot dismiss a clear collision course because it is an unusual one.
+_MIN_CORRECTION: Final = -3.0
 
 PAIR_DTYPE: Final = np.dtype(
     [
@@ -204,6 +206,7 @@ def score_pairs(
         overlap = estimate_overlap(features, first.estimate, second.estimate, samples)
         describe_pairs(features, first, second, overlap, table.counters[0].frame)
         hazard, forecast, imminence = apply_pair_network(networks, view_columns(features))
+        hazard, imminence = max(hazard, _MIN_CORRECTION), max(imminence, _MIN_CORRECTION)
         block.is_kept = (overlap > _MIN_OVERLAP_PROBABILITY) | _is_converging(features)
         block.score = block.is_kept * compute_probability(features.baseline_log_odds + hazard)
         block.forecast = block.is_kept * compute_probability(features.baseline_log_odds + forecast)

@@ -93,7 +93,7 @@ def _describe_member(features: Block, slot: Block, mirror: Vector, frame: int) -
     features.speed_along_sigma = compute_log(estimate.along_sigma_m_s + 0.01) + 2
     features.speed_across_sigma = compute_log(estimate.across_sigma_m_s + 0.01) + 2
     features.heading_sigma = compute_log(estimate.heading_sigma_rad + 0.005) + 3
-    features.length_sigma = 3 * estimate.length_sigma * estimate.length_m
+    features.length_sigma = min(2 * estimate.length_sigma * estimate.length_m, 2.0)
     features.age = math.sqrt(min(count_frames(slot.birth_frame, frame), 16)) / 2 - 2
     features.staleness = math.sqrt(count_frames(slot.update_frame, frame)) / 2
     for index in range(CLASS_COUNT):
@@ -116,10 +116,11 @@ def describe_pairs(
     along_m, across_m = rotate_vector(other.x_m - vehicle.x_m, other.y_m - vehicle.y_m, *axis)
     cosine, sine = rotate_vector(other.cosine, other.sine, *axis)
     mirror = select_lanes(across_m < 0, -1.0, 1.0)
-    features.offset_along, features.offset_across = along_m / 8, compress_value(abs(across_m))
+    features.offset_along = compress_value(along_m / 6)
+    features.offset_across = compress_value(abs(across_m))
     features.heading_cosine, features.heading_sine = cosine, compress_value(4 * mirror * sine)
     vx, vy = vehicle.vx_m_s - other.vx_m_s, vehicle.vy_m_s - other.vy_m_s
-    features.closing_speed = rotate_vector(vx, vy, *axis)[0] / 6
+    features.closing_speed = compress_value(rotate_vector(vx, vy, *axis)[0] / 4)
     slow_probability = 1 - _describe_member(features.vehicle, first, mirror, frame)
     slow_probability *= 1 - _describe_member(features.other, second, mirror, frame)
     probability = overlap * (1 - slow_probability) * vehicle.existence * other.existence
