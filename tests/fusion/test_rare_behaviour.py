@@ -152,3 +152,18 @@ def test_person_in_the_field_of_one_camera_is_published(tmp_path, speed_m_s, sta
     track = PERSON, positions_m, np.pi / 4
     run = Run(tmp_path, [track], start_s, sensors={"camera_field_deg": 60})
     assert run.match_objects("pedestrian", start_s).is_found.mean() > 0.9
+
+
+@pytest.mark.parametrize(("count", "is_incomplete"), [(16, False), (150, True), (300, True)])
+def test_crowd_that_hides_its_members_makes_the_result_incomplete(tmp_path, count, is_incomplete):
+    lines = [",".join(TRAJECTORY_COLUMNS)]
+    for index in range(count):
+        x_m, y_m = 12 + 0.8 * np.array(divmod(index, round(count**0.5)))
+        lines += [f"{time_s},0,{index},pedestrian,{x_m},{y_m},0,0.6,0.6" for time_s in (0, 9)]
+    (tmp_path / "tracks.csv").write_text("\n".join(lines))
+    traffic = {"trajectories": str(tmp_path / "tracks.csv")}
+    scenario = parse_scenario({"duration_s": 3, "site": {"intersections": 1}, "traffic": traffic})
+    episode = record_episode(scenario, BUNDLE)
+    fusion = SectorFusion(episode.layout, BUNDLE)
+    flags = [fusion.fuse_frame(*batch).is_incomplete.item() for batch in episode.batches]
+    assert set(flags[WARM_UP_FRAMES:]) == {is_incomplete}

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow
 import pyarrow.csv
 
-from polefuse.constants import CAR, CLASS_NAMES, CYCLIST, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import CAR, CLASS_NAMES, CYCLIST, FRAME_PERIOD_S, PEDESTRIAN, TRUCK
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.simulation.world.grid import build_sector_layout
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic

@@ -73,5 +73,5 @@ class FusedFrame(NamedTuple):
     # They are sorted by pole ID and token index, without duplicates.
     result_token_offsets: NDArray[np.int64]  # [intersection + 1]
     result_token_rows: NDArray[np.int64]
-    # [intersection]: a candidate near it found no free slot, so its objects may be incomplete.
+    # [intersection]: a candidate near it found no free slot, or it has a crowd that hides people.
     is_incomplete: NDArray[np.bool_]

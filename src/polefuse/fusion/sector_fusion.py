@@ -14,6 +14,7 @@ from polefuse.fusion.alarms import MAX_ALARM_GAP_FRAMES
 from polefuse.fusion.assignment import CANDIDATE_DTYPE
 from polefuse.fusion.association import associate_tokens
 from polefuse.fusion.calibration.sector_calibration import SectorCalibration
+from polefuse.fusion.crowds import mark_crowds
 from polefuse.fusion.estimates import SlotRecording, estimate_slots
 from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.grid import MAX_NEIGHBOURS, allocate_grid
@@ -181,12 +182,15 @@ class SectorFusion:
         self._update_slots(frame_count, self._tokens[:count], coverage)
         slot_limit = int(self._counters["slot_limit"])
         offsets, members = select_objects(slots[:slot_limit], self._centres_xy_m)
+        objects = build_object_table(self.table, offsets, members, self._centres_xy_m)
+        is_incomplete = self.table.refused_birth_counts > refused_counts
+        mark_crowds(objects, is_incomplete)
         return FusedFrame(
-            build_object_table(self.table, offsets, members, self._centres_xy_m),
+            objects,
             self._find_hazards(offsets, members),
             list_token_slots(poles, pole_rows, token_indices),
             *list_result_tokens(slot_limit, poles, self._pole_order, offsets, members),
-            self.table.refused_birth_counts > refused_counts,
+            is_incomplete,
         )
 
     def seed_slots(
