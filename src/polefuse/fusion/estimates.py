@@ -10,6 +10,7 @@ from polefuse.constants import CLASS_COUNT
 from polefuse.fusion.features import describe_slots
 from polefuse.fusion.geometry import (
     clip_magnitude,
+    compute_log_odds,
     compute_probability,
     rotate_vector,
     saturate_value,
@@ -72,6 +73,8 @@ _CONFIRMED_SCORE: Final = 0.6
 _PROXIMITY_WEIGHT: Final = 12.0
 _SILENCE_WEIGHT: Final = 0.5
 _MISS_WEIGHT: Final = 0.05
+_MIN_COASTING_EXISTENCE: Final = 0.85
+_SURVIVAL_PROBABILITY: Final = 0.995  # per frame
 # Whatever the network says, an object is withdrawn after this many expected detections fail.
 _MAX_MISSED_DETECTIONS: Final = 36.0
 
@@ -149,6 +152,15 @@ def _compute_existence_floor(slot: Block, features: Block) -> Vector:
     return select_lanes(is_applied, floor, -math.inf)
 
 
+@internal_kernel
+def _compute_coasting_floor(slot: Block, frame: int) -> Vector:
+    """Return the least log-odds of a confirmed object that no pole has reported or missed."""
+    is_unreported = (slot.update_frame != frame) & (slot.missed_detections == 0)
+    is_coasting = is_unreported & (slot.estimate.existence > _MIN_COASTING_EXISTENCE)
+    log_odds = compute_log_odds(_SURVIVAL_PROBABILITY * slot.estimate.existence)
+    return select_lanes(is_coasting, log_odds, -math.inf)
+
+
 @kernel
 def estimate_slots(
     table: SlotTable,
@@ -194,6 +206,7 @@ def estimate_slots(
         _estimate_motion(slot, baseline, output)
         log_odds = baseline.existence_log_odds + output.existence_log_odds
         log_odds = max(log_odds, _compute_existence_floor(slot, features))
+        log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
         log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
         estimate.existence = compute_probability(log_odds)
         precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
