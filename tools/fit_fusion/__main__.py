@@ -22,7 +22,7 @@ class Round(NamedTuple):
 
 # The networks' outputs steer association and the planner, and so change their own inputs. Each
 # round therefore records its episodes with the previous round's networks.
-ROUNDS = (Round(36, 0, 3_000, 2_000), Round(48, 40, 6_000, 4_000), Round(224, 0, 50_000, 40_000))
+ROUNDS = (Round(32, 0, 1_500, 1_000), Round(96, 36, 8_000, 4_000), Round(300, 0, 52_000, 18_000))
 
 
 def run_round(workspace: Workspace, executor: Executor, settings: Round) -> None:
