@@ -10,13 +10,15 @@ from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import SEGMENT_FRAMES
 from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
-from polefuse.replication.segment_staging import stage_segment
+from polefuse.replication.segment_staging import read_batch, stage_segment
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
     EpochsRecord,
     FetchSegment,
     InstallSegment,
+    LoadVotes,
     ManifestRecord,
+    ReadHistory,
     ScrubHistory,
     StorageCompletion,
     WriteHistory,
@@ -60,11 +62,6 @@ def open_files(disk, node=0, history_id=HISTORY_ID):
     directory = ReplicaDirectory(disk, ReplicaLocation(node=node))
     directory.history_id = history_id
     return HistoryFiles(directory)
-
-
-def read_batch(disk, request, frame):
-    entries = open_files(disk).read_entries(frame, request.stop, 4000)
-    return [entry for entry in entries if entry.start < request.start + SEGMENT_FRAMES]
 
 
 def read_history(disk, start, stop=STOP):
@@ -122,7 +119,7 @@ class RebuildCluster(Cluster):
         def fetch_batch(node, frame):
             if node not in self.processes:
                 raise ConnectionRefusedError
-            return read_batch(self.disks[node], request, frame)
+            return read_batch(open_files(self.disks[node]), frame, request.stop, 4000)
 
         try:
             return stage_segment(open_files(disk), request, fetch_batch)
@@ -231,7 +228,7 @@ def test_segment_that_expires_during_its_copy_is_deleted(build_cluster):
     source = MemoryDisk()
     open_files(source).write_entries(ENTRIES)
     completion = stage_segment(
-        open_files(disk), REQUEST, lambda _, f: read_batch(source, REQUEST, f)
+        open_files(disk), REQUEST, lambda _, frame: read_batch(open_files(source), frame, STOP)
     )
     process.deliver_input(process.replica.complete_storage, completion)
     assert cluster.read_frame(2, START) == (ReadStatus.EXPIRED, [])
@@ -273,6 +270,14 @@ def test_staged_files_of_another_history_or_deleted_ones_are_not_installed():
         with pytest.raises(OSError, match=message):
             open_files(disk).install_segment(InstallSegment(copy_id, START, START + 5, []))
     assert disk.list_files("history-") == []
+
+
+def test_start_up_and_reads_do_not_list_the_history_files():
+    disk = MemoryDisk()
+    Storage(disk).execute_requests([WriteVotes([], True), WriteHistory(ENTRIES)])
+    disk.list_files = lambda prefix: pytest.fail(f"the files were listed for {prefix!r}")
+    requests = [LoadVotes(), WriteVotes([], True), ReadHistory(0, START, START + 2)]
+    assert Storage(disk).execute_requests(requests)[-1].entries == build_entries(START, START + 2)
 
 
 def test_thirty_days_of_segments_are_copied_read_repaired_scrubbed_and_expired(build_cluster):

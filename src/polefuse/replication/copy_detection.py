@@ -11,7 +11,7 @@ from polefuse.replication.file_system import FileSystem
 from polefuse.replication.host_record import HostRecord
 from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
 from polefuse.replication.storage_requests import FingerprintRecord, LogRecord
-from polefuse.replication.vote_log import VOTE_FILE_PREFIX
+from polefuse.replication.vote_log import VOTE_FILE_NAMES
 
 RESTORED_MARKER_NAME: Final = "restored"
 
@@ -34,12 +34,12 @@ def detect_rollback(
 
 def detect_copy(file_system: FileSystem, records: list[LogRecord]) -> bool:
     """Return whether the directory, whose vote log holds records, is a copy."""
-    if file_system.list_files(RESTORED_MARKER_NAME):
+    if file_system.has_file(RESTORED_MARKER_NAME):
         return True
     fingerprints = [record for record in records if isinstance(record, FingerprintRecord)]
     if not fingerprints:
         return False  # storage format 1
     # A tool that skips the unchanged identity file also sets the modification time of the others.
-    vote_times = map(file_system.get_times, file_system.list_files(VOTE_FILE_PREFIX))
+    vote_times = map(file_system.get_times, filter(file_system.has_file, VOTE_FILE_NAMES))
     is_backdated = all(times.modified_ns + SECOND_NS < times.changed_ns for times in vote_times)
     return is_backdated or fingerprints[-1] != read_fingerprint(file_system)

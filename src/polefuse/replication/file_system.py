@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import threading
 import weakref
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +14,8 @@ from polefuse.replication.host_record import HostRecordFile
 
 _MAX_HEADROOM_BYTES: Final = 256 << 20
 _HEADROOM_SHARE: Final = 0.05
+# A listing releases the GIL for each file, so concurrent ones take ten times as long as serial ones.
+_LISTING_LOCK: Final = threading.Lock()
 
 
 def compute_headroom_bytes(capacity_bytes: int) -> int:
@@ -36,7 +39,10 @@ class FileSystem(Protocol):
     """
 
     def list_files(self, prefix: str) -> list[str]:
-        """Return the names that start with prefix, in any order."""
+        """Return the names that start with prefix, in any order. It visits every file."""
+
+    def has_file(self, name: str) -> bool:
+        """Return whether name exists."""
 
     def get_size(self, name: str) -> int:
         """Return the size of name in bytes, or 0 if it does not exist."""
@@ -96,8 +102,11 @@ class LocalFileSystem:
         self._linked_names: set[str] = set()
 
     def list_files(self, prefix: str) -> list[str]:
-        with os.scandir(self._directory) as entries:
+        with _LISTING_LOCK, os.scandir(self._directory) as entries:
             return [entry.name for entry in entries if entry.name.startswith(prefix)]
+
+    def has_file(self, name: str) -> bool:
+        return (self._directory / name).exists()
 
     def get_size(self, name: str) -> int:
         try:

@@ -59,7 +59,8 @@ class SegmentCopier:
         self._is_copying, self._cursor_frame = True, start + SEGMENT_FRAMES
         index = (incarnation + self._request_count) % len(nodes)
         copy_id = f"{incarnation:016x}-{self._request_count:08x}"
-        request = FetchSegment(copy_id, start, stop, nodes[index:] + nodes[:index])
+        nodes = nodes[index:] + nodes[:index]
+        request = FetchSegment(copy_id, start, stop, nodes, is_first=self._request_count == 1)
         self._outbox.effects.storage_requests.append(request)
 
     def complete_request(

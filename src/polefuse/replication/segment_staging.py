@@ -1,9 +1,9 @@
-"""Fetches a segment into staged files. It blocks, so a node runs it in a history process."""
+"""Copies a segment into staged files. It blocks, so a node runs it in a history process."""
 
 from collections.abc import Callable, Sequence
 
 from polefuse.replication.history_files import HistoryFiles
-from polefuse.replication.limits import SEGMENT_FRAMES
+from polefuse.replication.limits import BULK_BATCH_BYTES, SEGMENT_FRAMES
 from polefuse.replication.storage_requests import FetchSegment, StorageCompletion
 from polefuse.replication.values import HistoryEntry
 
@@ -11,10 +11,23 @@ from polefuse.replication.values import HistoryEntry
 FetchBatch = Callable[[int, int], list[HistoryEntry]]
 
 
+def read_batch(
+    files: HistoryFiles, start: int, stop: int, max_bytes: int = BULK_BATCH_BYTES
+) -> list[HistoryEntry]:
+    """Return consecutive entries of the segment of start. An outage may outlast it, up to stop."""
+    segment_stop = start - start % SEGMENT_FRAMES + SEGMENT_FRAMES
+    entries = files.read_entries(start, min(stop, segment_stop), max_bytes)
+    if entries and entries[-1].stop == segment_stop:
+        entries[-1:] = files.read_entries(entries[-1].start, stop, max_bytes=0)
+    return entries
+
+
 def stage_segment(
     files: HistoryFiles, request: FetchSegment, fetch_batch: FetchBatch
 ) -> StorageCompletion:
     """Execute request. Where one source fails or has a corrupt record, the next one continues."""
+    if request.is_first:
+        files.delete_staged_files()
     files.require_absent_segment(request.start)
     frame, segment_stop = request.start, request.start + SEGMENT_FRAMES
     outages: list[HistoryEntry] = []

@@ -36,7 +36,7 @@ from polefuse.replication.storage_requests import (
     WriteVotes,
 )
 from polefuse.replication.values import NO_HISTORY, Epoch
-from polefuse.replication.vote_log import VOTE_FILE_PREFIX, VoteLog
+from polefuse.replication.vote_log import VOTE_FILE_NAMES, VOTE_FILE_PREFIX, VoteLog
 
 
 class Storage:
@@ -134,12 +134,11 @@ class Storage:
         epochs = self._update_history_id(records)
         # In a later history, a file without a header is only damaged.
         is_format_1 = directory.history_id == 0
-        for name in directory.list_files(VOTE_FILE_PREFIX):
+        for name in filter(self._file_system.has_file, VOTE_FILE_NAMES):
             if not directory.verify_file(name) and is_format_1 and not self._owns_epochs(epochs):
                 raise MisplacedFileError(name, "it belongs to another site or sector")
         if not has_identity and is_format_1:
             directory.adopt_headerless_files("")
-        self._history_files.delete_staged_files()
         self._is_copy = detect_copy(self._file_system, records)
         confirmations = []
         payload = directory.record_format.decode_record(self._file_system.read_host_record())

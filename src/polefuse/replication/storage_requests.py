@@ -164,6 +164,7 @@ class FetchSegment(msgspec.Struct, frozen=True):
     start: int
     stop: int
     nodes: tuple[int, ...]
+    is_first: bool = False  # of this incarnation; it deletes the staged files of earlier ones
 
 
 class InstallSegment(msgspec.Struct, frozen=True):

@@ -14,7 +14,7 @@ from polefuse.replication.replica_directory import ReplicaDirectory
 from polefuse.replication.storage_requests import LogRecord
 
 VOTE_FILE_PREFIX: Final = "votes-"
-_FILE_NAMES: Final = (f"{VOTE_FILE_PREFIX}0.data", f"{VOTE_FILE_PREFIX}1.data")
+VOTE_FILE_NAMES: Final = (f"{VOTE_FILE_PREFIX}0.data", f"{VOTE_FILE_PREFIX}1.data")
 _encode_batch: Final = msgspec.msgpack.Encoder().encode
 _decode_batch: Final = msgspec.msgpack.Decoder(tuple[int, list[LogRecord]]).decode
 # Follows the last batch. A file whose batches end without it is torn or corrupt.
@@ -45,7 +45,7 @@ class VoteLog:
         """Return the records of the newest generation and the number of damaged files."""
         newest_records: list[LogRecord] = []
         damaged_file_count = 0
-        for name in _FILE_NAMES:
+        for name in VOTE_FILE_NAMES:
             data = self._directory.read(name, 0, self._directory.get_size(name))
             generation, records, offset = _decode_file(
                 data, self._directory.get_record_format(name)
@@ -65,7 +65,7 @@ class VoteLog:
     def write_checkpoint(self, records: list[LogRecord]) -> None:
         """Replace the log with records, atomically and durably."""
         generation = self._generation + 1
-        name, previous_name = _FILE_NAMES[generation % 2], _FILE_NAMES[self._generation % 2]
+        name, previous_name = VOTE_FILE_NAMES[generation % 2], VOTE_FILE_NAMES[self._generation % 2]
         if self._append_error is not None and self._directory.get_size(previous_name):
             # After a process crash, the loaded file may exist only in the page cache.
             self._directory.sync(previous_name)
@@ -76,7 +76,7 @@ class VoteLog:
         self._generation, self._append_error = generation, None
 
     def _write_batch(self, generation: int, offset: int, records: list[LogRecord]) -> None:
-        name = _FILE_NAMES[generation % 2]
+        name = VOTE_FILE_NAMES[generation % 2]
         batch = self._directory.record_format.encode_record(_encode_batch((generation, records)))
         end_offset = offset + len(batch)
         padding = _END_MARKER

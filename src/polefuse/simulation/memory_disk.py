@@ -24,6 +24,9 @@ class MemoryDisk:
     def list_files(self, prefix: str) -> list[str]:
         return [name for name in self._files if name.startswith(prefix)]
 
+    def has_file(self, name: str) -> bool:
+        return name in self._files
+
     def get_size(self, name: str) -> int:
         return len(self._files.get(name, b""))
 

@@ -15,9 +15,9 @@ from typing import Final, NamedTuple
 from polefuse.config.site import Node
 from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.replication.history_files import HistoryFiles
-from polefuse.replication.limits import BULK_BATCH_BYTES, SEGMENT_FRAMES
+from polefuse.replication.limits import SEGMENT_FRAMES
 from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
-from polefuse.replication.segment_staging import stage_segment
+from polefuse.replication.segment_staging import read_batch, stage_segment
 from polefuse.replication.storage_requests import FetchSegment, ScrubHistory, StorageCompletion
 from polefuse.replication.values import NO_HISTORY, HistoryEntry
 from polefuse.server.credentials import Credentials
@@ -94,11 +94,10 @@ class JobExecutor:
             first = request = connection.receive_message(BatchRequest)
             files = self._open_files(_select_replica(job, first))
             segment_stop = (first.start // SEGMENT_FRAMES + 1) * SEGMENT_FRAMES
-            while first.start <= request.start < segment_stop:
+            while first.start <= request.start < min(request.stop, segment_stop):
                 self._check_link(node)
                 start_s = time.monotonic()
-                entries = files.read_entries(request.start, first.stop, BULK_BATCH_BYTES)
-                size = connection.send_message([e for e in entries if e.start < segment_stop])
+                size = connection.send_message(read_batch(files, request.start, request.stop))
                 self._pacer.wait_after_batch(start_s, size)
                 request = connection.receive_message(BatchRequest)
 
