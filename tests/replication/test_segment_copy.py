@@ -10,6 +10,7 @@ from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import SEGMENT_FRAMES
 from polefuse.replication.replica_directory import ReplicaDirectory, ReplicaLocation
+from polefuse.replication.segment_copier import SegmentCopier
 from polefuse.replication.segment_staging import read_batch, stage_segment
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
@@ -168,6 +169,13 @@ def test_whole_segments_come_from_both_peers_and_only_the_rest_by_messages(build
 def test_messages_copy_everything_if_no_segment_can_be_fetched(build_cluster):
     cluster = build_cluster(ENTRIES, Schedule(1), is_blocked=True)
     cluster.run_until_caught_up()
+    assert read_history(cluster.disks[2], START - 50) == ENTRIES
+
+
+def test_messages_copy_everything_if_a_fetch_never_completes(build_cluster, monkeypatch):
+    monkeypatch.setattr(SegmentCopier, "complete_request", lambda *_: None)
+    cluster = build_cluster(ENTRIES, Schedule(1))
+    cluster.run_until_caught_up(timeout_s=260)
     assert read_history(cluster.disks[2], START - 50) == ENTRIES
 
 

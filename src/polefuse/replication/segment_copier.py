@@ -5,6 +5,9 @@ The replica therefore already knows every epoch that those frames decided, which
 The frames count as stored only once InstallSegment has made them durable under their final names.
 """
 
+from typing import Final
+
+from polefuse.constants import SECOND_NS
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import NEVER_NS, SEGMENT_FRAMES, SEGMENT_RETRY_INTERVAL_NS
@@ -17,6 +20,9 @@ from polefuse.replication.storage_requests import (
     StorageCompletion,
 )
 from polefuse.replication.timeline import Timeline
+
+# Other programs can starve a history process. Twelve segments take 205 s at its lowest rate.
+_OVERDUE_NS: Final = 240 * SECOND_NS
 
 
 class SegmentCopier:
@@ -32,12 +38,14 @@ class SegmentCopier:
         self._is_copying = False
         self._request_count = 0
         self._cursor_frame = 0  # A segment that fails does not hold up the later ones.
-        self._retry_ns = -NEVER_NS
+        self._retry_ns = self._request_ns = -NEVER_NS
         # A node that has just started is still opening connections, and may have heard one peer.
         self._start_ns = timeline.now.monotonic_ns + SEGMENT_RETRY_INTERVAL_NS
 
     def exclude_segments(self, missing: FrameSet) -> FrameSet:
         """Return missing without the frames that this copier will fetch."""
+        if self._is_copying and self._timeline.now.monotonic_ns > self._request_ns + _OVERDUE_NS:
+            return missing
         for segments in self._find_offers(missing).values():
             missing = missing.subtract(segments)
         return missing
@@ -56,6 +64,7 @@ class SegmentCopier:
         nodes = tuple(self._membership.get_current_summaries())
         incarnation = self._membership.identity.incarnation
         self._request_count += 1
+        self._request_ns = self._timeline.now.monotonic_ns
         self._is_copying, self._cursor_frame = True, start + SEGMENT_FRAMES
         index = (incarnation + self._request_count) % len(nodes)
         copy_id = f"{incarnation:016x}-{self._request_count:08x}"
