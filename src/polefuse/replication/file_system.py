@@ -14,7 +14,7 @@ from polefuse.replication.host_record import HostRecordFile
 
 _MAX_HEADROOM_BYTES: Final = 256 << 20
 _HEADROOM_SHARE: Final = 0.05
-# A listing releases the GIL for each file, so concurrent ones take ten times as long as serial ones.
+# A listing releases the GIL for each file, which makes concurrent ones slower than serial ones.
 _LISTING_LOCK: Final = threading.Lock()
 
 
