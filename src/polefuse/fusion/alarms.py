@@ -11,7 +11,8 @@ from polefuse.jit import internal_kernel
 from polefuse.results.tables import HazardTable
 
 # An alarm starts at once if a hazard is this certain to exist now or within two frames.
-_START_IMMINENCE: Final = 0.88
+_START_IMMINENCE: Final = 0.8
+_START_SCORE: Final = 0.4
 # It also starts if the score reaches this in two consecutive frames.
 _REPEATED_SCORE: Final = 0.6
 # It ends when the score is below this in two consecutive frames.
@@ -37,5 +38,5 @@ def decide_alarm(pair: Record, previous_score: float, was_alarm: bool) -> bool:
     """Return whether a scored pair is an alarm."""
     if was_alarm:
         return bool(max(pair.score, previous_score) >= _HOLD_SCORE)
-    is_imminent = pair.imminence >= _START_IMMINENCE
+    is_imminent = pair.imminence >= _START_IMMINENCE and pair.score >= _START_SCORE
     return bool(is_imminent or min(pair.score, previous_score) >= _REPEATED_SCORE)
