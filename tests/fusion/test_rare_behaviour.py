@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from polefuse.constants import CLASS_NAMES
+from polefuse.evaluation.report import build_report
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.virtual.runner import summarize_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.fusion.scenes import BUNDLE, SectorFusion
 from tools.fit_fusion.episodes import record_episode
@@ -36,7 +38,8 @@ class Run:
             "site": {"intersections": INTERSECTION_COUNT, "block_length_m": 400},
             "traffic": {"trajectories": str(directory / "tracks.csv")},
         }
-        self.episode = record_episode(parse_scenario(settings), BUNDLE)
+        self.scenario = parse_scenario(settings)
+        self.episode = record_episode(self.scenario, BUNDLE)
         fusion = SectorFusion(self.episode.layout, BUNDLE)
         self.results = [fusion.fuse_frame(*batch) for batch in self.episode.batches]
 
@@ -137,12 +140,17 @@ def test_long_truck_has_its_measured_length_and_gives_an_early_warning(tmp_path)
     assert np.median(run.list_warning_times()) > 1.3
 
 
-def test_standing_objects_keep_their_ids_through_a_radio_outage(tmp_path):
+@pytest.mark.parametrize("seed", [1, 2])
+def test_standing_objects_keep_their_ids_through_a_radio_outage(tmp_path, seed):
     outage = {"kind": "set_radio", "at_s": 4, "duration_s": 1, "loss": 0.9}
-    run = Run(tmp_path, [(CAR, -20 - 2j, 0), (PERSON, 12 - 13j, 1)], 8, events=[outage])
+    run = Run(tmp_path, [(CAR, -20 - 2j, 0), (PERSON, 12 - 13j, 1)], 8, events=[outage], seed=seed)
     for class_name in ("car", "pedestrian"):
         assert run.count_extra_ids(class_name) == 0
         assert run.match_objects(class_name, 9).is_found.mean() > 0.9
+    # In a cluster, the outage also changes the owner while intersections abstain.
+    report = build_report(summarize_scenario(run.scenario, process_count=1))
+    assert report.abstain_counts["no_evidence"] > 0
+    assert report.tracks.identity_switches_per_track == 0
 
 
 @pytest.mark.parametrize(("speed_m_s", "start_s"), [(1.2, 3), (0, 20)])

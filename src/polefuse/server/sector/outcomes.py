@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES
 from polefuse.replication.values import NO_FRAME
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.row_types import RESULT_ROW, Rows
@@ -21,6 +22,7 @@ from polefuse.results.tables import (
     ObjectTable,
 )
 from polefuse.server.sector.layout_changes import transfer_objects
+from polefuse.server.sector.recent_objects import complete_objects
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.server.sector.status import IntersectionStatus
 
@@ -50,6 +52,7 @@ class DecidedOutcomes:
         self._evidence: deque[tuple[int, Rows]] = deque(maxlen=EVIDENCE_WINDOW_FRAMES)
         # The newest outcome with results, and whether another replica run proposed it.
         self.result_frame, self._result_outcome, self.is_result_foreign = NO_FRAME, b"", False
+        self._result_history: deque[tuple[int, bytes]] = deque(maxlen=MAX_SILENT_FRAMES)
 
     def add_outcome(self, frame: int, outcome: bytes, is_own: bool) -> None:
         """Record the decided outcome of frame; is_own if this replica run proposed it."""
@@ -59,6 +62,7 @@ class DecidedOutcomes:
         if has_any_result(outcome):
             self.result_frame, self._result_outcome = frame, outcome
             self.is_result_foreign = not is_own
+            self._result_history.append((frame, outcome))
         if len(self._unread) >= _MAX_UNREAD_COUNT:
             self.read_outcomes()
 
@@ -78,8 +82,14 @@ class DecidedOutcomes:
         return np.array([ages_ms.get(key, UNKNOWN_EVIDENCE_AGE_MS) for key in keys], np.int64)
 
     def extract_objects(self, frame: int) -> ObjectTable | None:
-        """Return the objects of result_frame in the layout of frame, if their own is known."""
+        """Return the objects of result_frame in the layout of frame, if their own is known.
+
+        An intersection that abstains in result_frame contributes its last recent result.
+        """
         outcome = unpack_outcome(self._result_outcome)
+        oldest_frame = self.result_frame - MAX_SILENT_FRAMES
+        history = [item for item in self._result_history if item[0] >= oldest_frame]
+        outcome = outcome._replace(objects=complete_objects(outcome, history))
         if self._get_settings is None:
             return outcome.objects
         old, new = (

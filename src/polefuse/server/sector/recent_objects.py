@@ -1,0 +1,49 @@
+"""The newest published objects of each intersection, also of one that abstains at the moment."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from polefuse.constants import FRAME_PERIOD_S
+from polefuse.results.packing import unpack_outcome
+from polefuse.results.rows import decode_results_and_hazards
+from polefuse.results.tables import ObjectTable, SectorOutcome
+
+# The error of an extrapolated position, relative to the distance extrapolated.
+_EXTRAPOLATION_ERROR = 0.2
+
+
+def _extrapolate_objects(objects: ObjectTable, frame_count: int) -> ObjectTable:
+    travel_xy_m = objects.velocity_xy_m_s * np.float32(frame_count * FRAME_PERIOD_S)
+    covariance_m2 = objects.position_covariance_m2.copy()
+    covariance_m2[:, ::2] += _EXTRAPOLATION_ERROR**2 * (travel_xy_m**2).sum(axis=1, keepdims=True)
+    xy_m = objects.position_xy_m + travel_xy_m
+    return objects._replace(position_xy_m=xy_m, position_covariance_m2=covariance_m2)
+
+
+def complete_objects(outcome: SectorOutcome, history: Sequence[tuple[int, bytes]]) -> ObjectTable:
+    """Return outcome.objects, with those of its last result for each intersection that abstains.
+
+    history holds frames and packed outcomes in order, and ends with outcome.
+    """
+    is_missing, newest_frame = outcome.abstain_reasons != 0, history[-1][0]
+    if not is_missing.any():
+        return outcome.objects
+    tables = [outcome.objects] * len(is_missing)
+    for frame, packed in reversed(history):
+        results = decode_results_and_hazards(packed)[0]
+        if not np.array_equal(results["intersection"], outcome.intersection_ids):
+            break
+        rows = np.flatnonzero(is_missing & (results["abstain_reason"] == 0))
+        if len(rows):
+            objects = _extrapolate_objects(unpack_outcome(packed).objects, newest_frame - frame)
+            for row in rows:
+                tables[row], is_missing[row] = objects, False
+            if not is_missing.any():
+                break
+    parts = [
+        [column[table.offsets[row] : table.offsets[row + 1]] for column in table[1:]]
+        for row, table in enumerate(tables)
+    ]
+    offsets = np.cumsum([0, *(len(part[0]) for part in parts)])
+    return ObjectTable._make((offsets, *map(np.concatenate, zip(*parts, strict=True))))
