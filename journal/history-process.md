@@ -43,6 +43,15 @@ All ran on a shared machine with a load average above 30. docs/storage.md has th
 7.3 to 10.4 ms of CPU time per MB for both ends together, hence the 200 MB/s per core that the pacer assumes
 for one end. A scrub takes 1.0 to 2.7 ms per MB.
 
+At 150 intersections on four cores, the simulated poles fell behind in all three runs, so these do not show
+whether a copy costs accuracy at peak load. The runs with a segment copy were worse. That should be
+repeated on separate servers.
+
+| History to copy | Late results | On-time accuracy |
+|---|--:|--:|
+| 83 MB, no whole segment | 2.5% | 87.6 |
+| 2 GB | 3.5% and 3.6% | 78.5 and 68.6 |
+
 | Twelve sectors with 6,329 segments each | Before | After | Change |
 |---|--:|--:|---|
 | Start-up | 6,270 ms | 24 ms | Test for three names instead of listing the directory four times |
