@@ -59,6 +59,7 @@ def build_parser() -> argparse.ArgumentParser:
         metavar="FROM:TO",
         help="seconds from the first audited frame during which several nodes were faulty",
     )
+    check.add_argument("--slow-sensors", action="store_true", help="sensors run below 10 Hz")
     return parser
 
 
@@ -75,7 +76,7 @@ def main() -> int:
     if arguments.command == "check":
         gc.disable()  # The recording is acyclic, and has millions of objects.
         history = load_history(arguments.recording)
-        history.outages_s = arguments.outage
+        history.outages_s, history.has_slow_sensors = arguments.outage, arguments.slow_sensors
         verdict = audit_history(history, arguments.run)
         return report_verdict(*verdict, arguments.recording.with_suffix(".verdict.json"))
     options = RecorderOptions(

@@ -33,6 +33,11 @@ def check_presence(history: History) -> Iterator[Violation]:
                 )
 
 
+def is_usable_result(body: dict, adapter_kind: str) -> bool:
+    """An incomplete result cannot show that a detector's zone is empty."""
+    return body["status"] == "result" and not (adapter_kind == "ntcip" and body["is_incomplete"])
+
+
 def check_blindness(history: History) -> Iterator[Violation]:
     """An adapter signals blindness without recent results, and not after a second of results."""
     for (kind, intersection), events in history.adapter_events.items():
@@ -40,7 +45,7 @@ def check_blindness(history: History) -> Iterator[Violation]:
         result_receipts_ns = {
             key[1]: received_ns
             for key, received_ns in history.first_receipt_ns.items()
-            if key[0] == intersection and history.parse_body(key)["status"] == "result"
+            if key[0] == intersection and is_usable_result(history.parse_body(key), kind)
         }
         for frame in history.frames:
             now_ns = history.get_capture_ns(intersection, frame)

@@ -8,9 +8,9 @@ from audit.history import DEADLINE_NS, MILLISECOND_NS, SECOND_NS, History, Viola
 from audit.recorder import CLIENT_NODE, NO_RESPONSE
 from audit.retention import RetentionTimeline, check_expiry
 from audit.site_changes import check_commands
+from audit.view_checks import check_views
 
 ABSTAIN_REASONS = {"no_evidence", "failover", "overload", "outage"}
-MAX_EVIDENCE_AGE_MS = 200
 # The client's timeout is 350 ms; the rest allows for scheduling.
 MAX_CLIENT_SILENCE_NS = 600 * MILLISECOND_NS
 # The final reread skips frames that are about to expire.
@@ -18,9 +18,13 @@ EXPIRY_MARGIN_NS = 2 * SECOND_NS
 # After a restart of the whole group, frames this close before it are unreadable until all three
 # nodes are back. check_final_history still requires them.
 HISTORY_FLUSH_NS = 2 * SECOND_NS
+# A replay raises an error after 10 s without progress.
+MAX_REPLAY_LAG_FRAMES = 100
 RETRYABLE_STATUSES = {NO_RESPONSE, 421, 503}
 # This many objects cannot all leave an intersection within one frame.
 MIN_TRACKED_OBJECT_COUNT = 10
+# An alarm ends only after two consecutive scores below this.
+ALARM_HOLD_SCORE = 0.11
 
 
 def check_deadlines(history: History) -> Iterator[Violation]:
@@ -161,6 +165,43 @@ def check_object_continuity(history: History) -> Iterator[Violation]:
             previous_ids = object_ids
 
 
+def check_alarm_continuity(history: History) -> Iterator[Violation]:
+    """An alarm lasts until its score is low twice in a row, also across a takeover."""
+    for intersection in history.watched:
+        alarm_scores: dict[frozenset[int], float] = {}
+        for frame in history.frames:
+            key = (intersection, frame)
+            hazards = history.parse_body(key)["hazards"] if key in history.first_digest else []
+            pairs = {frozenset((item["a_id"], item["b_id"])): item for item in hazards}
+            for pair in pairs.keys() & alarm_scores.keys():
+                scores = alarm_scores[pair], pairs[pair]["score"]
+                if (
+                    max(scores) >= ALARM_HOLD_SCORE
+                    and not pairs[pair]["is_alarm"]
+                    and not history.is_frame_in_outage(history.get_capture_ns(*key))
+                ):
+                    detail = f"{history.describe_key(*key)}: scores = {scores}"
+                    yield Violation("alarm ended early", detail)
+            alarm_scores = {
+                pair: item["score"] for pair, item in pairs.items() if item.get("is_alarm")
+            }
+
+
+def check_replays(history: History) -> Iterator[Violation]:
+    """A replay that runs through the faults skips no frame, and has the delivered bytes."""
+    for intersection, digests in history.replays.items():
+        keys = list(map(history.parse_key, digests))
+        for previous, key in pairwise(keys):
+            if key != (intersection, previous[1] + 1):
+                detail = f"{history.describe_key(*key)} follows frame {previous[1]}"
+                yield Violation("P2 replay order", detail)
+        for key, digest in zip(keys, digests, strict=True):
+            if history.first_digest.get(key, digest) != digest:
+                yield Violation("P3 replay differs", history.describe_key(*key))
+        if keys[-1][1] < history.frames[-1] - MAX_REPLAY_LAG_FRAMES:
+            yield Violation("replay stalled", f"after {history.describe_key(*keys[-1])}")
+
+
 def check_bodies(history: History) -> Iterator[Violation]:
     for key in history.first_digest:
         body, detail = history.parse_body(key), history.describe_key(*key)
@@ -171,12 +212,12 @@ def check_bodies(history: History) -> Iterator[Violation]:
         members = {item[name] for item in body["hazards"] for name in ("a_id", "b_id")}
         if len(object_ids) < len(body["objects"]) or members - object_ids:
             yield Violation("result object IDs", detail)
-        age_ms = body["evidence_age_ms"]
-        if body["status"] == "abstain":
-            if body["abstain_reason"] not in ABSTAIN_REASONS or body["objects"]:
-                yield Violation("P7 malformed abstain", detail)
-        elif age_ms is None or not 0 <= age_ms <= MAX_EVIDENCE_AGE_MS:
-            yield Violation("P7 evidence age", f"{detail}: evidence_age_ms = {age_ms}")
+        flags = [body.get("is_incomplete"), *(item.get("is_alarm") for item in body["hazards"])]
+        if not all(isinstance(flag, bool) for flag in flags):
+            yield Violation("result flags", f"{detail}: is_incomplete and is_alarm are {flags}")
+        is_malformed = body["abstain_reason"] not in ABSTAIN_REASONS or body["objects"]
+        if body["status"] == "abstain" and is_malformed:
+            yield Violation("P7 malformed abstain", detail)
 
 
 CLIENT_CHECKS = (
@@ -187,7 +228,10 @@ CLIENT_CHECKS = (
     check_rereads,
     check_final_history,
     check_object_continuity,
+    check_alarm_continuity,
+    check_replays,
     check_bodies,
+    check_views,
     check_expiry,
     check_commands,
 )

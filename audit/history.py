@@ -11,6 +11,9 @@ MILLISECOND_NS = 1_000_000
 SECOND_NS = 1_000_000_000
 FRAME_NS = 100 * MILLISECOND_NS
 DEADLINE_NS = 250 * MILLISECOND_NS
+POLES_PER_INTERSECTION = 4
+# A pole must count as evidence again this long after the end of its fault.
+POLE_RECOVERY_S = 1
 
 ResultKey = tuple[int, int]  # intersection, frame
 
@@ -45,12 +48,23 @@ class Command(NamedTuple):
     sectors: list[list]  # afterwards: ID, budget_mbit_s and replica nodes of each sector
 
 
+class PoleFault(NamedTuple):
+    mode: str  # of the degrade_poles event
+    start_s: float  # from the first audited frame
+    end_s: float
+
+
+def list_own_poles(intersection: int) -> range:
+    return range(intersection * POLES_PER_INTERSECTION, (intersection + 1) * POLES_PER_INTERSECTION)
+
+
 @dataclass
 class History:
     frames: range = field(default_factory=lambda: range(0))
     finished_ns: int | None = None
     # Periods in which several nodes were faulty, in seconds from the first audited frame.
     outages_s: list[tuple[float, float]] = field(default_factory=list)
+    has_slow_sensors: bool = False  # They take fewer than 10 images a second.
     watched: dict[int, Watched] = field(default_factory=dict)
     bodies: dict[str, msgspec.Raw] = field(default_factory=dict)
     first_receipt_ns: dict[ResultKey, int] = field(default_factory=dict)
@@ -73,6 +87,8 @@ class History:
         self.newest_frames: dict[tuple[int, int], int] = defaultdict(int)
         self.sensor_messages: dict[int, list[dict]] = defaultdict(list)
         self.client_events: dict[int, list[tuple]] = defaultdict(list)
+        self.replays: dict[int, list[str]] = defaultdict(list)  # digests, by intersection
+        self.pole_faults: dict[int, list[PoleFault]] = defaultdict(list)  # by pole
         self.adapter_events: dict[tuple[str, int], list[tuple]] = defaultdict(list)
 
     def get_capture_ns(self, intersection: int, frame: int) -> int:
@@ -86,6 +102,15 @@ class History:
 
     def is_frame_in_outage(self, capture_ns: int) -> bool:
         return self.is_in_outage(capture_ns) or self.is_in_outage(capture_ns + DEADLINE_NS)
+
+    def list_pole_fault_modes(self, intersection: int, capture_ns: int) -> set[str]:
+        """Return the modes of the current and just ended faults of intersection's poles."""
+        return {
+            fault.mode
+            for pole in list_own_poles(intersection)
+            for fault in self.pole_faults.get(pole, ())
+            if fault.start_s <= self.get_elapsed_s(capture_ns) < fault.end_s + POLE_RECOVERY_S
+        }
 
     def is_expected(self, key: ResultKey) -> bool:
         return key[1] in self.frames and key[1] >= self.first_frames.get(key[0], 0)
@@ -149,6 +174,8 @@ class History:
         elif kind == "reread":
             newest_frame = self.newest_frames[intersection, fields[1]]
             self.rereads.append(Reread(time_ns, intersection, *fields, newest_frame))
+        elif kind == "replayed":
+            self.replays[intersection].append(fields[0])
         elif kind == "sdsm":
             self.sensor_messages[intersection].append(fields[0])
         elif kind == "history_requested":

@@ -7,13 +7,14 @@ from typing import NamedTuple
 
 import pyarrow.dataset as ds
 
-from audit.history import FRAME_NS, SECOND_NS, History, Violation
+from audit.history import FRAME_NS, SECOND_NS, History, Violation, list_own_poles
+from audit.view_checks import may_repeat_images
 
 MAX_DATAGRAM_BYTES = 1200
 MAX_HELLO_BYTES = 96
 HELLO_PERIOD_DIVISOR = 5
 FRAME_BYTES_PER_MBIT_S = 12_500
-POLES_PER_INTERSECTION = 4
+EVIDENCE_FRAME_COUNT = 3
 # A lower budget must hold this long after the last replica has reported it.
 BUDGET_DELAY_NS = 5 * SECOND_NS
 # A higher budget may apply this long before the recorder's poll observes it.
@@ -132,13 +133,18 @@ def check_evidence(history: History, traffic: SectorTraffic) -> Iterator[Violati
             if absent := set(zip(fused["indices"], fused["rates"], strict=True)) - arrived:
                 yield Violation("P5 token not arrived", f"{detail}: pole {fused['pole']} {absent}")
         if body["status"] == "result":
-            evidence_frame = frame - (body["evidence_age_ms"] or 0) // 100
-            first_pole = intersection * POLES_PER_INTERSECTION
-            if not any(
-                not row["is_hello"] and is_delivered_by(row, received_ns)
-                for pole in range(first_pole, first_pole + POLES_PER_INTERSECTION)
-                for row in traffic.uploads.get((pole, evidence_frame), [])
-            ):
+            view_age = (body["evidence_age_ms"] or 0) // 100
+            upload_ages = {  # in frames
+                age
+                for age in range(min(view_age + 1, EVIDENCE_FRAME_COUNT))
+                for pole in list_own_poles(intersection)
+                for row in traffic.uploads.get((pole, frame - age), [])
+                if not row["is_hello"] and is_delivered_by(row, received_ns)
+            }
+            # An upload that is newer than the view may carry it, or say that there is no newer one.
+            if not may_repeat_images(history, (intersection, frame)):
+                upload_ages &= {view_age}
+            if not upload_ages:
                 yield Violation("P7 result without upload", detail)
 
 

@@ -180,6 +180,19 @@ class Recorder:
         except Exception as error:  # Any exception ends a subscription, which is a violation.
             self.write_event("client_error", intersection, repr(error))
 
+    async def follow_replay(self, intersection: int, next_frame: int) -> None:
+        """Replay from next_frame once it is due, and resume after each timeout of the client."""
+        await asyncio.sleep(next_frame / 10 + DRAIN_S - time.time())
+        while True:
+            try:
+                async for data in self.client.replay_json(intersection, next_frame):
+                    self.write_event("replayed", intersection, self.store_body(data))
+                    next_frame = msgspec.json.decode(data)["frame"] + 1
+            except ServiceUnavailableError:
+                continue
+            except RequestError as error:
+                return self.write_event("client_error", intersection, repr(error))
+
     async def reread_frame(self, intersection: int, frame: int, replica: dict) -> None:
         url = f"{replica['url']}/v1/intersections/{intersection}/results/{frame}"
         status, digest = NO_RESPONSE, None
@@ -254,6 +267,7 @@ class Recorder:
                 )
             group.create_task(self.start_rereads(group, options.reread_interval_s))
             group.create_task(self.record_commands(options.commands, start_s))
+            group.create_task(self.follow_replay(min(self.sector_of), round(start_s * 10)))
             subscribed = set()
             while True:
                 self.watch_new_intersections(options)

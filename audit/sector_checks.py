@@ -8,8 +8,8 @@ from typing import NamedTuple
 import pyarrow.compute as pc
 import pyarrow.dataset as ds
 
-from audit.history import DEADLINE_NS, FRAME_NS, MILLISECOND_NS, History, Violation
-from audit.radio_checks import POLES_PER_INTERSECTION, SectorTraffic, is_delivered_by, load_rows
+from audit.history import DEADLINE_NS, FRAME_NS, MILLISECOND_NS, History, Violation, list_own_poles
+from audit.radio_checks import EVIDENCE_FRAME_COUNT, SectorTraffic, is_delivered_by, load_rows
 
 # A frame must contain tokens if the radio delivered this many uploads of tokens by this age.
 MIN_UPLOAD_COUNT = 20
@@ -17,7 +17,6 @@ MAX_UPLOAD_AGE_NS = 100 * MILLISECOND_NS
 # An intersection has evidence if each of its poles had an upload delivered by this age, in one of
 # the last EVIDENCE_FRAME_COUNT frames. Fewer poles may all have sent to a node that just failed.
 EVIDENCE_UPLOAD_AGE_NS = 50 * MILLISECOND_NS
-EVIDENCE_FRAME_COUNT = 3
 
 
 class Outcome(NamedTuple):
@@ -106,12 +105,12 @@ def check_missing_evidence(
 ) -> Iterator[Violation]:
     """The service does not report its own loss of uploads as no_evidence."""
     for outcome in outcomes:
-        first_pole = outcome.intersection * POLES_PER_INTERSECTION
-        poles = range(first_pole, first_pole + POLES_PER_INTERSECTION)
+        poles = list_own_poles(outcome.intersection)
         if (
             outcome.abstain_reason == "no_evidence"
             and history.is_expected((outcome.intersection, outcome.frame))
             and not history.is_frame_in_outage(outcome.capture_ns)
+            and not history.list_pole_fault_modes(outcome.intersection, outcome.capture_ns)
             and all(has_recent_upload(traffic, pole, outcome) for pole in poles)
         ):
             elapsed_s = history.get_elapsed_s(outcome.capture_ns)

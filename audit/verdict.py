@@ -54,7 +54,13 @@ def list_blank_periods(history: History, statuses: dict) -> list[dict]:
 
 def summarize_history(history: History) -> dict:
     keys = [key for key in history.list_expected_keys() if key in history.first_digest]
-    statuses = {key: history.parse_body(key)["abstain_reason"] or "result" for key in keys}
+    statuses, contents = {}, Counter()
+    for key in keys:
+        body = history.parse_body(key)
+        statuses[key] = body["abstain_reason"] or "result"
+        contents[f"model {body['model_hash']}"] += 1
+        contents["incomplete"] += bool(body.get("is_incomplete"))
+        contents["with alarm"] += any(item.get("is_alarm") for item in body["hazards"])
     latencies_ms = sorted(
         (history.first_receipt_ns[key] - history.get_capture_ns(*key)) // MILLISECOND_NS
         for key in keys
@@ -66,6 +72,7 @@ def summarize_history(history: History) -> dict:
     return {
         "expected_outcomes": len(history.list_expected_keys()),
         "outcomes": Counter(statuses.values()),
+        "contents": contents,
         "latency_ms": {
             name: latencies_ms[round(fraction * (len(latencies_ms) - 1))]
             for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1))
@@ -84,6 +91,7 @@ def summarize_history(history: History) -> dict:
             for item in history.commands
         ],
         "rereads_by_status": Counter(reread.status for reread in history.rereads),
+        "replayed_outcomes": sum(map(len, history.replays.values())),
         "final_rereads_by_node": final_counts,
         "clock_offsets_ms": sorted(
             {watched.clock_offset_ns // MILLISECOND_NS for watched in history.watched.values()}

@@ -6,7 +6,7 @@ import pytest
 
 from audit.adapter_checks import ADAPTER_CHECKS
 from audit.client_checks import CLIENT_CHECKS
-from audit.history import FRAME_NS, MILLISECOND_NS, History
+from audit.history import FRAME_NS, MILLISECOND_NS, History, PoleFault
 from audit.radio_checks import RADIO_CHECKS, SectorTraffic
 from audit.recorder import CLIENT_NODE
 from audit.sector_checks import Outcome, check_fused_frames, check_missing_evidence, check_outcomes
@@ -26,6 +26,7 @@ def build_body(frame, /, **overrides):
         "capture_time_ms": frame * 100,
         "status": "result",
         "abstain_reason": None,
+        "is_incomplete": False,
         "evidence_age_ms": 0,
         "objects": [CAR],
         "hazards": [],
@@ -63,6 +64,7 @@ class Recording:
             add_event("copy", received_ns, 0, frame, 0, str(frame))
             add_event("yielded", received_ns, 0, frame, json.loads(build_body(frame)))
             add_event("reread", received_ns, 0, frame, 1, 200, str(frame))
+            add_event("replayed", received_ns, 0, str(frame))
             for node in (0, 1):
                 add_event("history", received_ns, 0, node, str(frame))
             add_event("ntcip", received_ns, 0, 0)
@@ -122,6 +124,35 @@ class Recording:
     def abstain_for_frames(self, frame_count):
         for frame in range(KEY[1], KEY[1] + frame_count):
             self.history.bodies[str(frame)] = build_body(frame, status="abstain")
+
+    def mark_frames_incomplete(self, frame_count):
+        for frame in range(KEY[1], KEY[1] + frame_count):
+            self.history.bodies[str(frame)] = build_body(frame, is_incomplete=True)
+
+    def degrade_poles(self, mode, poles):
+        for pole in poles:
+            self.history.pole_faults[pole].append(PoleFault(mode, 4, 6))
+
+    def end_alarm(self, score):
+        for frame, is_alarm in ((KEY[1] - 1, True), (KEY[1], False)):
+            hazard = {"a_id": 7, "b_id": 7, "score": score, "is_alarm": is_alarm}
+            self.history.bodies[str(frame)] = build_body(frame, hazards=[hazard])
+
+    def replace_replayed_results(self, *digests):
+        self.history.bodies["other"] = build_body(KEY[1], objects=[])
+        self.history.replays[0][50:51] = digests
+
+    def stall_replay(self):
+        self.history.frames = range(FRAMES.start, FRAMES.stop + 101)
+
+    def age_slow_view(self, age_ms):
+        self.history.has_slow_sensors = True
+        self.edit_body({"evidence_age_ms": age_ms})
+
+    def age_slow_view_without_uploads(self):
+        self.age_slow_view(500)
+        for age in range(3):
+            del self.traffic.uploads[0, KEY[1] - age]
 
     def add_command(self, text, exit_status):
         self.history.scheduled_commands.append(text)
@@ -193,6 +224,18 @@ PLANTED_FAULTS = [
     ("P5 token not arrived", Recording.edit_upload, {"delivered_ns": LATE_NS}),
     ("P7 result without upload", Recording.edit_upload, HELLO),
     ("P7 evidence age", Recording.edit_body, {"evidence_age_ms": 300}),
+    ("P7 evidence age", Recording.age_slow_view, 900),
+    ("P7 result without upload", Recording.age_slow_view_without_uploads),
+    ("P7 result from blind poles", Recording.degrade_poles, "blind", range(4)),
+    ("P7 result from blind poles", Recording.degrade_poles, "frozen", range(4)),
+    ("P7 tokens of a blind pole", Recording.degrade_poles, "noise", [0]),
+    ("P2 replay order", Recording.replace_replayed_results),
+    ("P2 replay order", Recording.replace_replayed_results, DIGEST, DIGEST),
+    ("P3 replay differs", Recording.replace_replayed_results, "other"),
+    ("replay stalled", Recording.stall_replay),
+    ("alarm ended early", Recording.end_alarm, 0.2),
+    ("result flags", Recording.edit_body, {"is_incomplete": None}),
+    ("ntcip hides blindness", Recording.mark_frames_incomplete, 14),
     ("P7 malformed abstain", Recording.edit_body, {"status": "abstain", "objects": []}),
     ("result identity", Recording.edit_body, {"capture_time_ms": 1}),
     ("result object IDs", Recording.edit_body, {"hazards": [{"a_id": 7, "b_id": 8}]}),
@@ -247,6 +290,25 @@ def test_no_evidence_is_accepted_if_a_pole_had_no_upload():
     recording = Recording()
     recording.abstain_despite_uploads(3)
     assert "abstain for no_evidence despite uploads" not in recording.find_violated_checks()
+
+
+def test_no_evidence_is_accepted_if_the_uploads_are_from_blind_poles():
+    recording = Recording()
+    recording.abstain_despite_uploads(4)
+    recording.degrade_poles("blind", range(4))
+    assert "abstain for no_evidence despite uploads" not in recording.find_violated_checks()
+
+
+def test_slow_sensors_may_have_an_older_view_while_they_upload():
+    recording = Recording()
+    recording.age_slow_view(899)
+    assert not {check for check in recording.find_violated_checks() if check.startswith("P7")}
+
+
+def test_alarm_may_end_after_two_low_scores():
+    recording = Recording()
+    recording.end_alarm(0.05)
+    assert "alarm ended early" not in recording.find_violated_checks()
 
 
 def test_added_intersection_is_expected_from_its_first_frame():
