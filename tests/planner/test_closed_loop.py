@@ -106,7 +106,10 @@ def test_close_rule_waits_longer_only_for_a_worse_radio():
     assert all(np.median(item.close_offsets_ns) <= TARGET_CLOSE_NS for item in results[:2])
     perfect_ns, _, straggler_ns = (np.percentile(item.close_offsets_ns, 97) for item in results)
     assert perfect_ns <= TARGET_CLOSE_NS < 1.5 * TARGET_CLOSE_NS < straggler_ns <= LATEST_CLOSE_NS
-    assert summarize_results(results[:1])["late_percent"] < 2
+    assert max(results[2].close_offsets_ns) <= LATEST_CLOSE_NS
+    assert np.median(results[2].close_offsets_ns) > 1.5 * TARGET_CLOSE_NS
+    for result, max_late_percent in zip(results, (0.5, 4, 8), strict=True):
+        assert summarize_results([result])["late_percent"] < max_late_percent
 
 
 def test_frame_stays_open_for_an_intersection_that_would_abstain():

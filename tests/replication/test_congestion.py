@@ -10,6 +10,7 @@ from polefuse.constants import (
     FRAME_PERIOD_NS,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
 from polefuse.replication.worker_load import LoadLevel
@@ -129,9 +130,12 @@ def test_pole_outage_rarely_moves_the_sector_and_the_primary_returns_after_it():
     assert set(list_authors(trace, 144, 149)) == {0}
 
 
-def test_frame_without_a_receiving_standby_and_its_neighbours_are_taken_over_in_time():
+@pytest.mark.parametrize("offset", range(1, PLAN_LEAD_FRAMES + 1))
+def test_frame_without_a_receiving_standby_and_its_neighbours_are_taken_over_in_time(offset):
     cluster = Cluster(Schedule(1, (build_fault(3, 2, FaultKind.ISOLATE, 0),)))
     cluster.environment.run_until(3 * SECOND_NS)
     for process in cluster.processes.values():
-        process.replica.expect_close(get_frame(3 * SECOND_NS) + 1, LATEST_CLOSE_NS, receivers=(0,))
+        process.replica.expect_close(
+            get_frame(3 * SECOND_NS) + offset, LATEST_CLOSE_NS, receivers=(0,)
+        )
     assert count_late_frames(cluster.run_schedule(), 2, 5) == 0
