@@ -47,6 +47,20 @@ no values, so the proposer counts that vote itself. We first did so for any memb
 removed and silent for 10 s. A drained node behind a partition meets that description and still has
 its data, so the operator now has to declare the node destroyed.
 
+## Slow members
+
+An owner learns that it owns a frame three frames ahead, so all three seals had to arrive within
+about 300 ms. Every retry had the same limit. With 600 ms added to each write of one member's disk,
+no change took effect until the fault ended a minute later, not even the removal of that member.
+
+A late seal now moves the next attempt to a frame that is later by as much, up to 4 s. The first
+attempt keeps the short lead, because a sealed member cannot lower a restarted peer's fence. Holding
+the proposal back until the seals arrive was rejected, since it would make a result late. Two owners
+can now ask for the same frame, so a seal and its reply are valid for one list of members only.
+
+We found this while looking for the cause of one change that stalled on a busy machine. That stall
+was not reproduced, and it may have had another cause.
+
 ## Result
 
 `test_all_members_are_replaced_in_turn_without_a_blank_frame` makes three successive replacements

@@ -177,6 +177,8 @@ def test_seal_blocks_the_possible_epoch_until_its_frame_is_decided(group):
     seal = messages.Seal(1, FRAME)
     assert group.send_message(1, seal, messages.Sealed) == [messages.Sealed(FRAME)]
     assert group.send_message(1, replace(seal, frame=FRAME + 1), messages.Sealed) == []
+    assert group.send_message(1, replace(seal, members=(0, 1, 3)), messages.Sealed) == []
+    assert group.send_message(1, seal, messages.Sealed) == [messages.Sealed(FRAME)]
     assert group.request_vote(FIRST_PLANNING_FRAME - 1) == UNFENCED_WEIGHT
     assert group.request_vote(FIRST_PLANNING_FRAME) == 0
     group.announce_value(FRAME, Value(b"no change"))

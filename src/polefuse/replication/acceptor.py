@@ -129,16 +129,17 @@ class Acceptor:
     def receive_seal(self, node: int, message: Seal) -> None:
         """Promise not to vote in the possible new epoch until message.frame is decided."""
         epochs = self._membership.epochs.items
+        is_repeat = (message.frame, message.members) == (self._sealed_frame, self._sealed_members)
         if (
             self._writer.can_vote
             and message.epoch_count == len(epochs)
             and message.frame > epochs[-1].first_frame
             and self._fence.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
-            and self.get_sealed_frame() in (None, message.frame)
+            and (self.get_sealed_frame() is None or is_repeat)
         ):
             record = SealRecord(message.frame, message.members)
             self.restore_record(record)
-            self._writer.write_vote([record], (node,), Sealed(message.frame))
+            self._writer.write_vote([record], (node,), Sealed(message.frame, message.members))
 
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""

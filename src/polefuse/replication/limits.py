@@ -39,6 +39,8 @@ CLOCK_ERROR_BOUND_NS: Final = SECOND_NS
 # An epoch that is decided in frame f starts at f + EPOCH_LEAD_FRAMES.
 EPOCH_LEAD_FRAMES: Final = 20
 SEAL_RETRY_FRAMES: Final = 10
+# After late seals, the sealed frame is up to this many frames after the newest owned one.
+MAX_SEAL_LEAD_FRAMES: Final = 2 * ROUND_TIMEOUT_NS // FRAME_PERIOD_NS
 MIN_RETENTION_FRAMES: Final = 30
 assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_HORIZON_FRAMES
 

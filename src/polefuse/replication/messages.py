@@ -79,6 +79,7 @@ class Sealed(_Message, frozen=True, tag=9):
     """A durable seal."""
 
     frame: int
+    members: tuple[int, ...] = ()  # of the Seal
 
 
 class Epochs(_Message, frozen=True, tag=15):

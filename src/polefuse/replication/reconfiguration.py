@@ -7,7 +7,12 @@ from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import Permit
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import EPOCH_LEAD_FRAMES, MAX_FRAME, SEAL_RETRY_FRAMES
+from polefuse.replication.limits import (
+    EPOCH_LEAD_FRAMES,
+    MAX_FRAME,
+    MAX_SEAL_LEAD_FRAMES,
+    SEAL_RETRY_FRAMES,
+)
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Epochs, Seal, Sealed
 from polefuse.replication.outbox import Outbox
@@ -49,6 +54,7 @@ class Reconfigurer:
                 f"members must be {REPLICA_COUNT} distinct nodes, got {target.members}"
             )
         self._membership.target = target
+        self._seal_lead_frames = 0
         self._membership.configuration_checksum = compute_checksum(
             Epoch(self._site_first_frame, target)
         )
@@ -114,13 +120,14 @@ class Reconfigurer:
         return message.has_decision or (is_preferred and not self.is_founding_pinned())
 
     def request_seal(self, frame: int) -> None:
-        """Start sealing frame, which this replica owns, once all old and new members are ready."""
+        """Seal frame, which this replica owns, or a later one, once all members are ready."""
         if (
             not self._membership.is_change_pending
             or frame < self._sealing_frame + SEAL_RETRY_FRAMES
         ):
             return
-        members = self._membership.epochs.get_members(frame)
+        sealing_frame = frame + self._seal_lead_frames
+        members = self._membership.epochs.get_members(sealing_frame)
         voters = set(members) - set(self._membership.target.destroyed_nodes)
         ready_nodes = {self._membership.node} | {
             node
@@ -130,15 +137,25 @@ class Reconfigurer:
             and summary.losses.is_confirmed
         }
         if ready_nodes >= {*voters, *self._membership.target.members}:
-            self._sealing_frame, self._unsealed_nodes = frame, voters
+            self._sealing_frame, self._unsealed_nodes = sealing_frame, voters
             self._sealing_target = self._membership.target
-            seal = Seal(len(self._membership.epochs.items), frame, self._membership.target.members)
+            seal = Seal(
+                len(self._membership.epochs.items), sealing_frame, self._sealing_target.members
+            )
             self._outbox.send_message(sorted(voters), seal)
 
     def receive_sealed(self, node: int, message: Sealed) -> None:
-        """Count a seal."""
-        if message.frame == self._sealing_frame:
+        """Count a seal. If it is late, the next attempt leaves that much more time.
+
+        Otherwise a member with a slow disk would block every change, including its own removal.
+        """
+        if (message.frame, message.members) == (self._sealing_frame, self._sealing_target.members):
             self._unsealed_nodes.discard(node)
+        # A frame may be proposed as soon as its predecessor is decided.
+        late_frame_count = max(self._learner.newest_frame + 2 - message.frame, 0)
+        self._seal_lead_frames = min(
+            self._seal_lead_frames + late_frame_count, MAX_SEAL_LEAD_FRAMES
+        )
 
     def get_next_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch that the proposal for frame may carry."""

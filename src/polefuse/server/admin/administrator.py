@@ -32,6 +32,8 @@ _MIN_MEASUREMENT_S: Final = 2.0
 _REPORT_INTERVAL_S: Final = 5.0
 # Copying history may take hours, so the timeout applies to the time without any progress.
 _STALL_TIMEOUT_S: Final = 120.0
+# The first pending replica may only be waiting for another one of its sector.
+_MAX_LISTED_REPLICA_COUNT: Final = 4
 # Long enough for a node's restart.
 _UNREACHABLE_TIMEOUT_S: Final = 10.0
 
@@ -326,7 +328,8 @@ class Administrator:
                 previous_pending, progress_s = pending, now_s
             if now_s - progress_s > _STALL_TIMEOUT_S:
                 raise ClusterError(
-                    f"no progress for {_STALL_TIMEOUT_S:.0f} s: {pending[0]}; "
+                    f"no progress for {_STALL_TIMEOUT_S:.0f} s: "
+                    f"{'; '.join(pending[:_MAX_LISTED_REPLICA_COUNT])}; "
                     "repeat the command to continue"
                 )
             if now_s - report_s > _REPORT_INTERVAL_S:
