@@ -102,7 +102,7 @@ def sample_outcome():
 
 
 def sample_row_stream():
-    return sorted(split_outcome(rows.decode_rows(sample_outcome()), 7).extract_contents().items())
+    return sorted(split_outcome(sample_outcome(), 7).extract_contents().items())
 
 
 FORMATS = {
