@@ -87,7 +87,10 @@ class TakeoverScheduler:
             timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns // 2
             if ballot.number == OWNER_BALLOT_NUMBER:
                 state.proposal_age_ns = self._timeline.get_age_ns(frame)
-            elif self._get_owner(frame) != self._membership.identity:
+            elif self._get_owner(frame) == self._membership.identity:
+                # An Accept follows a whole round trip after its Prepare.
+                timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns
+            else:
                 timeout_ns = 2 * (timeout_ns + timing.median_ns)
             state.progress = ballot, phase
             state.hold_ns = max(state.hold_ns, self._timeline.now.monotonic_ns + timeout_ns)
