@@ -1,7 +1,8 @@
 """Plays a sequence of node faults at several round trips between three zones, in virtual time.
 
 Every link loses 0.5% of its packets. A topology A/B has round trips of A ms, except for those of
-one node, which has B; each node takes that role in one of three seeds.
+one node, which has B because all that it sends is delayed by B - A. Each node takes that role in
+one of three seeds. That counts as a fault, so such a run can be late without a broken promise.
 """
 
 import argparse
@@ -28,7 +29,7 @@ FAULT_PERIOD_S = 7
 def build_events(seed, near_ms, far_ms):
     events = ['{kind="degrade_links",at_s=0,loss=0.005}']
     if far_ms > near_ms:
-        delay_ms = (far_ms - near_ms) / 2
+        delay_ms = far_ms - near_ms  # It applies only to what the node sends.
         events.append(f'{{kind="degrade_links",at_s=0,node={seed % 3},delay_ms={delay_ms}}}')
     rng = Random(seed)
     for index, (fault, role) in enumerate(itertools.product(FAULTS, ("primary", "standby")), 1):
@@ -61,7 +62,7 @@ def play_faults(topology, seed, overrides):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "topologies", nargs="*", default=["0", "10", "30", "60", "10/60", "30/60", "70"]
+        "topologies", nargs="*", default=["0", "10", "30", "60", "70", "10/35", "10/60"]
     )
     parser.add_argument("--seeds", type=int, nargs="+", default=[201, 202, 203])
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")

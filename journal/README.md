@@ -22,6 +22,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [One Paxos register per frame](replication-choice.md)
 - [Recovery when any disk may be stale](recovery.md)
 - [When a standby takes a frame over](takeover-timing.md)
+- [Timing of the frame path](frame-timing.md)
+- [Steps of several clocks](clock-steps.md)
+- [The vote of a destroyed member](destroyed-members.md)
 - [Failover without abstains](failover-without-abstains.md)
 - [Changing members while earlier frames may be undecided](epochs.md)
 - [Append-only segments instead of LMDB](storage.md)

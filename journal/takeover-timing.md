@@ -1,5 +1,7 @@
 # When a standby takes a frame over
 
+The fixed offsets of this entry were replaced by [measured timeouts](frame-timing.md).
+
 **Problem.** An early takeover competes with an owner that is merely slow, and a late one misses
 the 250 ms deadline.
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from polefuse.server.sector.replica import SectorReplica
 from tests.sector.cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
 from tests.sector.shared_workers import SharedWorkers
 from tests.sector.test_ownership import assert_fresh_results
@@ -88,3 +89,20 @@ def test_busy_node_that_sends_but_cannot_receive_costs_no_result(faulty_node):
         )
     frames = workers.run_frames(20)[:15]
     assert workers.compute_outcome_shares(frames).keys() == {"result"}
+
+
+@pytest.mark.parametrize("stall_ms", [140, 150, 160])
+def test_stalled_owner_does_not_preempt_the_takeover_of_a_distant_standby(monkeypatch, stall_ms):
+    cluster = start_distant_cluster(monkeypatch, 60)
+    owner_node, call_later = cluster.owner_node, cluster.call_later
+    end_ns = cluster.now_ns + stall_ms * MILLISECOND_NS
+
+    def delay_owner_messages(delay_ns, function, *arguments):
+        if arguments[1:3] == (SectorReplica.receive_message, owner_node):
+            delay_ns += max(end_ns - cluster.now_ns, 0)
+        call_later(delay_ns, function, *arguments)
+
+    cluster.call_later = delay_owner_messages
+    del cluster.replicas[cluster.settings.members[2]]
+    assert len(cluster.run_frames(8)) >= 7
+    assert max(cluster.latencies_ns.values()) < DEADLINE_NS

@@ -239,7 +239,9 @@ class TakeoverScheduler:
 
     def _is_responsive(self, node: int) -> bool:
         """Return whether node is reachable and, if all members vote on every frame, does so."""
-        if node == self._membership.node or not self._timing.is_distant:
+        # Two members that are near each other do not send their votes to a distant third.
+        is_left_out = self._membership.node in self._ownership.distant_nodes
+        if node == self._membership.node or is_left_out or not self._timing.is_distant:
             return self._membership.is_reachable(node)
         oldest_ns = self._decision_ns - 3 * FRAME_PERIOD_NS // 2
         return self._membership.is_reachable(node) and self._membership.has_sent_since(
