@@ -148,6 +148,16 @@ def generate_inbound_partition_cases(schedule: Schedule) -> Iterator[FaultCase]:
         yield repeat_single_fault(f"partition-{side}-inbound", fault | {"from": side}, schedule)
 
 
+def generate_degraded_link_cases(schedule: Schedule) -> Iterator[FaultCase]:
+    fault = {"kind": "degrade_links", "duration_s": 2 * FAULT_DURATION_S}
+    for delay_ms in (45, 110):
+        event = fault | {"delay_ms": delay_ms}
+        yield repeat_single_fault(f"link-delay-{delay_ms}ms", event, schedule)
+    for percentage in (30, 60):
+        event = fault | {"loss": percentage / 100}
+        yield repeat_single_fault(f"link-loss-{percentage}", event, schedule)
+
+
 def list_cases(schedule: Schedule, intersection_count: int) -> list[FaultCase]:
     """Return all cases. A case's index determines its seed, so new ones belong at the end."""
     return [
@@ -157,4 +167,5 @@ def list_cases(schedule: Schedule, intersection_count: int) -> list[FaultCase]:
         *generate_pole_and_subscriber_cases(),
         *generate_site_change_cases(intersection_count),
         *generate_inbound_partition_cases(schedule),
+        *generate_degraded_link_cases(schedule),
     ]
