@@ -1,5 +1,6 @@
 """Plays a scenario with `polefuse run` and audits it."""
 
+import asyncio
 import shutil
 import subprocess
 import sys
@@ -11,7 +12,7 @@ import pyarrow.dataset as ds
 import uvloop
 
 from audit.history import History, Violation, load_history
-from audit.recorder import RecorderOptions, record_site
+from audit.recorder import START_DELAY_S, RecorderOptions, record_site
 from audit.schedule import add_schedule
 from audit.verdict import audit_history
 from polefuse.simulation.scenario_file import load_scenario
@@ -28,11 +29,15 @@ def compute_shift_s(history: History, run_directory: Path) -> float:
     return (pc.min(frames).as_py() - history.frames.start) / 10
 
 
-def save_traces(site_directory: Path, trace_path: Path) -> None:
-    """Write the running nodes' explanations of slow, taken-over and abstaining frames."""
-    command = [*POLEFUSE, "trace", f"--site={site_directory}", "--json", "--count=1000"]
+async def record_with_traces(options: RecorderOptions, trace_path: Path) -> None:
+    """Record the site. During the final reread, write `polefuse trace` output to trace_path."""
+    recording = asyncio.create_task(record_site(options))
+    await asyncio.wait([recording], timeout=START_DELAY_S + options.duration_s)
+    arguments = (f"--site={options.site_directory}", "--min-latency-ms=226", "--count=1000")
     with trace_path.open("wb") as output:
-        subprocess.run([*command, "--min-latency-ms=226"], stdout=output, check=False)
+        command = (*POLEFUSE, "trace", "--json", *arguments)
+        await asyncio.to_thread(subprocess.run, command, stdout=output, check=False)
+    await recording
 
 
 def audit_scenario(
@@ -62,8 +67,7 @@ def audit_scenario(
                 intersections_per_sector=sample_size,
                 with_adapters=bool(shutil.which("mosquitto")),
             )
-            uvloop.run(record_site(options))
-            save_traces(options.site_directory, output_directory / "traces.jsonl")
+            uvloop.run(record_with_traces(options, output_directory / "traces.jsonl"))
             print(f"polefuse run exited with status {process.wait()}")
         finally:
             process.terminate()

@@ -29,6 +29,7 @@ RECONNECT_INTERVAL_S = 0.2
 DEFAULT_REREAD_INTERVAL_S = 0.05
 LAG_INTERVAL_S = 0.005
 MIN_RECORDED_LAG_S = 0.01
+START_DELAY_S = 2
 DRAIN_S = 1.0
 FINAL_REREAD_CONCURRENCY = 4
 FINAL_REREAD_ATTEMPT_COUNT = 2
@@ -43,7 +44,7 @@ class RecorderOptions:
     site_directory: Path
     log_path: Path
     duration_s: float
-    start_s: float | None = None  # Unix time on the nodes' clocks; None: 2 s after connecting
+    start_s: float | None = None  # Unix time on the nodes' clocks; None: after START_DELAY_S
     intersections_per_sector: int | None = None
     shard: tuple[int, int] = (0, 1)
     clock_offset_ms: float | None = 0.0  # nodes minus this machine; None: measure it
@@ -316,7 +317,7 @@ async def run_recorder(recorder: Recorder, options: RecorderOptions) -> None:
     else:
         recorder.offsets_ns = {item["id"]: round(options.clock_offset_ms * 1e6) for item in sectors}
     offset_s = min(recorder.offsets_ns.values()) / 1e9
-    start_s = max(options.start_s or 0, time.time() + offset_s + 2)
+    start_s = max(options.start_s or 0, time.time() + offset_s + START_DELAY_S)
     frames = range(round(start_s * 10), round((start_s + options.duration_s) * 10))
     recorder.watch_new_intersections(options)
     recorder.write_event("frames", frames.start, frames.stop)
