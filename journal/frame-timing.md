@@ -51,7 +51,7 @@ Without radio spikes, the slowest frame takes 89 ms when the owner is killed, 68
 
 **A node that sends but cannot receive** made frames take up to 800 ms on separate machines. Its empty relays kept the owner waiting, its phase 1 preempted the owner, and the retry was postponed as if for overload. With those fixed, 200 intersections on three 2-core servers had no late `compact` result (slowest 201 ms).
 
-**Two errors that only distance shows.** An owner retried half a round trip after a standby's Prepare, and so preempted its Accept: 326 ms at a round trip of 60 ms, now 238. A distant standby took the other standby for dead, because two near members do not send it their votes: 284 ms, now 247.
+**Three errors that only distance shows.** An owner retried half a round trip after a standby's Prepare, and so preempted its Accept: 326 ms at a round trip of 60 ms, now 238. A distant standby took the other standby for dead, because two near members do not send it their votes: 284 ms, now 236. With a third member 110 ms away, a standby raced a near, healthy owner before its close, and published frames without tokens.
 
 ## Not solved
 

@@ -106,3 +106,18 @@ def test_stalled_owner_does_not_preempt_the_takeover_of_a_distant_standby(monkey
     del cluster.replicas[cluster.settings.members[2]]
     assert len(cluster.run_frames(8)) >= 7
     assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+
+
+def test_slow_third_member_does_not_make_a_standby_preempt_the_owner():
+    cluster = start_cluster()
+    slow_node, call_later = cluster.settings.members[2], cluster.call_later
+
+    def delay_slow_node_messages(delay_ns, function, *arguments):
+        if arguments[1:3] == (SectorReplica.receive_message, slow_node):
+            delay_ns += 140 * MILLISECOND_NS
+        call_later(delay_ns, function, *arguments)
+
+    cluster.call_later = delay_slow_node_messages
+    for _ in range(100):
+        assert all(len(list_fused_poles([item])) == 8 for item in cluster.run_frames(1))
+        assert cluster.owner_node == cluster.settings.members[0]

@@ -75,6 +75,8 @@ class FrameTiming:
         Where even the usual decision is that late, takeovers would only add to the load.
         """
         usual_ns = close_offset_ns + self._estimate_head_start_ns(owner_node) + self.backlog_ns
+        # A Prepare reaches a near owner, and preempts it, before it reaches a distant standby.
+        usual_ns += (self._get_standby_round_trip_ns(owner_node) - self.nearest_round_trip_ns) // 2
         return max(_LATEST_DECISION_NS - self._estimate_takeover_ns(owner_node), usual_ns)
 
     def compute_hedge_offset_ns(self, close_offset_ns: int) -> int:
