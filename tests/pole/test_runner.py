@@ -198,7 +198,7 @@ def test_pole_loads_the_archive_of_the_bundle_that_the_service_names(
     replicas[0].answer_hello(dense.hash, replicas[0].address)
     hellos = filter(None, map(parse_hello, iter(lambda: replicas[0].socket.recv(2048), None)))
     fingerprints = (hello.bundle_fingerprint for hello in itertools.islice(hellos, 60))
-    assert dense.hash_bytes[:4] in fingerprints
+    assert bytes.fromhex(dense.hash)[:4] in fingerprints
     assert not future.done()
 
 

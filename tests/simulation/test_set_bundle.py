@@ -16,8 +16,8 @@ def test_all_poles_end_up_sending_the_rates_of_the_new_bundle(tmp_path):
         (pc.greater(frames, pc.max(frames).as_py() - 15), "dense"),
     ):
         rates = set(pc.list_flatten(uploads.filter(is_selected)["token_rates"]).to_pylist())
-        ladders = {key: set(load_bundle(key).rates.tolist()) for key in ("compact", "dense")}
-        assert [key for key, ladder in ladders.items() if rates <= ladder] == [name]
+        rate_sets = {key: set(load_bundle(key).rates.tolist()) for key in ("compact", "dense")}
+        assert [key for key, rate_set in rate_sets.items() if rates <= rate_set] == [name]
 
 
 @pytest.mark.parametrize("kill_s", [1.2, 3.3, 5])

@@ -72,10 +72,6 @@ class ModelBundle:
         # A reference holds addresses that are valid in this process only.
         return {name: value for name, value in vars(self).items() if name != "reference"}
 
-    @property
-    def hash_bytes(self) -> bytes:
-        return bytes.fromhex(self.hash)
-
     def get_token_bits(self, tokens: NDArray[np.float16]) -> NDArray[np.uint16]:
         """Return the bit patterns of tokens [token, token_width]; Numba has no float16."""
         if tokens.ndim != 2 or tokens.shape[1] != self.token_width:

@@ -83,7 +83,7 @@ class Replica:
         self._timeline = timeline = Timeline(phase_ns, now)
         self._membership = membership = Membership(identity, target, timeline)
         self._outbox = outbox = Outbox(identity.node, membership.epochs)
-        self._worker_load = worker_load = worker_load or WorkerLoad()
+        worker_load = worker_load or WorkerLoad()
         self._fence = fence = Fence(timeline, membership)
         self._writer = writer = VoteWriter(timeline, outbox)
         self._losses = losses = DiskLosses(timeline, membership, writer)

@@ -71,10 +71,10 @@ def _fit_group_to_anchor(group: Record, errors: Errors, anchor: int) -> None:
 
 
 @internal_kernel
-def _add_guests(bridge: Record, state: CalibrationState, group: Record) -> None:
-    """Make bridge a group of the members of group, followed by its trusted guests."""
+def _add_neighbours(bridge: Record, state: CalibrationState, group: Record) -> None:
+    """Make bridge a group of the members of group, followed by its trusted neighbours."""
     count = 0
-    for index in range(group.member_count + group.guest_count):
+    for index in range(group.member_count + group.neighbour_count):
         source, member = state.groups[group.bridge_groups[index]], group.bridge_members[index]
         bridge.pole_rows[count] = source.pole_rows[member]
         bridge.origins_m[count] = source.origins_m[member]
@@ -86,8 +86,8 @@ def _add_guests(bridge: Record, state: CalibrationState, group: Record) -> None:
 
 
 @internal_kernel
-def _score_guests(state: CalibrationState, own_count: int, elapsed_s: float) -> float:
-    """Return the log-likelihood ratio of the guests' moving objects under the bridge's errors."""
+def _score_neighbours(state: CalibrationState, own_count: int, elapsed_s: float) -> float:
+    """Return the log-likelihood ratio of neighbours' moving objects under the bridge's errors."""
     scene, bridge, score = state.scene[0], state.bridge[0], 0.0
     all_mask = (1 << bridge.member_count) - 1
     project_sightings(scene, bridge, state.sightings, bridge.current.errors, all_mask)
@@ -127,17 +127,17 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     group.is_ambiguous = False
     if cost < _MIN_COST:
         return
-    _add_guests(bridge, state, group)
+    _add_neighbours(bridge, state, group)
     list_rows(state.scene[0], bridge, state.monitors, frame)
-    score = _score_guests(state, count, elapsed_s)
+    score = _score_neighbours(state, count, elapsed_s)
     sector = state.sector[0]
     heading_score = score_heading(sector, errors[COMMON, HEADING])
-    best_anchor, best_gain, rival_gain = -1, _MIN_GAIN, -math.inf
+    best_anchor, best_gain, alternative_gain = -1, _MIN_GAIN, -math.inf
     for anchor in range(count + 1):
         copy_errors(moved, errors, all_mask | 1 << COMMON)
         _fit_group_to_anchor(group, moved, anchor)
         group.anchor_evidence[anchor] *= _EVIDENCE_RETENTION
-        group.anchor_evidence[anchor] += _score_guests(state, count, elapsed_s) - score
+        group.anchor_evidence[anchor] += _score_neighbours(state, count, elapsed_s) - score
         gain = group.anchor_evidence[anchor] + cost - compute_prior_cost(group, moved, all_mask)
         gain += score_heading(sector, moved[COMMON, HEADING]) - heading_score
         # If every member was seen to move, none of them is likely to be at its surveyed pose.
@@ -149,9 +149,9 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         if is_trusted and gain > best_gain and shift_m > count * _MIN_OFFSET_M / 2:
             best_anchor, best_gain = anchor, gain
         if shift_m > count * _AMBIGUOUS_SHIFT_M:
-            rival_gain = max(rival_gain, gain)
+            alternative_gain = max(alternative_gain, gain)
     # Without a member at its surveyed position, the mean of the offsets is unknown.
-    group.is_ambiguous = rival_gain > -_DECISIVE_LOG_ODDS or smallest_m > _AMBIGUOUS_SHIFT_M
+    group.is_ambiguous = alternative_gain > -_DECISIVE_LOG_ODDS or smallest_m > _AMBIGUOUS_SHIFT_M
     if best_anchor >= 0:
         _fit_group_to_anchor(group, errors, best_anchor)
         reset_estimate(group.current, group)

@@ -29,7 +29,7 @@ _FAST_SPEED_M_S: Final = 4.0
 _MISS_RATE: Final = 1.5
 _MATCH_RATE: Final = 3.0
 _RECOVERY_RATE: Final = 2.0
-_FLAWLESS_RATE: Final = 15.0  # per second without misses, however few the objects
+_ZERO_MISS_RATE: Final = 15.0  # per second without misses, however few the objects
 _INCONSISTENT_EVIDENCE: Final = 7.0
 _RECOVERED_EVIDENCE: Final = 1.0
 # A pole without any camera token is expected to see at least this far around the centre.
@@ -95,8 +95,8 @@ def _count_misses(
         match = ratio / (ratio + _EVEN_RATIO)
         match_count += match
         # Two poles' clutter coincides now and then, but the filter does not confirm it.
-        is_doubtful = scene.existence[row] < _MIN_EXISTENCE and trusted_mask & own_bit
-        if is_doubtful or offset_m.real**2 + offset_m.imag**2 > _MAX_RANGE_M**2:
+        is_unconfirmed = scene.existence[row] < _MIN_EXISTENCE and trusted_mask & own_bit
+        if is_unconfirmed or offset_m.real**2 + offset_m.imag**2 > _MAX_RANGE_M**2:
             continue
         index = find_bearing_bin(offset_m.real, offset_m.imag)
         is_expected = compute_visibility(monitor, index) > 0.6
@@ -127,7 +127,7 @@ def _update_consistency(
     for index in range(BEARING_BIN_COUNT):
         total += monitor.miss_evidence[index]
     rate = match_count * (_RECOVERY_RATE if monitor.is_inconsistent else _MATCH_RATE)
-    rate += _FLAWLESS_RATE * (match_count / (match_count + miss_count + 0.1)) ** 6
+    rate += _ZERO_MISS_RATE * (match_count / (match_count + miss_count + 0.1)) ** 6
     remaining = min(max(0.0, total - rate * elapsed_s), 1.5 * _INCONSISTENT_EVIDENCE)
     for index in range(BEARING_BIN_COUNT):
         evidence = monitor.miss_evidence[index] * remaining / (total + 1e-6)

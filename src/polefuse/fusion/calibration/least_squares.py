@@ -64,9 +64,9 @@ def reset_estimate(estimate: Record, group: Record) -> None:
 def compute_pair_probability(scene: Record, pair: int) -> float:
     """Return the probability that a pair is one object, given the other pairs of its two poles."""
     row, other, ratio = scene.pair_rows[pair, 0], scene.pair_rows[pair, 1], scene.pair_ratios[pair]
-    rivals = scene.ratio_sums[row, scene.members[other]]
-    rivals += scene.ratio_sums[other, scene.members[row]]
-    return float(ratio / (1 + rivals - ratio))
+    ratio_sum = scene.ratio_sums[row, scene.members[other]]
+    ratio_sum += scene.ratio_sums[other, scene.members[row]]
+    return float(ratio / (1 + ratio_sum - ratio))
 
 
 @internal_kernel

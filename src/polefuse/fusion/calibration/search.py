@@ -291,7 +291,9 @@ def search_errors(
         _restore_group(group, search.errors, sector.heading_rad)
         _score_hypothesis(search, scene, group, sightings, member, mask)
     row_count = scene.starts[member + 1] - scene.starts[member]
-    effort = min(1.0, _FULL_SEARCH_PAIR_COUNT / (row_count * scene.starts[group.member_count]))
+    hypothesis_share = min(
+        1.0, _FULL_SEARCH_PAIR_COUNT / (row_count * scene.starts[group.member_count])
+    )
     matched_count = 0
     for score in scene.current_scores[scene.starts[member] : scene.starts[member + 1]]:
         matched_count += score > 1
@@ -299,7 +301,7 @@ def search_errors(
         if kind == _DISTANT_MOTION:
             project_sightings(scene, group, sightings, group.current.errors, 1 << member)
             count = _list_correspondences(search, scene, group, member, MAX_DISPLACEMENT_M)
-        remaining = effort * _HYPOTHESIS_COUNTS[kind]
+        remaining = hypothesis_share * _HYPOTHESIS_COUNTS[kind]
         for _ in range(min(_DRAW_COUNTS[kind], count ** (1 + (kind >= _RIGID_MOTION)) * 2)):
             mask = _propose_errors(search, group, member, kind, count)
             if mask:

@@ -40,20 +40,20 @@ from polefuse.fusion.slots import RecordArray
 MISALIGNED_RAD: Final = math.radians(2.5)
 MISALIGNED_M: Final = 1.5
 STALE_S: Final = 0.12
-_MAX_GUEST_DISTANCE_M: Final = 115.0
+_MAX_NEIGHBOUR_DISTANCE_M: Final = 115.0
 
 
-def _list_guests(groups: RecordArray, layout: SectorLayout, members: NDArray[np.int64]) -> None:
+def _list_neighbours(groups: RecordArray, layout: SectorLayout, members: NDArray[np.int64]) -> None:
     """Give each group the nearest pole of each nearby intersection, then further ones."""
     group_rows = layout.pole_intersection_rows
     for row, group in enumerate(groups):
         distances_m = np.hypot(*(layout.pole_xy_m - layout.intersection_xy_m[row]).T)
         order = distances_m.argsort(kind="stable")
-        order = order[(distances_m[order] < _MAX_GUEST_DISTANCE_M) & (group_rows[order] != row)]
+        order = order[(distances_m[order] < _MAX_NEIGHBOUR_DISTANCE_M) & (group_rows[order] != row)]
         nearest = np.sort(np.unique(group_rows[order], return_index=True)[1])
-        guests = np.append(order[nearest], np.delete(order, nearest))
-        pole_rows = np.append(np.flatnonzero(group_rows == row), guests)[:MAX_MEMBERS]
-        group["guest_count"] = len(pole_rows) - group["member_count"]
+        neighbours = np.append(order[nearest], np.delete(order, nearest))
+        pole_rows = np.append(np.flatnonzero(group_rows == row), neighbours)[:MAX_MEMBERS]
+        group["neighbour_count"] = len(pole_rows) - group["member_count"]
         group["bridge_groups"][: len(pole_rows)] = group_rows[pole_rows]
         group["bridge_members"][: len(pole_rows)] = members[pole_rows]
 
@@ -83,7 +83,7 @@ class SectorCalibration:
         groups["centre_m"] = (layout.intersection_xy_m - origin_xy_m) @ [1, 1j]
         groups["priors"][self._pole_index] = prior_values[:, :ERROR_COUNT]
         groups["current"]["errors"] = groups["priors"]
-        _list_guests(groups, layout, members)
+        _list_neighbours(groups, layout, members)
         self._state = CalibrationState(
             sector=np.zeros(1, SECTOR_DTYPE),
             groups=groups,

@@ -28,7 +28,7 @@ _RETENTION: Final = 0.95
 
 
 @internal_kernel
-def _has_stayed(monitor: Record, offset_m: complex, speed_m_s: float) -> bool:
+def _is_stationary(monitor: Record, offset_m: complex, speed_m_s: float) -> bool:
     for index in range(monitor.fast_count):
         is_same_speed = abs(monitor.fast_speeds_m_s[index] - speed_m_s) < _MAX_SPEED_CHANGE_M_S
         if is_same_speed and abs(monitor.fast_offsets_m[index] - offset_m) < _MAX_DISTANCE_M:
@@ -49,7 +49,7 @@ def detect_standstill(monitor: Record, pole: Record, tokens: RecordArray, frame:
         is_tested = abs(speed_m_s) > max(_MIN_SPEED_M_S, _MIN_TRAVEL_M / interval / FRAME_PERIOD_S)
         if is_tested and count <= MAX_FAST_TOKENS and interval <= _MAX_INTERVAL_FRAMES:
             offset_m = token.range_m * complex(token.unit_x, token.unit_y) * rotation
-            evidence += 1.0 if _has_stayed(monitor, offset_m, speed_m_s) else -_MOVED_EVIDENCE
+            evidence += 1.0 if _is_stationary(monitor, offset_m, speed_m_s) else -_MOVED_EVIDENCE
     monitor.fast_frame, monitor.fast_count = frame, 0
     for token in tokens:
         if abs(token.radial_speed_m_s) > _MIN_SPEED_M_S and monitor.fast_count < MAX_FAST_TOKENS:

@@ -95,9 +95,9 @@ GROUP_DTYPE: Final = np.dtype(
         # By member: the monitor's movement_evidence, minus the lowest of the group.
         ("movement_log_odds", np.float64, MAX_MEMBERS),
         ("lowest_movement_evidence", np.float64),
-        # The members, followed by guest_count nearby poles of other groups. See anchoring.py.
+        # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
-        ("guest_count", np.int64),
+        ("neighbour_count", np.int64),
         ("anchor_evidence", np.float64, MAX_MEMBERS + 1),
         ("is_ambiguous", np.int64),  # another anchor is about as probable
         ("is_restored", np.int64),  # a snapshot has replaced current.errors

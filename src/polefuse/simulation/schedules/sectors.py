@@ -76,10 +76,10 @@ def find_violations(document: Table, severity: Severity) -> dict[str, str]:
     report = build_report(summarize_scenario(parse_scenario(document), process_count=1))
     violations: dict[str, str] = {}
     for item in report.violations:
-        is_excused = (item.promise == "P1" and severity is not Severity.ONE_NODE) or (
+        is_exempt = (item.promise == "P1" and severity is not Severity.ONE_NODE) or (
             item.description == NOT_REREAD_DESCRIPTION and severity is Severity.ACCIDENT
         )
-        if not is_excused:
+        if not is_exempt:
             violations.setdefault(item.promise, f"{item.description}: {item.first_occurrence}")
     return violations
 
