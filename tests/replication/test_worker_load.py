@@ -80,6 +80,12 @@ def test_saturated_worker_with_a_steady_latency_under_the_deadline_skips_no_fram
     assert LoadLevel.OVERLOADED not in levels
 
 
+def test_busy_worker_with_distant_peers_and_jitter_skips_no_frame():
+    driver = LoadDriver(0.8)
+    levels = [driver.run_frame(0.8, [latency_ms]) for latency_ms in [150, 185] * 50]
+    assert LoadLevel.OVERLOADED not in levels
+
+
 def test_busy_worker_stops_skipping_frames_after_a_short_overload():
     driver = LoadDriver()
     latencies_ms = [160] * 10 + [260, 280, 270] + [160] * 100

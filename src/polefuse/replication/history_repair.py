@@ -25,7 +25,7 @@ from polefuse.replication.worker_load import WorkerLoad
 
 
 class _Message(NamedTuple):
-    """A request for the frames before stop, and the CPU share that its source has reported."""
+    """A request for the frames before stop, and the copy_share that its source has reported."""
 
     number: int
     start_ns: int

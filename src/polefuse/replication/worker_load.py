@@ -43,6 +43,8 @@ _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 _DECREASE_FACTOR: Final = 0.8
 _INCREASE_FACTOR: Final = 0.06
 _MIN_IDLE_SHARE: Final = 0.2
+# Late frames cost more than punctual ones, so a backlog past the deadline must end quickly.
+_LATE_DECREASE_FACTOR: Final = 0.4
 
 
 class WorkerLoad:
@@ -63,7 +65,7 @@ class WorkerLoad:
         self._work_end_ns = self._interval_start_ns = self._interval_busy_ns = 0
         self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
         self._latencies_ns: list[int] = []  # of this interval's decisions
-        self._own_decision_ns = 0  # the start of the newest interval with one
+        self._own_decision_ns = 0  # the start of the newest interval with an own decision
         self._level_ends_ns = dict.fromkeys(_THRESHOLDS, 0)
 
     @property
@@ -132,32 +134,36 @@ class WorkerLoad:
 
     def _update_frame_share(self, sustained_sample: float) -> None:
         previous_ns, self._min_latency_ns = self._min_latency_ns, min(self._latencies_ns)
-        # The backlog grows until a plan takes effect.
-        growth_ns = PLAN_LEAD_FRAMES * max(self._min_latency_ns - previous_ns, 0)
-        # Late frames cost more than punctual ones, so a backlog past the deadline must end quickly.
-        factor = _DECREASE_FACTOR ** (4 if self._min_latency_ns > _LATEST_FUSION_NS else 1)
+        is_late = self._min_latency_ns > _LATEST_FUSION_NS
+        factor = _LATE_DECREASE_FACTOR if is_late else _DECREASE_FACTOR
         if self.level is not LoadLevel.OVERLOADED:
-            if self._has_backlog(previous_ns, sustained_sample) and (
-                self._min_latency_ns + growth_ns > _LATEST_FUSION_NS
-            ):
+            if self._is_overload_starting(previous_ns, sustained_sample):
                 self.frame_share *= factor
         elif (
             statistics.median_high(self._latencies_ns) <= self.latest_fusion_offset_ns
             or max(sustained_sample, self.utilization) <= _THRESHOLDS[LoadLevel.BUSY]
         ):
-            spare_share = max(1 - self._sample, _MIN_IDLE_SHARE)
+            is_growing = self._min_latency_ns > previous_ns
+            spare_share = max(1 - self._sample, 0 if is_growing else _MIN_IDLE_SHARE)
             self.frame_share = min(self.frame_share + _INCREASE_FACTOR * spare_share, 1.0)
         elif self._min_latency_ns >= min(previous_ns, _LATEST_FUSION_NS):  # It is not draining.
             self.frame_share *= factor
 
-    def _has_backlog(self, previous_ns: int, sustained_sample: float) -> bool:
-        """A backlog delays even the fastest frame, unlike a radio delay or a takeover."""
-        # After punctual frames, the cause may be a single stall.
-        level = LoadLevel.BUSY if previous_ns > FRAME_PERIOD_NS else LoadLevel.SATURATED
+    def _is_overload_starting(self, previous_ns: int, sustained_sample: float) -> bool:
+        """A backlog delays even the fastest frame, unlike a radio spike or a takeover."""
+        latency_ns = self._min_latency_ns
+        is_proposing = self._interval_start_ns - self._own_decision_ns < 2 * DEADLINE_NS
+        if not is_proposing or latency_ns <= _TARGET_LATENCY_NS:
+            return False
+        # The backlog grows until a plan takes effect.
+        expected_ns = latency_ns + PLAN_LEAD_FRAMES * max(latency_ns - previous_ns, 0)
+        if sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]:
+            return expected_ns > _LATEST_FUSION_NS
+        # A worker that waits for slow peers is not saturated. Jitter or one stall must not count.
         return (
-            self._interval_start_ns - self._own_decision_ns < 2 * DEADLINE_NS
-            and self._min_latency_ns > _TARGET_LATENCY_NS
-            and sustained_sample > _THRESHOLDS[level]
+            sustained_sample > _THRESHOLDS[LoadLevel.BUSY]
+            and previous_ns > FRAME_PERIOD_NS
+            and (latency_ns > _LATEST_FUSION_NS or expected_ns > PLAN_LEAD_FRAMES * FRAME_PERIOD_NS)
         )
 
     def _update_level(self, now_ns: int, utilization: float) -> None:
