@@ -1,5 +1,7 @@
 # Load shedding
 
+[One controller](#one-controller) describes the current design. The sections before it led there.
+
 ## Problem
 
 `benchmarks/overload.py` confines three real servers to one core. With the first shedder, which cut the
@@ -146,3 +148,53 @@ The last two pairs were simultaneous. With three competitors, both versions were
 | 84 / 11 / 5 | 45 / 51 / 4 |
 | 33 / 58 / 9 | 63 / 36 / 1 |
 | 38 / 56 / 6 | 90 / 5 / 6 |
+
+## One controller
+
+Five mechanisms reacted to load, with 27 constants among the shedder, the busy flag, the read throttle,
+handshake pacing and the copy's thresholds. They disagreed: reads could fill 75% of a core while plans
+became cheaper at 65%, and none of them saw a CPU quota. `WorkerLoad` and the throttle now have 18.
+
+**The signal** is wall time in which frame work runs or is overdue. CPU counters were rejected on
+paper: `/proc/stat` misses a quota and counts readers, and the run-queue delay in `schedstat` misses
+steal. A late timer counts twice its lag, because on average it became due in the middle of a stall.
+Counted once, a worker whose timers were all 50 ms late measured only 0.46. The signal still misses the
+wait of a peer message, so a saturated real worker reads 0.6 to 1.0 in single frame periods. Skipping
+frames therefore also needs latency as evidence, and uses the minimum over the worker's sectors.
+
+**The rig** is `benchmarks/overload.py --demand X`: 75 intersections, three workers on one core, and a
+real-time process that takes enough of that core. The host was busy, and single runs vary widely. Cells
+are the percentages of on-time results, on-time abstains and late outcomes after the first second.
+
+| Version, each including the previous ones | Demand 1.5 |
+|---|---|
+| The previous shedder | 0 / 0 / 100 |
+| One controller, which skips only above a utilization of 0.9 | 0 / 0 / 100 and 21 / 39 / 39 |
+| Skipping from 0.6, and no third vote for 100 ms during an overload | 0 / 10 / 90 |
+| No takeover from a working owner during an overload, overdue abstains in one message, a harder cut past the deadline (not measured apart) | 19 / 67 / 14 |
+| An earlier start, a slower increase, and no decryption of skipped frames' uploads | 22 / 74 / 4, 15 / 69 / 16 and 6 / 75 / 19 |
+| A start that 35 ms of jitter cannot trigger | 0 / 39 / 61, 1 / 32 / 68 and 0 / 0 / 100 |
+| No minimum increase while latency grows and most frames are skipped (chosen) | 8 / 60 / 33 |
+
+The later start may be what made the sixth row worse. We kept it, because a false overload on a busy
+site with distant zones breaks a promise, and a demand of 1.5 is outside the promises. That version gave
+100 / 0 / 0 at a demand of 0.85, and 39 / 48 / 13 at 1.2. The fifth gave 0 / 0 / 100 at 2.
+
+**The target, 80% of capacity served, is missed**, and no controller could reach it. With every frame
+skipped, the workers still used 31 to 35% of the core, against 62% for results. The target needs an
+abstain to cost under 29% of a result at a demand of 1.5, and under 17% at 2. The profile of that floor
+is flat: 56% interpreter and 26% kernel. Late frames also cost more than punctual ones, through takeovers,
+third votes and outage rounds, so a backlog that passes 400 ms can sustain itself.
+
+| Also tried, once each at a demand of 1.5 | Result |
+|---|---|
+| An increase in proportion to the square of the idle share | 20 / 56 / 24, and recovery in the model took over 4 s |
+| Abstains wait for the round in progress, to share the next one | 15 / 53 / 33 against 22 / 74 / 4. Standbys took the waiting frames over. |
+| Plans close two consecutive abstains at the same instant | 0 / 0 / 100 against 8 / 60 / 33 |
+
+Committing a run of future abstains as one value would lower the floor, but changes the register.
+
+**One node dead, and a survivor stopped for 33 ms in every 100** (`--dead-node --stolen-share 0.33
+--period-ms 100`, 100 intersections per worker): none late with `compact`, the slowest at 190 ms. With
+`dense`, one sector's frame at the kill took 262 ms. Neither run had an overload abstain, and in both
+the load generator lagged beyond its limit.

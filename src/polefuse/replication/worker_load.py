@@ -143,7 +143,8 @@ class WorkerLoad:
             statistics.median_high(self._latencies_ns) <= self.latest_fusion_offset_ns
             or max(sustained_sample, self.utilization) <= _THRESHOLDS[LoadLevel.BUSY]
         ):
-            is_growing = self._min_latency_ns > previous_ns
+            # With most frames skipped already, little is left to shed if the share overshoots.
+            is_growing = self._min_latency_ns > previous_ns and 2 * self.frame_share < 1
             spare_share = max(1 - self._sample, 0 if is_growing else _MIN_IDLE_SHARE)
             self.frame_share = min(self.frame_share + _INCREASE_FACTOR * spare_share, 1.0)
         elif self._min_latency_ns >= min(previous_ns, _LATEST_FUSION_NS):  # It is not draining.
