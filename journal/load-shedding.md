@@ -151,8 +151,8 @@ The last two pairs were simultaneous. With three competitors, both versions were
 
 ## One controller
 
-Five mechanisms reacted to load, with 27 constants among the shedder, the busy flag, the read throttle,
-handshake pacing and the copy's thresholds. They disagreed: reads could fill 75% of a core while plans
+Five mechanisms reacted to load, with 26 constants among the shedder, the busy flag, the read throttle,
+handshake pacing and the standby's copy allowance. They disagreed: reads could fill 75% of a core while plans
 became cheaper at 65%, and none of them saw a CPU quota. `WorkerLoad` and the throttle now have 18.
 
 **The signal** is wall time in which frame work runs or is overdue. CPU counters were rejected on
@@ -174,15 +174,16 @@ are the percentages of on-time results, on-time abstains and late outcomes after
 | No takeover from a working owner during an overload, overdue abstains in one message, a harder cut past the deadline (not measured apart) | 19 / 67 / 14 |
 | An earlier start, a slower increase, and no decryption of skipped frames' uploads | 22 / 74 / 4, 15 / 69 / 16 and 6 / 75 / 19 |
 | A start that 35 ms of jitter cannot trigger | 0 / 39 / 61, 1 / 32 / 68 and 0 / 0 / 100 |
-| No minimum increase while latency grows and most frames are skipped (chosen) | 8 / 60 / 33 |
+| No minimum increase while latency grows (chosen, but only while most frames are skipped) | 8 / 60 / 33 |
 
 The later start may be what made the sixth row worse. We kept it, because a false overload on a busy
 site with distant zones breaks a promise, and a demand of 1.5 is outside the promises. That version gave
 100 / 0 / 0 at a demand of 0.85, and 39 / 48 / 13 at 1.2. The fifth gave 0 / 0 / 100 at 2.
 
-**The target, 80% of capacity served, is missed**, and no controller could reach it. With every frame
+**The target, 80% of capacity served, is missed**. With every frame
 skipped, the workers still used 31 to 35% of the core, against 62% for results. The target needs an
-abstain to cost under 29% of a result at a demand of 1.5, and under 17% at 2. The profile of that floor
+abstain to cost under 29% of a result at a demand of 1.5, and under 17% at 2, or somewhat more
+with cheaper plans. The profile of that floor
 is flat: 56% interpreter and 26% kernel. Late frames also cost more than punctual ones, through takeovers,
 third votes and outage rounds, so a backlog that passes 400 ms can sustain itself.
 
