@@ -31,3 +31,19 @@ Only the last was built; the other rows are reasoning and arithmetic.
 - **Keep TLS as the second path.** Existing sites have not opened the new ports, and a large message
   would overflow a default socket buffer.
 - **Segmentation offload.** A block takes one `sendmsg`, and on loopback one buffer at the receiver.
+
+## Results
+
+`python benchmarks/peer_loss.py 7101` runs three seeds of 60 s in virtual time. TCP is a model there.
+
+| Case | Late of 1,800 with TCP | Slowest | Late with datagrams | Slowest |
+|---|---|---|---|---|
+| One node dead, 1% loss | 14 | 337 ms | 0 | 138 ms |
+| One node dead, 5% loss | 215 | 802 ms | 0 | 138 ms |
+| 60 ms round trips, 0.5% loss | 14 | 596 ms | 0 | 149 ms |
+
+One sector on real processes had no late result either, in one run each: with one node dead and 1% or
+3% loss, and with 60 ms round trips, 0.5% loss and a killed owner, whose slowest result took 238 ms.
+
+On loopback, sending and receiving take about as much CPU time as TLS did. The cost on a network
+without segmentation offload, such as a tunnel, was not measured by itself.
