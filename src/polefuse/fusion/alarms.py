@@ -15,6 +15,8 @@ _START_IMMINENCE: Final = 0.8
 _START_SCORE: Final = 0.4
 # It also starts if the score reaches this in two consecutive frames.
 _REPEATED_SCORE: Final = 0.6
+# Boxes that overlap without an earlier alarm are usually one object in two slots, and need more.
+_OVERLAP_SCORE: Final = 0.9
 # It ends when the score is below this in two consecutive frames.
 _HOLD_SCORE: Final = 0.1
 # Older published hazards are forgotten.
@@ -38,5 +40,7 @@ def decide_alarm(pair: Record, previous_score: float, was_alarm: bool) -> bool:
     """Return whether a scored pair is an alarm."""
     if was_alarm:
         return bool(max(pair.score, previous_score) >= _HOLD_SCORE)
+    if pair.time_to_collision_s == 0:
+        return bool(min(pair.score, previous_score) >= _OVERLAP_SCORE)
     is_imminent = pair.imminence >= _START_IMMINENCE and pair.score >= _START_SCORE
     return bool(is_imminent or min(pair.score, previous_score) >= _REPEATED_SCORE)
