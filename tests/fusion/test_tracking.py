@@ -135,7 +135,7 @@ def test_collision_course_raises_an_alarm_until_impact(other, kind, expected_tim
 
 
 def test_alarm_outlasts_one_low_score_also_across_a_takeover():
-    pair = np.rec.array([(0.05, 0.05, 0.05)], names="score,forecast,imminence", formats="f4,f4,f4")
+    pair = np.rec.array([(0.05, 0.05, 1.0)], names="score,imminence,time_to_collision_s")
     run_rule = numba.njit(lambda pairs, score, is_set: decide_alarm(pairs[0], score, is_set))
     assert [run_rule(pair, 0.9, True), run_rule(pair, 0.05, True)] == [True, False]
     assert not run_rule(pair, 0.9, False)
