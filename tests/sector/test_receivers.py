@@ -49,3 +49,23 @@ def test_two_late_standbys_are_not_both_excluded():
     for node in cluster.settings.members[1:]:
         cluster.timer_lags_ns[node] = 90 * MILLISECOND_NS
     assert min(map(len, list_receivers(cluster, 30))) == 2
+
+
+def test_owner_that_hears_no_peer_does_not_become_the_only_receiver():
+    cluster = start_cluster()
+    primary, standby, third = cluster.settings.members
+    cluster.filter_uplink = lambda item: None if item.node == standby else 90 * MILLISECOND_NS
+    cluster.run_frames(20)
+    assert cluster.get_status().receivers == (primary, third)
+    cluster.cut_links = {(standby, primary), (third, primary)}
+    outcomes = cluster.run_frames(10)
+    assert len(outcomes) >= 9
+    assert all(list_fused_poles([outcome]) for outcome in outcomes)
+
+
+def test_owner_is_the_only_receiver_if_both_peers_lose_their_poles():
+    cluster = start_cluster()
+    primary = cluster.settings.members[0]
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS if item.node == primary else None
+    cluster.run_frames(20)
+    assert list_receivers(cluster, 10) == {(primary,)}

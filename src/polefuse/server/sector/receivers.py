@@ -5,7 +5,7 @@ from collections.abc import Container
 from itertools import chain
 from typing import Final
 
-from polefuse.constants import FRAMES_PER_SECOND, REPLICA_COUNT
+from polefuse.constants import FRAMES_PER_SECOND, PLAN_LEAD_FRAMES, REPLICA_COUNT
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.upload import select_receiver
@@ -14,6 +14,9 @@ from polefuse.wire.upload import select_receiver
 # A single frame can miss its relay because either worker stalled.
 _FAILURE_LOSS_COUNT: Final = 6
 _FAILURE_FRAME_COUNT: Final = 2
+# The same for the last standby. An owner that cannot receive from its peers proposes fewer frames
+# than this, so its plans leave uploads with the standby that takes over.
+_LAST_STANDBY_FRAME_COUNT: Final = PLAN_LEAD_FRAMES + 2
 # A delivery cancels the losses that are at least this old.
 _LOSS_MEMORY_FRAMES: Final = 3
 _EXCLUSION_FRAMES: Final = 2 * FRAMES_PER_SECOND
@@ -105,7 +108,9 @@ class ReceiverMonitor:
         counts = self._loss_counts.setdefault(node, {})
         counts[collection.frame] = loss_count
         is_taken_over = collection.owner_node == node != self._node
-        is_lasting = is_taken_over or len(counts) >= _FAILURE_FRAME_COUNT
+        is_last_standby = bool(self._excluded_frames.keys() - {node, self._node})
+        frame_count = _LAST_STANDBY_FRAME_COUNT if is_last_standby else _FAILURE_FRAME_COUNT
+        is_lasting = is_taken_over or len(counts) >= frame_count
         if is_lasting and sum(counts.values()) >= _FAILURE_LOSS_COUNT:
             # A peer may have excluded this replica as late, which it cannot be for its own frames.
             self._excluded_frames.pop(self._node, None)
