@@ -29,7 +29,7 @@ modes.
 | 64 episodes with rough traffic; 60 more generations of filter tuning | 96.5 | 93.5 | 87.1 | 69.5 |
 | From scratch on 96 episodes, with sizes, new token heads and pole calibration | 97.1 | 95.3 | 88.6 | 66.8 |
 | Fast objects tracked from further out; a new planner | 97.2 | 95.4 | 89.9 | 66.0 |
-FINALROW
+| The changes below, another planner, and 52,000 more steps on 300 episodes (shipped) | 97.8 | 96.3 | 92.4 | 70.1 |
 
 The second and third rows were fitted before the field world had been checked, and were discarded.
 
@@ -74,8 +74,28 @@ The last case is the general danger, so each network output now has a bound.
 ## What limits alarms
 
 We traced every conflict of the standard world whose score stayed under 0.7. Half were pedestrians
-who step out from behind a bus, most of them without a token during the first half second. The others
+who step out from behind a bus, most of them with few or no tokens in the first half second. The others
 were turning vehicles that graze a pedestrian or another vehicle within the position error.
+
+The rule was chosen from a grid on the design seeds. No setting reached 97% recall with under 5 false
+alarms an hour on the standard world, or 90% of both recall and precision on the field world.
+
+| Imminence at once; score twice | Standard: recall, precision, false alarms an hour | Field |
+|---|---|---|
+| 0.96; 0.8 | 92.7%, 96.8%, 4.5 | 78.1%, 94.1%, 14 |
+| 0.8 with a score of 0.4; 0.6 (shipped) | 96.7%, 90.7%, 15 | 86.3%, 90.1%, 30 |
+| 0.92; 0.5 | 96.0%, 86.3%, 23 | 89.0%, 86.6%, 43 |
+
+Starting on the forecast of 0.3 to 0.7 s ahead added one point of recall for 10 to 20 false alarms.
+Requiring 0.9 of boxes that already overlap lowered the standard world's false alarms from 24 to 19 at
+equal recall. That last figure is from the reporting seeds, whose first run prompted the search for it.
+
+## IDs after a radio outage
+
+A replay of one fusion instance kept every ID, so we believed that this was fixed. In a cluster, 17 to
+100% of the standing objects still got new IDs. The outage changes the owner, and the new owner was
+seeded from an outcome in which most intersections abstained. It now takes each intersection's last
+result of the past 6 s. Sixteen runs then had no switch.
 
 ## A latency that all poles share
 

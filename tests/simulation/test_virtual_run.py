@@ -39,12 +39,13 @@ def compute_report(document):
 
 @pytest.mark.parametrize("bundle", ["compact", "dense"])
 def test_fault_free_run_delivers_accurate_results(bundle):
-    site = {"intersections": 3, "intersections_per_sector": 2}
+    # With fewer intersections, the class of a single bus decides a tenth of mean_ap.
+    site = {"intersections": 12, "intersections_per_sector": 8}
     report = compute_report({"duration_s": 3, "site": site, "model": {"bundle": bundle}})
     assert report.violations == []
-    assert report.delivered_count == report.expected_count == 90
+    assert report.delivered_count == report.expected_count == 360
     assert report.abstain_counts == {}
-    assert report.mean_ap > 90
+    assert report.mean_ap > 95
 
 
 def test_records_do_not_depend_on_the_process_count(tmp_path):

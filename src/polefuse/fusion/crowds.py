@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from polefuse.jit import kernel
 from polefuse.results.tables import ObjectTable
 
-# In simulation, fusion finds about two thirds of the people in such a crowd.
+# In simulation, fusion finds a third to two thirds of the people in such a crowd.
 _CROWD_SIZE: Final = 28
 _CROWD_RADIUS_M: Final = 5.0
 
