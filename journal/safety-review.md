@@ -57,6 +57,26 @@ Tens of thousands of new schedules found what a few thousand had not:
 | 50014093 | Corrupt headers made a vote file look like another site's from storage format 1 | Only a history of that format is checked so |
 | 50011806, 50026707 | The harness read frames before the restore, and lost a second disk while a destroyed node was still a member | It waits in both cases |
 
+## A second review of the harness
+
+Another 100,000 schedules had three failures. Each was a check that demanded more than is promised.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 60000990, 60002226 | A member failed for 2 s just after `add_intersections`. The epoch needs its seal, as documented, and started 0.5 s and 1 s after the report's fixed 5 s. | The 5 s count from the member's return, if it failed within 1.5 s of the command. Budgets, slow disks and partitions from the poles get no extension. |
+| 60003751 | The final read asked for a frame that was never delivered, and was still live when the status showed no missing frame. It became an outage within 2.7 s of its capture. | If a live frame is undelivered, the group must converge again once that frame is no longer live. |
+
+In 60003751, the faults had left median frame durations of 0.3 to 0.5 s. A lost decision blocked the owner's stream,
+and with those medians no replica started a round before the frame left the live window. Results were late or
+missing until 1.4 s after the last fault. A shorter timeout was not tried, because the same rule keeps an overloaded
+group from adding rounds.
+
+| Earlier change | Judgement |
+|---|---|
+| Accidents wait 1.5 s longer | Replaced. It had the cause of 60003751, and it moved every run past the restore (30 of 30, against 11 of 30), so a frame that read as lost without one could no longer fail a check. The checker now compares the times of the read and the restore. |
+| A second disk is lost only once the destroyed node has left | Kept. With and without it, 12 of 33 schedules of that pattern lose the second disk, and 5 find a planted vote without the successor. |
+| Added poles start 1 s after their command | Kept. A pole needs a key file, which the command writes last. 22 single-fault schedules also passed without the delay. |
+
 ## Left as it is
 
 - A group that starts with all clocks ahead saves future frames. Moving back by itself would give those frames a

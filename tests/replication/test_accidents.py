@@ -39,6 +39,12 @@ PLANTED_FAULTS = {
         AccidentKind.FILE_COPY,
         PlantedFault(proposer._select_values, "REPLICA_COUNT // 2", "3", "check_losses"),
     ),
+    "frames are declared lost without a restore": (
+        AccidentKind.FILE_COPY,
+        PlantedFault(
+            DiskLosses.may_decide, "stop <= self._accepted_stop", "True", "check_read_statuses"
+        ),
+    ),
     "file headers are ignored": (
         AccidentKind.FOREIGN_FILES,
         PlantedFault(
@@ -78,6 +84,7 @@ def test_random_accidents_keep_the_promises(kind):
         pytest.param(50025228, id="two returning disks promise before the proposer has heard them"),
         pytest.param(50021980, id="one copy has accepted a decided value again"),
         pytest.param(50012510, id="an outage overlaps many promises"),
+        pytest.param(50011806, id="the lost frames are still live at the first poll"),
     ],
 )
 def test_regression_accident_keeps_the_promises(seed):

@@ -3,10 +3,15 @@ import json
 import pytest
 from typer.testing import CliRunner
 
+from polefuse.constants import SECOND_NS
 from polefuse.replication.invariants import InvariantError
+from polefuse.replication.outages import OutageFiller
+from polefuse.replication.proposer import Proposer
 from polefuse.simulation.schedules.__main__ import application, check_seed
 from polefuse.simulation.schedules.checkers import CHECKERS, find_violations
 from polefuse.simulation.schedules.cluster import Cluster
+from polefuse.simulation.schedules.schedule import Schedule
+from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_frame
 from tests.replication.planted_faults import PLANTED_FAULTS
 
 SEEDS_PER_TEST = 50
@@ -34,6 +39,32 @@ def test_random_schedules_keep_the_promises(first_seed):
 def test_regression_schedule_keeps_the_promises(seed):
     violations, _ = check_seed(seed)
     assert violations == {}
+
+
+def test_frame_that_is_undecided_and_live_at_convergence_must_become_an_outage(monkeypatch):
+    frame, start_round = get_frame(11 * SECOND_NS) - 3, Proposer._start_round
+
+    def skip_live_round(self, round_, nodes):
+        if round_.start != frame or frame < self._timeline.get_first_live_frame():
+            start_round(self, round_, nodes)
+
+    def start_cluster():
+        cluster = Cluster(Schedule(0, is_single_fault=False))
+        cluster.environment.run_until(10 * SECOND_NS)
+        return cluster
+
+    monkeypatch.setattr(Proposer, "_start_round", skip_live_round)
+    trace = start_cluster().run_schedule()
+    assert (trace.converged_ns, find_violations(trace)) == (11 * SECOND_NS, {})
+    outcomes = {
+        item.node: item.answer.outcomes[frame - item.answer.first_frame]
+        for item in trace.rereads
+        if item.is_final and 0 <= frame - item.answer.first_frame < len(item.answer.outcomes)
+    }
+    assert outcomes == dict.fromkeys(range(3), OUTAGE_OUTCOME)
+    cluster = start_cluster()
+    monkeypatch.setattr(OutageFiller, "fill_outages", lambda *_: None)
+    assert "check_convergence" in find_violations(cluster.run_schedule())
 
 
 @pytest.mark.parametrize("name", PLANTED_FAULTS)

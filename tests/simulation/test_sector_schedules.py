@@ -56,3 +56,32 @@ def test_hellos_of_poles_added_while_a_member_is_down_fit_the_budget(monkeypatch
     assert find_violations(document, Severity.ANY_NODES) == {}
     monkeypatch.setattr(SectorSettings, "limit_budget", lambda self, _: self)
     assert "P4" in find_violations(document, Severity.ANY_NODES)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(60000990, id="a standby is killed before its seal"),
+        pytest.param(60002226, id="the primary pauses before it proposes the epoch"),
+    ],
+)
+def test_added_intersection_is_due_after_the_return_of_a_member(seed, monkeypatch):
+    document, severity = generate_scenario(seed)
+    assert find_violations(document, severity) == {}
+    monkeypatch.setattr(ReplicaProcess, "set_target", lambda *_: None)
+    assert "P1" in find_violations(document, severity)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_frame"),
+    [
+        ({"kind": "kill_node", "at_s": 1.5, "duration_s": 1}, 18000000105),
+        ({"kind": "kill_node", "at_s": 2.5}, 18000000090),
+        ({"kind": "stall_disk", "at_s": 0.5, "delay_ms": 60}, 18000000090),
+    ],
+)
+def test_only_a_fault_that_prevents_the_epoch_postpones_it(fault, expected_frame, monkeypatch):
+    monkeypatch.setattr(ReplicaProcess, "set_target", lambda *_: None)
+    events = [{"kind": "add_intersections", "count": 1, "at_s": 1}, fault]
+    document = {"duration_s": 8, "site": {"intersections": 2}, "events": events}
+    assert find_violations(document, Severity.ONE_NODE)["P1"].endswith(f"frame {expected_frame}")

@@ -148,8 +148,6 @@ class AccidentCluster(Cluster):
 
     def find_violations(self) -> dict[str, str]:
         """Play the accident, and return the first violation of each checker that fails."""
-        # A loss extends past the last start, and the status omits frames that are still live.
-        self.environment.run_until(self._accident.schedule.end_ns + 3 * SECOND_NS // 2)
         violations = find_violations(self.run_schedule())
         for checker in (self.check_losses, self.check_foreign_files):
             if (text := next(checker(), None)) is not None:
@@ -173,7 +171,8 @@ class AccidentCluster(Cluster):
         self._copies[node] = self.disks[node].take_snapshot()
 
     def _accept_losses(self) -> None:
-        self.environment.trace.is_restored = True
+        trace = self.environment.trace
+        trace.restored_ns = trace.restored_ns or self.environment.now_ns
         for process in self.processes.values():
             process.deliver_input(process.replica.apply_permit, Permit(accepts_loss=True))
         self.environment.call_at(self.environment.now_ns + _PERMIT_INTERVAL_NS, self._accept_losses)

@@ -97,7 +97,7 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
             ReadStatus.BEFORE_START: frame >= FIRST_FRAME,
             ReadStatus.NOT_YET: delivery is not None and delivery.time_ns < reread.time_ns,
             ReadStatus.EXPIRED: true_frame >= get_frame(reread.time_ns) - retention_frames,
-            ReadStatus.LOST: not trace.is_restored,
+            ReadStatus.LOST: trace.restored_ns is None or reread.time_ns < trace.restored_ns,
             ReadStatus.UNKNOWN: reread.is_final,
         }
         if is_wrong[status]:

@@ -6,9 +6,9 @@ from typing import Final
 
 from msgspec.structs import replace
 
-from polefuse.constants import SECOND_NS
+from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.interface import Permit, ReadAnswer, ReplicaStatus
-from polefuse.replication.limits import MAX_READ_ENTRIES
+from polefuse.replication.limits import LIVE_FRAMES, MAX_READ_ENTRIES
 from polefuse.replication.messages import decode_message
 from polefuse.replication.values import Configuration
 from polefuse.simulation.memory_disk import DiskSnapshot
@@ -61,10 +61,26 @@ class Cluster:
         """Play the faults, wait for convergence, and reread the history from every member."""
         environment, trace = self.environment, self.environment.trace
         end_ns = max(trace.schedule.end_ns, environment.now_ns)
-        for time_ns in range(
-            end_ns + SECOND_NS, end_ns + CONVERGENCE_TIMEOUT_NS, _POLL_INTERVAL_NS
+        if not self._wait_for_convergence(end_ns + SECOND_NS, end_ns + CONVERGENCE_TIMEOUT_NS):
+            return trace
+        converged_ns, stop = environment.now_ns, get_frame(environment.now_ns)
+        environment.run_until(converged_ns + _POLL_INTERVAL_NS)
+        # The status omits live frames, so an undelivered one may still await its outage outcome.
+        delivered_frames = {item.decision.frame for item in trace.deliveries}
+        is_decided = delivered_frames.issuperset(range(stop - LIVE_FRAMES, stop))
+        live_ns = LIVE_FRAMES * FRAME_PERIOD_NS
+        if is_decided or self._wait_for_convergence(
+            converged_ns + live_ns, end_ns + CONVERGENCE_TIMEOUT_NS + live_ns
         ):
-            environment.run_until(time_ns)
+            trace.converged_ns = converged_ns
+            self._reread_history(stop)
+        return trace
+
+    def _wait_for_convergence(self, start_ns: int, stop_ns: int) -> bool:
+        """Return whether a poll in [start_ns, stop_ns) finds only members, all caught up."""
+        trace = self.environment.trace
+        for time_ns in range(start_ns, stop_ns, _POLL_INTERVAL_NS):
+            self.environment.run_until(time_ns)
             trace.final_statuses = {
                 node: item.get_status() for node, item in self.processes.items()
             }
@@ -72,16 +88,12 @@ class Cluster:
                 _is_caught_up(status) and status.revision == self._site.revision
                 for status in trace.final_statuses.values()
             ):
-                trace.converged_ns = time_ns
-                self._reread_history()
-                break
-        return trace
+                return True
+        return False
 
-    def _reread_history(self) -> None:
-        """Read every delivered frame, and the frames around each, such as those of an outage."""
+    def _reread_history(self, stop: int) -> None:
+        """Read every delivered frame before stop, and those around each, such as an outage's."""
         environment = self.environment
-        stop = get_frame(environment.now_ns)
-        environment.run_until(environment.now_ns + _POLL_INTERVAL_NS)
         frames = {FIRST_FRAME, *(item.decision.frame for item in environment.trace.deliveries)}
 
         def read_next(process: NodeProcess, answer: ReadAnswer) -> None:

@@ -53,4 +53,4 @@ class Trace:
     sync_times_ns: dict[bytes, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))
     final_statuses: dict[int, ReplicaStatus] = field(default_factory=dict)
     converged_ns: int | None = None
-    is_restored: bool = False  # an administrator has accepted the loss of frames
+    restored_ns: int | None = None  # when an administrator first accepted the loss of frames
