@@ -75,7 +75,8 @@ plans cost 4.0 points with `compact`; a lower threshold and 4-byte tokens brough
 ## Why half is out of reach
 
 With the forecast and the tracker's confidence, `sector_top_k` is within 2 to 3 points of `marginal` at
-0.25 Mbit/s and within about 1 at 0.5. A `compact` token takes 3 bytes and a datagram about 50, and every
+0.25 Mbit/s and within about 1 at 0.5, where `filling` ties with the final fusion.
+A `compact` token takes 3 bytes and a datagram about 50, and every
 intersection needs a datagram in most frames. Little is left to choose. With `dense`, tokens dominate, and
 the planner saves more.
 
