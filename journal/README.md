@@ -16,6 +16,12 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [When to close a frame, and whether to protect uploads](close-rule-and-protection.md)
 - [Backing off when the link is slower than the budget](back-off.md)
 - [Uplink format, keys and hellos](wire-format.md)
+- [The field world](field-world.md)
+- [Calibrating poles by comparing their tokens](pole-calibration.md)
+- [What a pole knows about its own view](pole-views.md)
+- [Fitting and replaying recordings](recordings.md)
+- [Set-based fusion: summed measurements, five motion modes and bounded networks](set-based-fusion.md)
+- [Priorities instead of predictions](token-priorities.md)
 
 ## Replication and faults
 
@@ -34,6 +40,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Load shedding](load-shedding.md)
 - [Cheaper plans for a busy server](economy-plans.md)
 - [Placement, and changing a running site](site-changes.md)
+- [One content for each revision](configuration-consensus.md)
+- [Copying history outside the frame workers](history-process.md)
+- [One history, whatever happens to the disks](one-history.md)
+- [A datagram transport between servers](peer-transport.md)
 
 ## Performance
 
@@ -51,6 +61,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [The stored result](result-format.md)
 - [A load generator that does not disturb what it measures](load-generator.md)
 - [Running on separate machines](separate-machines.md)
+- [The attempt to halve the CPU time per result](compiled-datagrams.md)
+- [Tracing frames](frame-trace.md)
+- [Live streams](live-streams.md)
+- [Figures of release 0.1.0](release-0.1-figures.md)
 
 ## Verification
 
@@ -61,8 +75,11 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Independent audit](audit.md)
 - [Design review](design-review.md)
 - [Assumptions about the kernel and the standards](external-assumptions.md)
+- [Independent attempt to break P2, P3 and P4](safety-review.md)
 
 ## Operation
 
 - [Failing safe towards controllers](controller-adapters.md)
 - [Dashboard](dashboard.md)
+- [The kernel cache](kernel-cache.md)
+- [Zones, large sites and maintenance](zones-and-maintenance.md)

@@ -1,7 +1,7 @@
 # Running on separate machines
 
 The virtual clock and loopback both hide what a packet, a wake-up and an fsync cost on a small VM.
-[docs/performance.md](../docs/performance.md#separate-machines) has the last runs; these came before.
+[docs/performance.md](../docs/performance.md#separate-machines) has the last runs; the others are here.
 
 | Three 2-core servers, MTU 1,500 | Result |
 |---|---|
@@ -65,3 +65,22 @@ leaves out the disk threads. Some of the cost remains:
 Neither version was late, so here the half point buys only margin. The runs did not record how many
 frames used economy plans. The threshold assumes that a failure adds 0.2 to a worker's share, which is
 too much for twelve servers. A threshold that depends on the placement was not tried.
+
+## The measured frame timing on real machines
+
+The first runs of the [new timing](frame-timing.md) used 200 intersections and seven faults, beside
+release 0.1.0 on other VMs of the same cluster.
+
+| | Late of 260,000 | Where | Median | ms per result |
+|---|---|---|---|---|
+| 0.1.0 | 350, up to 383 ms | 1% loss between two survivors | 92 ms | 0.61 |
+| New timing, `compact` | 150, up to 781 ms | A node that sent but did not receive | 66 ms | 0.77 |
+| New timing, `dense` | 302, up to 736 ms | The same, a resumed node, a partition | 103 ms | 0.92 |
+
+The datagram transport removed the old failure. The new one had passed every test in virtual time. After
+its fix, both bundles were on time through twelve faults, in one run each.
+
+We tested New York at a sixth of its size first, with the same load per server. That was late even before
+the fault, so we did not run the full size. Half that load was still late for a second after the power
+loss. Its traces show fusion taking up to 40 ms instead of 6, and votes 70 to 80 ms, while takeovers were
+scheduled from the durations before the fault. Scheduling from the worker's queue is the next thing to try.
