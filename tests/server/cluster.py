@@ -21,6 +21,7 @@ from polefuse.server.tls import TlsContexts
 from tests.config.sites import build_test_site
 
 PORTS_PER_NODE = 8
+UNUSED_PORTS = list(range(16384, 32000, 2 * PORTS_PER_NODE))
 START_TIMEOUT_S = 600
 
 
@@ -36,11 +37,11 @@ def wait_until(get_value, timeout_s=60):
 
 
 def find_free_port():
-    """Return the first of PORTS_PER_NODE ports that are free for both TCP and UDP."""
+    """Return a port with PORTS_PER_NODE free ports on each side, and never the same one twice."""
     while True:
-        first_port = random.SystemRandom().randrange(16384, 32000, PORTS_PER_NODE)
+        first_port = UNUSED_PORTS.pop(random.SystemRandom().randrange(len(UNUSED_PORTS)))
         with contextlib.suppress(InputError):
-            for port in range(first_port, first_port + PORTS_PER_NODE):
+            for port in range(first_port - PORTS_PER_NODE, first_port + PORTS_PER_NODE):
                 for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
                     bind_socket("127.0.0.1", port, kind).close()
             return first_port
