@@ -62,3 +62,10 @@ untouched test of this design.
 - In `test/`, all four corner cameras are late together, which no comparison between them can reveal.
 - At 1 m, the calibrated plain tracker is 0.5 to 1 point better than fusion. It has no radio loss, and
   a plot of fusion's errors showed second tracks of one person.
+
+## Keeping the networks without hazards in the recording
+
+The tuning could switch fusion's networks off, and did so for the four corner cameras of PETS. That
+recording has no vehicles, so its score could not show the cost: 300 to 1,700 false alarms per
+intersection-hour on simulated traffic. The choice now needs 100 true hazard frames. On the corner cameras
+this lowers AP at 1 m from 95.8-96.3 to 94.5-95.5. The seven-camera scores are unchanged.

@@ -117,6 +117,7 @@ class Excerpt:
                 for step in scored_steps
             ]
         )
+        self.true_hazard_count = len(self._true_hazards["frame"])
         self._get_batches = functools.cache(self._encode_batches)
 
     def count_baseline(self, name: str, values: Values) -> ScoreCounts:
@@ -242,7 +243,11 @@ def tune_fusion(excerpts: Sequence[Excerpt]) -> Values:
 
     start = dict.fromkeys((*_CHOICES, "published_covariance_scale"), 1.0)
     start |= {"min_probability": 0.5, "variance_scale": 2.5}
-    return search_parameters(start, _CHOICES, compute_score, _MIN_GAIN)
+    choices = dict(_CHOICES)
+    if sum(excerpt.true_hazard_count for excerpt in excerpts) < _MIN_HAZARD_COUNT:
+        # The networks suppress most false alarms, which the score cannot show without hazards.
+        del choices["has_networks"]
+    return search_parameters(start, choices, compute_score, _MIN_GAIN)
 
 
 def score_baseline(excerpts: Sequence[Excerpt], name: str, values: Values) -> ScoreCounts:
