@@ -141,9 +141,11 @@ def check_rereads(outcomes: Outcomes, rereads: Columns, log: ViolationLog) -> No
 def check_evidence(records: SectorRecords, outcomes: Outcomes, log: ViolationLog) -> None:
     """Check P7: a result follows a recent upload from one of its intersection's own poles."""
     uploads = records.read_columns("uploads")
-    uploads = select_rows(uploads, ~uploads["is_hello"])
-    stride = len(records.intersection_ids)
-    rows = records.pole_intersection_rows[records.get_pole_rows(uploads["pole"])]
+    intersections = records.pole_intersection_ids[records.get_pole_rows(uploads["pole"])]
+    # The poles of an intersection that was added late can upload before any result is expected.
+    is_evidence = ~uploads["is_hello"] & np.isin(intersections, records.intersection_ids)
+    uploads, stride = select_rows(uploads, is_evidence), len(records.intersection_ids)
+    rows = np.searchsorted(records.intersection_ids, intersections[is_evidence])
     arrival_ns = compute_earliest_ns(
         uploads["frame_offset"] * stride + rows, uploads["delivered_ns"], records.result_count
     )

@@ -69,9 +69,7 @@ class SectorRecords:
         self.result_count = len(self.frames) * len(self.intersection_ids)
         poles = datasets["poles"].to_table(filter=in_sector)
         self.pole_ids, pole_rows = np.unique(poles["pole"].to_numpy(), return_index=True)
-        self.pole_intersection_rows: Integers = np.searchsorted(
-            self.intersection_ids, poles["intersection"].to_numpy()[pole_rows]
-        )
+        self.pole_intersection_ids: Integers = poles["intersection"].to_numpy()[pole_rows]
         self._pole_rows_by_id = np.full(self.pole_ids.max(initial=0) + 2, -1)
         self._pole_rows_by_id[self.pole_ids] = np.arange(len(self.pole_ids))
 
