@@ -86,3 +86,16 @@ group from adding rounds.
   likely cause is a newer vote file that survived, so that two replicas took the frames for damaged and refused each
   other's rounds. It did not recur with a site old enough to have both vote files.
 - If the site directory is rolled back with the nodes, nothing remembers a later revocation.
+
+## Three large runs of new schedules
+
+| First seed | Schedules | Wrong or lost answers | Other failures |
+|---|---|---|---|
+| 50,000,000 | About 63,000 | 3, all fixed | Stalls, wrong read statuses and blank frames |
+| 60,000,000 | 100,000 | 0 | 1 with blank frames, and 3 in which a check demanded more than the guarantees |
+| 70,000,000 | 100,000 | 0 | 3 of timing |
+
+The last run had 50,000 accident, 48,000 register and 2,000 sector schedules. Its timing failures are
+open: register seeds 70008281 and 70022993 have 5 and 6 blank frames, and one frame of 70028378 takes
+260 ms. It also crashed the evidence check, which had counted the uploads of an intersection without
+expected results for another one. The two affected shards passed after that fix.

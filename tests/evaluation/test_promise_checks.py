@@ -99,6 +99,12 @@ def test_correct_run_passes():
     assert report.uplink_bytes["fused"] == report.uplink_bytes["sent"] == 150 * FRAME_COUNT
 
 
+def test_uploads_of_an_intersection_without_expected_results_are_no_evidence():
+    rows = build_rows()
+    rows["poles"][0]["intersection"] = 51
+    assert [item.promise for item in evaluate_rows(rows).violations] == ["P7"]
+
+
 HELLO = {"pole": 201, "is_hello": True, "token_indices": [], "token_rates": [], "wire_bytes": 60}
 PLANTED_FAULTS = [
     ("P1", "was late", "change", "deliveries", {"received_ns": CAPTURE_NS + 250 * MS + 1}),
