@@ -28,3 +28,9 @@ seconds. On a link with a fifth of the needed rate, the median age was 2.1 s aft
 still growing. The bridge now sends a batch, waits for proof that the broker has read it, and sizes the
 next batch from that time. The median age on the same link is 0.33 s. QoS 1 would give the same proof,
 but makes a broker store results for absent subscribers, so the proof is an `UNSUBSCRIBE` round trip.
+
+## The cost of 200 controllers
+
+With one vectorized Shapely query per result, the process saturated its core. A bounding-box test before
+Shapely, together with uvloop, brought it to 90-98%; the two were not measured apart. About half of the
+rest is the client's parsing of every object and token, which the adapter could avoid by reading the rows.

@@ -1,8 +1,9 @@
 """Detector zones, and the calls that results place on them."""
 
+import cmath
 from collections.abc import Container, Iterable, Sequence
 from pathlib import Path
-from typing import Annotated, Any, Final, Literal
+from typing import Annotated, Final, Literal
 
 import numpy as np
 import shapely
@@ -90,13 +91,37 @@ def _compute_group_bits(zones: Sequence[Zone], called_indices: Container[int]) -
     return bits
 
 
-def _build_footprints(objects: Sequence[DetectedObject]) -> Any:
-    """Return an array with the polygon of each object."""
-    rows = [(item.x_m, item.y_m, item.heading_rad, item.length_m, item.width_m) for item in objects]
-    x_m, y_m, heading_rad, length_m, width_m = np.reshape(rows, (-1, 5)).T[:, :, None]
-    offsets = length_m * _CORNERS.real + 1j * width_m * _CORNERS.imag  # [object, corner]
-    corners = x_m + 1j * y_m + offsets * np.exp(1j * heading_rad)
-    return shapely.polygons(np.stack([corners.real, corners.imag], axis=-1))
+class _ZoneShape:
+    def __init__(self, zone: Zone) -> None:
+        self._is_pedestrian = zone.kind == "pedestrian"
+        self._polygon = shapely.Polygon(zone.polygon_m)
+        self._bounds_m = self._polygon.bounds
+        shapely.prepare(self._polygon)
+
+    def is_occupied(self, objects: Iterable[DetectedObject]) -> bool:
+        """Return whether a footprint of the zone's kind overlaps it. Cheap tests come first."""
+        west_m, south_m, east_m, north_m = self._bounds_m
+        candidates = []
+        for item in objects:
+            if (item.class_name == "pedestrian") != self._is_pedestrian:
+                continue
+            axis = cmath.rect(1, item.heading_rad)
+            reach_x_m = (item.length_m * abs(axis.real) + item.width_m * abs(axis.imag)) / 2
+            reach_y_m = (item.length_m * abs(axis.imag) + item.width_m * abs(axis.real)) / 2
+            if (
+                west_m - reach_x_m <= item.x_m <= east_m + reach_x_m
+                and south_m - reach_y_m <= item.y_m <= north_m + reach_y_m
+            ):
+                if shapely.intersects_xy(self._polygon, item.x_m, item.y_m):
+                    return True
+                candidates.append((item, axis))
+        return any(self._polygon.intersects(_build_footprint(*entry)) for entry in candidates)
+
+
+def _build_footprint(item: DetectedObject, axis: complex) -> shapely.Polygon:
+    offsets = item.length_m * _CORNERS.real + 1j * item.width_m * _CORNERS.imag
+    corners = complex(item.x_m, item.y_m) + offsets * axis
+    return shapely.polygons(corners.view(np.float64).reshape(-1, 2))
 
 
 class DetectorBank:
@@ -104,9 +129,7 @@ class DetectorBank:
 
     def __init__(self, settings: ControllerSettings) -> None:
         self._settings = settings
-        self._zone_index = shapely.STRtree(
-            [shapely.Polygon(zone.polygon_m) for zone in settings.zones]
-        )
+        self._shapes = list(map(_ZoneShape, settings.zones))
         self._all_bits = _compute_group_bits(settings.zones, range(len(settings.zones)))
         self._bits = self._all_bits
         self._valid_until_s = -float("inf")
@@ -123,12 +146,7 @@ class DetectorBank:
             self._valid_until_s = monotonic_s + self._settings.fail_safe_s - age_s
         zones = self._settings.zones
         objects = [item for item in result.objects if item.score >= self._settings.min_score]
-        overlaps = self._zone_index.query(_build_footprints(objects), "intersects")
-        occupied = {
-            zone
-            for row, zone in overlaps.T.tolist()
-            if (zones[zone].kind == "pedestrian") == (objects[row].class_name == "pedestrian")
-        }
+        occupied = {index for index, shape in enumerate(self._shapes) if shape.is_occupied(objects)}
         self._bits = _compute_group_bits(zones, occupied)
 
     def is_stale(self, monotonic_s: float) -> bool:

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Annotated, TypeVar
 
 import typer
+import uvloop
 
 from polefuse.client import Client, ServiceUnavailableError
 from polefuse.config.files import parse_token, read_file
@@ -96,7 +97,7 @@ def run_with_client(
             return await action(client)
 
     try:
-        return asyncio.run(run_action())
+        return uvloop.run(run_action())
     except asyncio.CancelledError:
         raise SystemExit(_SIGTERM_EXIT_STATUS) from None
     except ServiceUnavailableError as error:
