@@ -21,6 +21,9 @@ POLEFUSE = (sys.executable, "-m", "polefuse")
 # The recording ends this long before the scenario, so that the nodes serve the final reread.
 FINAL_REREAD_S = 6
 FINAL_REREAD_INTERSECTIONS_PER_S = 14
+# A long history takes longer to reread, so the run also continues after the scenario's duration_s.
+FINAL_REREAD_OUTCOMES_PER_S = 2000
+MAX_EXTENSION_S = 10
 
 
 def compute_shift_s(history: History, run_directory: Path) -> float:
@@ -48,7 +51,10 @@ def audit_scenario(
     output_directory.mkdir(parents=True)
     run_directory, log_path = output_directory / "run", output_directory / "recording.jsonl"
     command = [*POLEFUSE, "run", scenario_path, "--output", run_directory]
+    outcome_count = scenario.recorded_frame_count * scenario.site.intersections
+    extension_s = min(outcome_count // FINAL_REREAD_OUTCOMES_PER_S, MAX_EXTENSION_S)
     command += [f"--set={override}" for override in overrides]
+    command.append(f"--set=duration_s={scenario.duration_s + extension_s}")
     with (
         (output_directory / "run.log").open("wb") as log,
         subprocess.Popen(command, stdout=log, stderr=log) as process,
