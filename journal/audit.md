@@ -76,7 +76,7 @@ abstaining; the audit therefore rejects every abstain except `no_evidence`, and 
 without tokens although the radio delivered 20 uploads within 100 ms.
 
 The audit ran while the server's CPU time was being reduced, so most findings were fixed between rows.
-[Guarantees](../docs/guarantees.md#results) describes the runs. Every row has
+A run had nine faults in 170 s, site changes for 190 s, or changes of retention for 110 s. Every row has
 its own seed, and none was repeated. The recorder adds 16% to the subscriber streams, plus rereads.
 
 | Commit | Run | Intersections | Late | Abstains by the service | Slowest |
@@ -195,7 +195,7 @@ the logs; it is now 20 operations a second. Every run has 200 intersections and 
 | `2c64a57` | Retention | 0 | 0 | 0 | 173 ms |
 
 The abstains during site changes are the added sector's first frames. A sixth fault run on `2c64a57` was
-cancelled before its start, because the source changed once more. [Guarantees](../docs/guarantees.md#results)
+cancelled before its start, because the source changed once more. The last section
 has the runs on that last commit, `3f465f5`.
 
 **These VMs were faster than the last audit's.** The unfixed code kept the survivors about 60% busy, against
@@ -243,3 +243,62 @@ pattern (`2c64a57`, virtual time, 20 s, 15% loss).
 - It exempted an added intersection's first 5 s from the deadline. Every delivered frame now counts.
 - One run with site changes was void, because its prepared site file lacked `founders` and the added nodes
   refused to start. One 45 s run with SSE was ended before its verdict.
+
+## Audit of version 0.2.0
+
+Takeover timing, vote counting, the peer transport, load control, the client's streams and the meaning of
+evidence had all changed. The earlier figures from separate machines no longer described the code, and were
+removed from the docs. On `3f465f5` they were 0, 0 and 50 late results of 340,000 in three fault runs, and
+none in the runs with site changes and retention.
+
+### Changes to the audit
+
+- `evidence_age_ms` may now reach 899 if a pole repeats an image. The audit allows that only with slow
+  sensors or frozen poles, and still demands an upload within three frames.
+- A blind pole uploads, but is no evidence. The audit takes the blind poles from the scenario. It accepts
+  `no_evidence` at their intersections, and rejects a result that rests on them or lists their tokens.
+- New checks cover a replay that runs through all faults, alarms across takeovers, both new flags, and the
+  NTCIP fail-safe after incomplete results. Each has a planted fault.
+- Five schedules were added: `gray`, `zones`, `blind-poles`, `bundles` and `slow-sensors`. The matrix got
+  four cases with slow or lossy links. All three findings came from these; the 130 older cases passed.
+
+### Findings
+
+1. **A slow third member made the two healthy ones preempt each other. Fixed.** With 110 ms on its links, a
+   standby took over before the owner's close, because the earliest takeover depended on the longest round
+   trip. Three frames had almost no tokens. It appeared in virtual time; the real run of that schedule passed.
+2. **An owner that heard no peer sent all uploads to itself. Fixed.** One standby was already excluded as a
+   receiver, and the owner excluded the other after two frames. The takeovers of the next frames had no
+   tokens, and one intersection abstained. The last standby now needs five frames, which such an owner
+   cannot propose. Never excluding it would lose half of the uploads for as long as both peers lack poles.
+   My first regression test passed without the fix; it needed uploads that arrive at 90 ms.
+3. **A node whose messages take 110 ms can make a frame late. Not fixed.** The owner waits for its relay, and
+   the slow node's own takeover then preempts the owner: 279 ms, and 288 ms after fix 1, once in six faults.
+   That delay is beyond the documented distance. The case stays in the matrix with the usual limits.
+4. **P6 does not hold for every sector.** A random cut cost 7.6 points in 20 s of one sector, all of it in
+   the hazard AP of 13 events. Version 0.1.0 scored 91.1 there, against 89.8. With 200 intersections, 20 s
+   and seed 910303, one pole per intersection and a random quarter cost 0.7 and 1.1 points, and 1.3 and 2.9
+   in the field world. Whole intersections cost 28 and 26. These runs predate the last fit of the networks.
+
+### Mistakes in the audit itself
+
+- `long-outage` reported 189 results as absent. The run had ended during the reread of the last two
+  intersections, and the simulator's own reread had them all. The nodes now run up to 10 s longer.
+- I ran `peak` with 75 intersections on four cores, twice. The simulated poles lagged by 288 and 166 ms at
+  p99, so both runs were invalid, with 947 and 358 late results. Every result still reread identically.
+- The second of those runs also reported two wrong NTCIP calls. After a series of abstains, the adapter
+  still held the last result, as it should, and the checker compared that with a newer result that the client had
+  not yielded yet. The checker was left as it is.
+
+### Runs
+
+[Guarantees](../docs/guarantees.md#results) has the runs on `7eb4b24`. To finish them in time, I gave most
+of them three cores. `gray` and `membership` were then late, although the load generator kept up. Both had
+passed on four cores and an earlier commit, with at most 154 and 195 ms; `membership` had another seed there.
+The trace of the slowest `gray` frame shows a busy worker, and those of `membership` were lost with their
+nodes. Neither was repeated, so the lack of cores is a likely cause and not a proven one. `disks`, `clocks`,
+`outages`, `zones`, `bundles`, `blind-poles` and one random schedule also passed on earlier commits.
+
+On ten cores, `peak` had no late result, but two frames closed empty before a sector-wide delay spike ended.
+That was 1.6 s after a paused node had resumed. My guess is that the pause inflated a standby's measured
+durations, and so lowered the latest close that it reports. That is neither confirmed nor fixed.
