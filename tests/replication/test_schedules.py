@@ -34,6 +34,10 @@ def test_random_schedules_keep_the_promises(first_seed):
         pytest.param(9107800, id="standby founds just before a capture"),
         pytest.param(50014093, id="a vote file and the identity file have corrupt headers"),
         pytest.param(9121123, id="corrupt frame has expired only on the peers"),
+        *(
+            pytest.param(seed, id=f"only the voters learn a frame before a new member owns: {seed}")
+            for seed in (70008281, 70022993, 70028378, 60002726, 50023189)
+        ),
     ],
 )
 def test_regression_schedule_keeps_the_promises(seed):

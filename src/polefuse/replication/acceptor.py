@@ -15,7 +15,6 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.messages import (
     Accept,
     Accepted,
-    Decided,
     Message,
     Prepare,
     Promise,
@@ -168,12 +167,8 @@ class Acceptor:
         # The votes on a known frame may have been pruned.
         if self._learner.known.overlaps(start, stop):
             spans = learner.list_cached_spans(start, stop)[:CACHED_FRAMES]
-            if spans and node != self._membership.node:
-                is_bulk = start < self._timeline.get_first_live_frame()
-                decided = Decided(
-                    len(self._membership.epochs.items), self._membership.epochs.checksum, spans
-                )
-                self._outbox.send_message((node,), decided, is_bulk)
+            if node != self._membership.node:
+                learner.send_spans((node,), spans, start < self._timeline.get_first_live_frame())
             return False
         for old_start, old_stop, old_ballot, _ in self._votes if start < self._vote_stop else ():
             if start < old_stop and old_start < stop and old_ballot > ballot:

@@ -17,6 +17,7 @@ from polefuse.replication.limits import (
     SEGMENT_FRAMES,
 )
 from polefuse.replication.membership import Membership
+from polefuse.replication.messages import Decided, DecisionRequest
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.retention import ServiceRecord
 from polefuse.replication.storage_requests import (
@@ -140,6 +141,27 @@ class Learner:
             return False
         summaries = self._membership.get_current_summaries().values()
         return any(frame in FrameSet(summary.known_bounds) for summary in summaries)
+
+    def request_missed_decisions(self) -> None:
+        """Ask the peers for the frames that block the stream.
+
+        Their proposer may never have learned them, and then only its voters can announce them.
+        """
+        frames = range(max(self.stream_frame, self.newest_frame - LIVE_FRAMES), self.newest_frame)
+        if frames and self.stream_frame != NO_FRAME:
+            request = DecisionRequest([frame for frame in frames if frame not in self.cache])
+            self._outbox.send_message(self._membership.list_reachable_peers(), request)
+
+    def receive_decision_request(self, node: int, message: DecisionRequest) -> None:
+        """Send node those of the requested values that are cached."""
+        self.send_spans((node,), [self.cache[key] for key in message.frames if key in self.cache])
+
+    def send_spans(self, nodes: Iterable[int], spans: list[Span], is_bulk: bool = False) -> None:
+        """Announce the decided spans, if there are any, to nodes."""
+        if spans:
+            epochs = self._membership.epochs
+            decided = Decided(len(epochs.items), epochs.checksum, spans)
+            self._outbox.send_message(nodes, decided, is_bulk)
 
     def list_cached_spans(self, start: int, stop: int) -> list[Span]:
         """Return the cached spans that overlap [start, stop)."""

@@ -67,6 +67,12 @@ class Decided(_Message, frozen=True, tag=17):
     spans: list[Span]
 
 
+class DecisionRequest(_Message, frozen=True, tag=22):
+    """Asks for the decided values of live frames that the sender has missed."""
+
+    frames: list[int]
+
+
 class Seal(_Message, frozen=True, tag=8):
     """Asks for a seal, so that frame may decide the successor of the first epoch_count epochs."""
 
@@ -169,6 +175,7 @@ Message = (
     | Accepted
     | Reject
     | Decided
+    | DecisionRequest
     | Seal
     | Sealed
     | Epochs

@@ -143,6 +143,7 @@ class Replica:
             messages.Accepted: self._receive_accepted,
             messages.Reject: self._proposer.receive_reject,
             messages.Decided: self._commits.receive_decided,
+            messages.DecisionRequest: learner.receive_decision_request,
             messages.Seal: self._acceptor.receive_seal,
             messages.Sealed: self._reconfigurer.receive_sealed,
             messages.Epochs: self._reconfigurer.receive_epochs,
@@ -445,9 +446,12 @@ class Replica:
             self._takeovers.observe_request(start, ballot, phase)
 
     def _learn_span(self, span: Span) -> None:
+        is_newest = span.start > self._learner.newest_frame
         self._learner.learn_span(span)
         self._takeovers.observe_decision(span.start)
         self._stream_decisions()
+        if is_newest:
+            self._learner.request_missed_decisions()
 
     def _stream_decisions(self) -> None:
         for decision in self._learner.advance_stream():
