@@ -30,7 +30,7 @@ def cluster(tmp_path, monkeypatch):
     output_directory = tmp_path / "run"
     monkeypatch.setenv("POLEFUSE_SITE", str(output_directory / "site"))
     with run_polefuse(
-        "up", "--set", "site.intersections=1", "--output", output_directory
+        "up", "--set", "site.intersections=2", "--output", output_directory
     ) as process:
         wait_until((output_directory / "cluster.json").exists, START_TIMEOUT_S)
         yield process
@@ -95,3 +95,17 @@ def test_bridge_publishes_valid_sdsm_and_survives_a_broker_restart(cluster):
     message["value"]["SensorDataSharingMessage"]["objects"][0]["detObjCommon"]["speed"] = 9000
     with pytest.raises(jsonschema.ValidationError):
         jsonschema.validate(document, schema)
+
+
+def test_bridge_outlives_a_removed_intersection(cluster):
+    port = find_free_port()
+    with (
+        run_program("mosquitto", "-p", port),
+        run_polefuse("mqtt", 0, 1, "--broker", "127.0.0.1", "--port", port) as bridge,
+    ):
+        wait_until(lambda: receive_message(port, "polefuse/1/status") == b"result")
+        with run_polefuse("site", "remove-intersections", 1) as command:
+            assert command.wait() == 0
+        wait_until(lambda: receive_message(port, "polefuse/1/status") == b"unavailable")
+        receive_message(port, "polefuse/0/sdsm")
+        assert bridge.poll() is None
