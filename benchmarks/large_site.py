@@ -29,9 +29,9 @@ INTERSECTION_COUNT, NODE_COUNT, PORT = 13_500, 18, 15_200
 COMMAND = [sys.executable, "-m", "polefuse"]
 
 
-def write_poles(path):
+def write_poles(path, intersection_count):
     lines = ["name,intersection,sector,latitude,longitude,heading"]
-    for index in range(INTERSECTION_COUNT):
+    for index in range(intersection_count):
         latitude, longitude = 40.5 + index // 125 * 1e-3, -74.1 + index % 125 * 1e-3
         for corner, (north, east) in enumerate([(1, 1), (1, -1), (-1, -1), (-1, 1)]):
             position = f"{latitude + north * 1e-4:.7f},{longitude + east * 1e-4:.7f}"
@@ -120,7 +120,7 @@ def measure_node(directory):
 def main():
     with tempfile.TemporaryDirectory() as name:
         path = Path(name)
-        write_poles(path / "poles.csv")
+        write_poles(path / "poles.csv", INTERSECTION_COUNT)
         servers = ",".join(f"127.0.1.{index + 1}:{PORT}" for index in range(NODE_COUNT))
         options = ["--servers", servers, "--zones", ",".join("abc" * 6), "--workers", "8"]
         options += ["--retention-days", "30", "--site", path / "site"]

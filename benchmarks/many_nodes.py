@@ -1,0 +1,62 @@
+"""Times the administrative commands against 100 real nodes in three zones on this machine.
+
+Each node holds about one replica, and no poles upload. The nodes need 30 GB of memory.
+"""
+
+import argparse
+import contextlib
+import subprocess
+import tempfile
+from pathlib import Path
+
+from benchmarks.large_site import COMMAND, PORT, print_duration, write_poles
+
+COMMANDS = [
+    "status",
+    "site set-budget S0 10",
+    "keys add-token cabinet --intersection 3",
+    "keys revoke-pole id:9",
+    "keys renew-certificates",
+    "site drain-node node-0",
+    "status",
+]
+COMMANDS_WITHOUT_A_ZONE = ["status", "site set-budget S0 5", "keys revoke-pole id:10"]
+
+
+def run_command(arguments, site_directory):
+    with print_duration(arguments):
+        command = [*COMMAND, *arguments.split(), "--site", site_directory]
+        process = subprocess.run(command, capture_output=True, text=True)
+    if process.returncode:
+        print(f"  exit {process.returncode}: {(process.stderr or process.stdout).splitlines()[-1]}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=100)
+    node_count = parser.parse_args().nodes
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
+        path, processes = Path(name), []
+        write_poles(path / "poles.csv", 25 * (node_count // 3))
+        servers = ",".join(f"127.0.1.{index + 1}:{PORT}" for index in range(node_count))
+        zones = ",".join("abc"[index % 3] for index in range(node_count))
+        options = ["--servers", servers, "--zones", zones, "--workers=1", "--retention-days=30"]
+        command = [*COMMAND, "init", path / "poles.csv", *options, "--site", path / "site"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        for index in range(node_count):
+            options = [f"--node={index}", f"--listen=127.0.1.{index + 1}", f"--data={path}/{index}"]
+            command = [*COMMAND, "serve", *options, "--site", path / "site"]
+            process = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+            stack.callback(process.terminate)
+            processes.append(process)
+        for arguments in ["site bootstrap --timeout-s 600", *COMMANDS]:
+            run_command(arguments, path / "site")
+        print("Stopping zone b")
+        for process in processes[1::3]:
+            process.terminate()
+        for arguments in COMMANDS_WITHOUT_A_ZONE:
+            run_command(arguments, path / "site")
+
+
+if __name__ == "__main__":
+    main()
