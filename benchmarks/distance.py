@@ -1,8 +1,7 @@
 """Plays a sequence of node faults at several round trips between three zones, in virtual time.
 
-Every link loses 0.5% of its packets. A topology A/B has round trips of A ms, except for those of
-one node, which has B because all that it sends is delayed by B - A. Each node takes that role in
-one of three seeds. That counts as a fault, so such a run can be late without a broken promise.
+Every link loses 0.5% of its packets. A topology is one round trip in ms, or those between zones
+0-1, 0-2 and 1-2, such as 10,30,60.
 """
 
 import argparse
@@ -24,13 +23,11 @@ FAULTS = (
     'kind="partition_node",from="peers",one_way=true',
 )
 FAULT_PERIOD_S = 7
+TOPOLOGIES = "0", "10", "30", "60", "10,30,30", "10,60,60", "10,30,60", "30,30,60", "10,10,60"
 
 
-def build_events(seed, near_ms, far_ms):
+def build_events(seed):
     events = ['{kind="degrade_links",at_s=0,loss=0.005}']
-    if far_ms > near_ms:
-        delay_ms = far_ms - near_ms  # It applies only to what the node sends.
-        events.append(f'{{kind="degrade_links",at_s=0,node={seed % 3},delay_ms={delay_ms}}}')
     rng = Random(seed)
     for index, (fault, role) in enumerate(itertools.product(FAULTS, ("primary", "standby")), 1):
         at_s = index * FAULT_PERIOD_S + rng.random() / 10
@@ -40,14 +37,14 @@ def build_events(seed, near_ms, far_ms):
 
 def play_faults(topology, seed, overrides):
     """Return the report of one run."""
-    near_ms, _, far_ms = topology.partition("/")
+    round_trips_ms = f"[{topology}]" if "," in topology else topology
     settings = [
         f"seed={seed}",
         f"duration_s={(2 * len(FAULTS) + 1) * FAULT_PERIOD_S}",
         "site.intersections=8",
         "cluster.zones=3",
-        f"cluster.zone_round_trip_ms={near_ms}",
-        f"events=[{','.join(build_events(seed, int(near_ms), int(far_ms or near_ms)))}]",
+        f"cluster.zone_round_trip_ms={round_trips_ms}",
+        f"events=[{','.join(build_events(seed))}]",
         *overrides,
     ]
     with tempfile.TemporaryDirectory() as directory:
@@ -61,9 +58,7 @@ def play_faults(topology, seed, overrides):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "topologies", nargs="*", default=["0", "10", "30", "60", "70", "10/35", "10/60"]
-    )
+    parser.add_argument("topologies", nargs="*", default=TOPOLOGIES)
     parser.add_argument("--seeds", type=int, nargs="+", default=[201, 202, 203])
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()

@@ -34,6 +34,13 @@ def test_link_state_combines_zones_and_events():
     assert compute_link_state(scenario, 0, 1, WARM_UP_NS, faults) == (45_000_000, 0.75)
 
 
+def test_three_round_trips_apply_to_their_pairs_of_zones():
+    scenario = parse_scenario({"cluster": CLUSTER | {"zone_round_trip_ms": [10, 30, 60]}})
+    faults = defaultdict(NodeFaults)
+    states = [compute_link_state(scenario, *pair, 0, faults) for pair in [(1, 0), (0, 5), (2, 4)]]
+    assert [state.delay_ns for state in states] == [5_000_000, 15_000_000, 30_000_000]
+
+
 @pytest.mark.parametrize("zone", range(3))
 def test_loss_of_a_zone_breaks_no_promise(zone):
     document = {"cluster": CLUSTER, "events": [KILL_ZONE | {"zone": zone}]}

@@ -58,8 +58,7 @@ def compute_link_state(
 ) -> LinkState:
     """Return the state of a link offset_ns after the start of warm-up, given each node's faults."""
     cluster, ends = scenario.cluster, (faults[source], faults[destination])
-    is_between_zones = cluster.get_zone(source) != cluster.get_zone(destination)
-    delay_ms = is_between_zones * cluster.zone_round_trip_ms / 2
+    delay_ms = cluster.get_round_trip_ms(*map(cluster.get_zone, (source, destination))) / 2
     pass_probability = math.prod(1 - end.link_loss_ppm / PARTS_PER_MILLION for end in ends)
     for event in scenario.events:
         if isinstance(event, DegradeLinks) and event.node is None and event.is_active(offset_ns):

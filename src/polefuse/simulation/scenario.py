@@ -17,6 +17,8 @@ MAX_EXTRA_FALSE_CANDIDATES = 100
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 Index = Annotated[int, Meta(ge=0)]
 DelayMilliseconds = Annotated[float, Meta(ge=0, le=10_000)]
+# For zones 0-1, 0-2 and 1-2. msgspec crashes on a union of a bounded float and a fixed-size tuple.
+ZonePairDelays = Annotated[tuple[DelayMilliseconds, ...], Meta(min_length=3, max_length=3)]
 BitRate = Annotated[float, Meta(ge=0.01, le=1_000)]
 BurstLength = Annotated[float, Meta(ge=1, le=1_000)]
 DiskState = Literal["intact", "power_loss", "stale", "empty", "corrupted"]
@@ -42,10 +44,16 @@ class ClusterSettings(_Table, frozen=True):
     workers_per_node: Annotated[int, Meta(ge=1, le=64)] = 2
     routing: Routing = "pair"
     zones: Literal[1, 3] = 1
-    zone_round_trip_ms: DelayMilliseconds = 0  # added between nodes of different zones
+    zone_round_trip_ms: DelayMilliseconds | ZonePairDelays = 0  # added between different zones
 
     def get_zone(self, node: int) -> int:
         return node % self.zones
+
+    def get_round_trip_ms(self, zone: int, other_zone: int) -> float:
+        if zone == other_zone:
+            return 0
+        value = self.zone_round_trip_ms
+        return value[zone + other_zone - 1] if isinstance(value, tuple) else value
 
 
 class ModelSettings(_Table, frozen=True):

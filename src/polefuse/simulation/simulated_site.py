@@ -1,9 +1,10 @@
 """The site that a scenario describes."""
 
+import itertools
 from collections.abc import Sequence
 from datetime import datetime
 
-from polefuse.config.site import DEFAULT_PORT, Node, Sector
+from polefuse.config.site import DEFAULT_PORT, Node, Sector, ZoneLink
 from polefuse.config.site_builder import build_sectors, build_site
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.site_history import SiteHistory, list_spare_nodes, plan_site_history
@@ -40,6 +41,10 @@ def build_simulated_site(
         )
         for index, (host, port) in enumerate(addresses)
     ]
+    zone_links = [
+        ZoneLink((f"zone-{zone}", f"zone-{other}"), scenario.cluster.get_round_trip_ms(zone, other))
+        for zone, other in itertools.combinations(range(scenario.cluster.zones), 2)
+    ]
     site = build_site(
         "Simulation",
         nodes,
@@ -49,6 +54,7 @@ def build_simulated_site(
         policy=scenario.planner.policy,
         routing=scenario.cluster.routing,
         created_at=created_at,
+        zone_links=zone_links,
     )
     return plan_site_history(scenario, site)
 
