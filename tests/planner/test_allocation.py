@@ -68,6 +68,34 @@ def test_floor_holds_while_one_intersection_could_use_the_whole_budget():
     assert sector.sum_by_intersection(sum(limits)).argmax() == 0
 
 
+def find_longest_gap(is_granted):
+    """Return the most consecutive frames without a grant in any column of is_granted."""
+    ends = [np.r_[-1, np.flatnonzero(column), len(column)] for column in is_granted.T]
+    return max(np.diff(frames).max() - 1 for frames in ends)
+
+
+@pytest.mark.parametrize(
+    ("bundle", "budget_bytes", "upload_count"),
+    [("compact", 370, 6), ("compact", 130, 2), ("dense", 370, 2)],
+)
+def test_intersections_and_poles_take_turns_below_the_floor(bundle, budget_bytes, upload_count):
+    sector = StaticSector(25, bundle)
+    sector.add_ring(0, 40, 5.0, hazard_forecast=1)
+    is_granted = np.array([sector.plan_next_frame(budget_bytes).byte_limits for _ in range(400)])
+    turn_frames = -(-25 // upload_count)
+    assert find_longest_gap(is_granted.reshape(-1, 25, 4).any(axis=2)) <= turn_frames
+    assert find_longest_gap(is_granted) <= 30 + 4 * turn_frames
+
+
+@pytest.mark.parametrize("state", ["silent", "excluded"])
+def test_poles_outside_the_floor_are_probed_at_a_small_budget(state):
+    sector = StaticSector(25)
+    sector.planner.radio.links["is_silent"][-4:] = state == "silent"
+    sector.fusion.pole_weights[-4:] = state != "excluded"
+    is_granted = np.array([sector.plan_next_frame(370).byte_limits for _ in range(400)])
+    assert find_longest_gap(is_granted[:, -4:]) <= (40 if state == "silent" else 90)
+
+
 @pytest.mark.parametrize(
     "fields",
     [

@@ -1,8 +1,10 @@
 """P4 for plans whose proposers know arbitrary subsets of the earlier decisions."""
 
 from collections import Counter, defaultdict
+from dataclasses import replace
 from random import Random
 
+import msgspec
 import pytest
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
@@ -63,3 +65,11 @@ def test_grants_fit_the_budget_whatever_the_proposers_know(settings, known_proba
 def test_proposers_that_take_unknown_windows_as_empty_are_detected(settings):
     grants = play_proposers(settings, 0.9, unknown_is_empty=True)
     assert list_violations(settings, grants) == {"budget", "two grants"}
+
+
+def test_removed_pole_keeps_the_reserve_for_its_hellos(settings):
+    sector = msgspec.structs.replace(settings.sector, removed_pole_ids=(999,))
+    changed, period = replace(settings, sector=sector), sector.hello_period
+    for frame in range(period):
+        reserve = settings.compute_available_bytes(frame) - changed.compute_available_bytes(frame)
+        assert reserve == (0 if (frame + 999) % period else 65)

@@ -338,7 +338,7 @@ def _validate_poles(sector: Sector) -> None:
         raise InputError(
             f"sector {sector.id} has {len(poles)} poles; the limit is {MAX_POLES_PER_SECTOR}"
         )
-    hello_count = max(Counter(pole.id % sector.hello_period for pole in poles).values())
+    hello_count = max(Counter(pole % sector.hello_period for pole in sector.used_pole_ids).values())
     if sector.budget_bytes < hello_count * HELLO_WIRE_BYTES:
         raise InputError(
             f"sector {sector.id}: budget_mbit_s = {sector.budget_mbit_s} gives "

@@ -27,6 +27,7 @@ SENDER: Final = np.dtype(
         ("discovery_value", "f8"),  # of any upload, which shows new and ended candidates
         ("wildcard_value", "f8"),  # of the next wildcard
         ("wildcard_decay", "f8"),  # ratio of successive wildcards' values
+        ("overdue_frames", "i8"),  # beyond the period at which it should get a grant
         ("max_wire_bytes", "i8"),  # 0 for no limit
         ("is_open", "?"),  # its datagram header is paid for
         ("expected_bytes", "f8"),  # token bytes, counting each token by its probability
@@ -40,6 +41,7 @@ SENDER: Final = np.dtype(
 DEMAND: Final = np.dtype(
     [
         ("floor_priority", "i8"),  # 0 if the floor is already met
+        ("granted_frame", "i8"),  # the newest of its trusted poles
         ("presence_value", "f8"),  # of one more upload from its own poles, against an abstain
         ("max_floor_bytes", "i8"),  # of the upload that meets the floor; 0 for no limit
     ],
@@ -195,7 +197,8 @@ def _find_best_senders(
             surplus = _compute_surplus(
                 sender, targets, candidates, rate, threshold, prices.identity_fraction, True
             )
-            if best_poles[row] < 0 or surplus > best_surpluses[row]:
+            best_rank = senders[best_poles[row]]["overdue_frames"], best_surpluses[row]
+            if best_poles[row] < 0 or (sender["overdue_frames"], surplus) > best_rank:
                 best_poles[row], best_surpluses[row] = pole, surplus
     return best_poles
 
@@ -208,21 +211,22 @@ def allocate_bytes(
     candidates: Records,
     rates: Records,
     prices: Prices,
+    floor_rows: NDArray[np.int64],
 ) -> float:
     """Fill in senders and candidates, and return the gain per byte of the last sweep.
 
+    Intersections get their floor in the order of floor_rows.
     The sum of the senders' wire_bytes never exceeds prices.budget_bytes.
     """
     remaining_bytes = prices.budget_bytes
     opening_bytes = prices.header_bytes + rates[0]["wire_bytes"]
     floor_poles = _find_best_senders(senders, demands, targets, candidates, rates[0], prices)
-    for priority in range(MAX_FLOOR_PRIORITY, 0, -1):
-        for row, pole in enumerate(floor_poles):
-            is_due = pole >= 0 and demands[row]["floor_priority"] == priority
-            if is_due and opening_bytes <= remaining_bytes:
-                _open_sender(senders[pole], demands[row], opening_bytes)
-                senders[pole]["max_wire_bytes"] = demands[row]["max_floor_bytes"]
-                remaining_bytes -= opening_bytes
+    for row in floor_rows:
+        pole = floor_poles[row]
+        if pole >= 0 and opening_bytes <= remaining_bytes:
+            _open_sender(senders[pole], demands[row], opening_bytes)
+            senders[pole]["max_wire_bytes"] = demands[row]["max_floor_bytes"]
+            remaining_bytes -= opening_bytes
 
     threshold = MAX_GAIN_PER_BYTE
     while remaining_bytes >= rates[0]["wire_bytes"] and threshold > prices.min_gain_per_byte:

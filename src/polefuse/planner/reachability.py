@@ -26,6 +26,7 @@ SECTOR_SMOOTHING: Final = 0.05  # per frame
 POLE_LINK: Final = np.dtype(
     [
         ("silent_since_frame", "i8"),
+        ("granted_frame", "i8"),  # the newest; 0 before the first plan
         ("min_delay_ns", "i8"),  # of its recent uploads; 0 before the first
         ("excess_loss", "f4"),  # above the sector's loss
         ("intersection_row", "i2"),

@@ -27,7 +27,7 @@ from polefuse.planner.observations import FrameBatch
 from polefuse.planner.other_bundles import BundleUsers, add_other_grants
 from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
-from polefuse.planner.probes import add_probes, count_reserved_probes, select_probes
+from polefuse.planner.probes import add_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.standing_grants import StandingGrants
@@ -94,9 +94,8 @@ class SectorPlanner:
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
         self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
-        self._probe_rate = int(bundle.rates[0])
-        self._probe_bytes = compute_upload_wire_bytes(1, self._probe_rate, 1, PROTECTION_NONE)
-        self._next_probe_pole = 0
+        rate = int(bundle.rates[0])
+        self._probe = rate, compute_upload_wire_bytes(1, rate, 1, PROTECTION_NONE)
         self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
         is_marginal = isinstance(policy, MarginalPolicy)
@@ -148,19 +147,11 @@ class SectorPlanner:
             self._is_choosing = False
             return plan
         self._is_choosing = True
-        probes, early_count = select_probes(
-            self.radio.links, is_reachable, frame, self._next_probe_pole
-        )
-        reserved_bytes = self._probe_bytes * count_reserved_probes(
-            len(probes), early_count, budget_bytes // self._probe_bytes
-        )
-        plan = self._choose_tokens(frame, budget_bytes - reserved_bytes, link_bytes, is_reachable)
-        if len(probes):
-            probe_count = (budget_bytes - int(plan.byte_limits.sum())) // self._probe_bytes
-            probes = probes[:probe_count]
-            add_probes(plan, probes, self._probe_rate, self._probe_bytes)
-            if len(probes) > early_count:
-                self._next_probe_pole = int(probes[-1]) + 1
+        links, (_, probe_bytes) = self.radio.links, self._probe
+        probes, count = select_probes(links, is_reachable, frame, budget_bytes // probe_bytes)
+        token_bytes = budget_bytes - count * probe_bytes
+        plan = self._choose_tokens(frame, token_bytes, link_bytes, is_reachable)
+        add_probes(plan, links, probes, frame, self._probe, budget_bytes)
         return plan
 
     def compute_coverage(self, plan: Plan, batch: FrameBatch) -> Coverage:

@@ -55,7 +55,7 @@ def build_senders(
     fused_frame, frame = frames
     senders, demands = np.zeros(len(histories), SENDER), np.zeros(len(object_counts), DEMAND)
     for row, demand in enumerate(demands):
-        demand["floor_priority"] = FLOOR_UPLOAD_COUNT
+        demand["floor_priority"], demand["granted_frame"] = FLOOR_UPLOAD_COUNT, NEVER
         demand["presence_value"] = rules.abstain_value * (object_counts[row] + UNKNOWN_OBJECT_COUNT)
     for pole, history in enumerate(histories):
         sender, row = senders[pole], history["intersection_row"]
@@ -73,7 +73,10 @@ def build_senders(
         sender["discovery_value"] = rules.discovery_value * probability * exposure * age
         sender["wildcard_value"] = rules.novelty_value * probability * decay
         period_frames = MAX_DISCOVERY_AGE if sender["is_trusted"] else CHECK_PERIOD_FRAMES
-        if frame - history["granted_frame"] >= period_frames:
+        sender["overdue_frames"] = max(frame - history["granted_frame"] - period_frames + 1, 0)
+        if sender["is_trusted"] and history["granted_frame"] > demands[row]["granted_frame"]:
+            demands[row]["granted_frame"] = history["granted_frame"]
+        if sender["overdue_frames"]:
             sender["wildcard_decay"] = 1 - 2 / CHECK_TOKEN_COUNT
             sender["wildcard_value"] = 2 * rules.novelty_value
         for granted_frame in (history["granted_frame"], history["earlier_granted_frame"]):

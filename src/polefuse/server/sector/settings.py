@@ -43,8 +43,11 @@ class SectorSettings:
 
     @functools.cached_property
     def hello_bytes(self) -> list[int]:
-        """The wire bytes of all poles' hellos in a frame, by frame modulo the hello period."""
-        pole_ids, period = self.layout.pole_ids, self.sector.hello_period
+        """The wire bytes of all poles' hellos in a frame, by frame modulo the hello period.
+
+        A removed pole is included: it has no valid key, so nothing can tell it to stop.
+        """
+        pole_ids, period = np.array(self.sector.used_pole_ids), self.sector.hello_period
         return [int(compute_hello_bytes(pole_ids, frame, period).sum()) for frame in range(period)]
 
     @functools.cached_property
@@ -69,7 +72,8 @@ class SectorSettings:
         if target.revision <= self.revision:
             return self
         lower = min(self.sector, target.sector, key=lambda sector: sector.budget_mbit_s)
-        added_ids, period = np.setdiff1d(target.pole_ids, self.pole_ids), self.sector.hello_period
+        added_ids = np.setdiff1d(target.sector.used_pole_ids, self.sector.used_pole_ids)
+        period = self.sector.hello_period
         hello_bytes = max(
             int(compute_hello_bytes(added_ids, frame, period).sum()) for frame in range(period)
         )
