@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.fusion.collision import HAZARD_HORIZON_S, Box, compute_gap
+from polefuse.fusion.delayed_copies import may_be_delayed_copy
 from polefuse.fusion.geometry import compress_value, compute_probability, rotate_vector
 from polefuse.fusion.networks import Networks, apply_pair_network
 from polefuse.fusion.overlap import build_box, estimate_overlap
@@ -53,6 +54,8 @@ _PROXIMITY_SCALE_M: Final = 0.7
 _MAX_FORECAST_GAP: Final = 0.4
 # In log-odds. The network cannot dismiss a clear collision course because it is an unusual one.
 _MIN_CORRECTION: Final = -3.0
+# That a possible delayed copy is a second vehicle. Such a score holds an alarm but starts none.
+_DISTINCT_PROBABILITY: Final = 0.3
 
 PAIR_DTYPE: Final = np.dtype(
     [
@@ -217,6 +220,9 @@ def score_pairs(
         if len(recorded_features):
             store_block(recorded_features, rows, features)
     for pair in pairs:
+        members = pair.vehicle_index, pair.other_index
+        if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
+            pair.score *= _DISTINCT_PROBABILITY
         hazard_count += pair.score >= MIN_HAZARD_SCORE
         for slot in (slots[pair.vehicle_index], slots[pair.other_index]):
             slot.hazard_forecast = max(slot.hazard_forecast, pair.forecast)

@@ -101,6 +101,8 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # These change only the position covariance in results. The floor is added per axis.
     published_covariance_scale: Positive = 1.0
     published_variance_floor_m2: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
+    # A latency that all poles share cannot be observed, and displaces objects along their velocity.
+    published_latency_sigma_s: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.055
 
 
 def _build_dtype(values: msgspec.Struct) -> np.dtype[Any]:

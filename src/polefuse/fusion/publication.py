@@ -70,8 +70,10 @@ def _fill_objects(
             along_m2 = scale * estimate.along_sigma_m**2 + floor_m2
             across_m2 = scale * estimate.across_sigma_m**2 + floor_m2
             covariance = rotate_covariance(along_m2, 0.0, across_m2, estimate.cosine, estimate.sine)
-            for entry in range(3):
-                objects.position_covariance_m2[row, entry] = covariance[entry]
+            x_m = parameters.published_latency_sigma_s * estimate.vx_m_s
+            y_m = parameters.published_latency_sigma_s * estimate.vy_m_s
+            for entry, latency_m2 in enumerate((x_m * x_m, x_m * y_m, y_m * y_m)):
+                objects.position_covariance_m2[row, entry] = covariance[entry] + latency_m2
 
 
 def build_object_table(

@@ -1,0 +1,64 @@
+"""Recognizes a pair of slots that may be one vehicle, seen by poles with different latencies.
+
+Until calibration has found a latency, the late poles keep a second slot on the vehicle's own path.
+That slot seems about to hit the first whenever the vehicle slows down. No pole can see both slots
+in one view, whereas two real vehicles this close nearly always share a view.
+"""
+
+from typing import Final
+
+from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.pair_features import get_motor_probability, get_speed
+from polefuse.fusion.slots import NO_LINK, Record, SlotTable, count_frames
+from polefuse.jit import internal_kernel
+
+_MAX_DELAY_S: Final = 2.5
+_MIN_SPEED_M_S: Final = 1.0
+_MAX_VIEW_AGE_FRAMES: Final = 10
+# The offset across the path may be this much, plus this share of the offset along it.
+_LATERAL_TOLERANCE_M: Final = 1.5
+_LATERAL_SHARE: Final = 0.15
+
+
+@internal_kernel
+def _is_on_one_path(first_slot: Record, second_slot: Record) -> bool:
+    """Return whether a constant acceleration joins two slots within _MAX_DELAY_S."""
+    first, second = first_slot.estimate, second_slot.estimate
+    x_m, y_m = second.x_m - first.x_m, second.y_m - first.y_m
+    vx_m_s, vy_m_s = (first.vx_m_s + second.vx_m_s) / 2, (first.vy_m_s + second.vy_m_s) / 2
+    speed_m_s = (vx_m_s**2 + vy_m_s**2 + 1e-6) ** 0.5
+    lead_m = (x_m * vx_m_s + y_m * vy_m_s) / speed_m_s
+    leader, along_m = second_slot if lead_m > 0 else first_slot, abs(lead_m)
+    # An obstacle that has never moved has no past elsewhere, whichever poles see it.
+    has_moved = get_speed(leader.estimate) > _MIN_SPEED_M_S or leader.travel_m > along_m
+    across_m = abs(x_m * vy_m_s - y_m * vx_m_s) / speed_m_s
+    is_in_line = across_m < _LATERAL_TOLERANCE_M + _LATERAL_SHARE * along_m
+    return bool(has_moved and is_in_line and along_m < _MAX_DELAY_S * speed_m_s)
+
+
+@internal_kernel
+def _has_shared_view(table: SlotTable, first_index: int, second_index: int) -> bool:
+    """Return whether a pole has last seen both slots in the same recent frame."""
+    first, frame = table.slots[first_index], table.counters[0].frame
+    for first_link in range(first.link_count):
+        second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
+        view_frame = get_link(table.links, first_index, first_link).alive_frame
+        if (
+            second_link != NO_LINK
+            and get_link(table.links, second_index, second_link).alive_frame == view_frame
+            and count_frames(view_frame, frame) <= _MAX_VIEW_AGE_FRAMES
+        ):
+            return True
+    return False
+
+
+@internal_kernel
+def may_be_delayed_copy(table: SlotTable, first_index: int, second_index: int) -> bool:
+    """Return whether one of two slots may be the other's past."""
+    first, second = table.slots[first_index], table.slots[second_index]
+    is_motorized = get_motor_probability(first.estimate) > 0.5
+    return (
+        is_motorized == (get_motor_probability(second.estimate) > 0.5)
+        and _is_on_one_path(first, second)
+        and not _has_shared_view(table, first_index, second_index)
+    )
