@@ -26,8 +26,11 @@ WORLDS = {
 FAULTS = {
     "none": None,
     "8deg": {"mode": "misaligned", "angle_deg": 8},
+    "15deg": {"mode": "misaligned", "angle_deg": 15},
     "90deg": {"mode": "misaligned", "angle_deg": 90},
     "3m": {"mode": "misaligned", "angle_deg": 0, "offset_m": 3},
+    "3m-5deg": {"mode": "misaligned", "offset_m": 3},
+    "half-3m": {"mode": "misaligned", "angle_deg": 0, "offset_m": 3, "fraction": 0.5},
     "all-5deg": {"mode": "misaligned", "fraction": 1},
     "300ms": {"mode": "stale"},
     "30m": {"mode": "misaligned", "offset_m": 30},

@@ -14,6 +14,7 @@ from polefuse.fusion.interface import Coverage
 from polefuse.fusion.poles import BEARING_BIN_COUNT
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.simulation.event_targets import select_poles
+from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 from tests.fusion.scenes import BUNDLE, score_frames, select_rows, simulate_sector
@@ -155,9 +156,11 @@ def test_two_against_two_poles_without_neighbours_are_ambiguous():
         np.testing.assert_equal(fusion.calibration.find_ambiguous_poles(), expected)
 
 
-def test_three_poles_that_move_do_not_outvote_the_fourth():
+@pytest.mark.parametrize(
+    "offsets_m", np.array([[3, 0, 2.8 + 1j, -3j], [3, 3j, 2.8 + 1j, 3], [3] * 4])
+)
+def test_three_or_four_poles_that_move_do_not_shift_the_intersection(offsets_m):
     layout, batches, _ = simulate_world(site={"intersections": 1})
-    offsets_m = np.array([3, 0, 2.8 + 1j, -3j])
     local_offsets_m = (offsets_m * np.exp(-1j * layout.pole_heading_rad))[:, None].view(float)
     moved = [
         replace_fields(batch, position_xy_m=batch[3].position_xy_m - local_offsets_m[batch[1]])
@@ -240,6 +243,23 @@ def test_turned_poles_are_corrected_at_a_small_budget(budget_mbit_s, profile):
     )
     is_turned = select_poles(scenario, scenario.events[0])
     np.testing.assert_allclose(np.degrees(health.heading_error_rad), 8 * is_turned, atol=2)
+
+
+@pytest.mark.parametrize(("angle_deg", "offset_m"), [(0, 3), (5, 3), (15, 0)])
+def test_moved_poles_are_reported_within_a_second_at_a_small_budget(angle_deg, offset_m):
+    event = {"kind": "degrade_poles", "mode": "misaligned", "at_s": 2}
+    settings = {
+        "duration_s": 10,
+        "site": {"intersections": 9, "budget_mbit_s": 0.09},
+        "sensors": {"profile": "field"},
+        "events": [event | {"angle_deg": angle_deg, "offset_m": offset_m}],
+    }
+    scenario = parse_scenario(SETTINGS | settings)
+    is_moved = select_poles(scenario, scenario.events[0])
+    is_reported = np.array([health.is_misaligned for health in record_health(scenario)])
+    assert is_reported[WARM_UP_FRAMES + 30, is_moved].mean() > 0.75
+    np.testing.assert_equal(is_reported.any(axis=0), is_moved)
+    np.testing.assert_equal(is_reported[-1], is_moved)
 
 
 def test_heading_error_of_all_poles_is_found_within_5_s_at_a_small_budget():

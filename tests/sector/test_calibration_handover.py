@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from polefuse.config.pole_edits import correct_pose
 from tests.sector.cluster import RADIO_DELAY_NS, start_cluster
 
 TURNED_POLE = 1
@@ -30,6 +31,20 @@ def test_status_gives_the_correction(cluster):
     assert correction.pole == TURNED_POLE
     assert correction.heading_deg == pytest.approx(-90, abs=1)
     assert (correction.east_m, correction.north_m) == pytest.approx((0, 0), abs=0.5)
+
+
+def test_status_reports_every_pole_of_an_intersection_whose_position_is_ambiguous():
+    cluster = start_cluster()
+    first, *others = cluster.settings.sector.intersections
+    offsets_m = (3, 0), (0, 3), (-3, 0), (0, -3)
+    poles = tuple(
+        correct_pose(pole, *xy, 0) for pole, xy in zip(first.poles, offsets_m, strict=True)
+    )
+    cluster.change_sector(intersections=(msgspec.structs.replace(first, poles=poles), *others))
+    cluster.run_frames(200)
+    status = cluster.get_status()
+    assert status.misaligned_poles == (0, 1, 2, 3)
+    assert all(correction.is_ambiguous for correction in status.pose_corrections)
 
 
 def test_pole_with_the_view_of_another_intersection_is_excluded_and_no_evidence():

@@ -124,8 +124,9 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         smallest_m, largest_m = min(smallest_m, abs(offset_m)), max(largest_m, abs(offset_m))
     all_mask, moved = (1 << count) - 1, bridge.current.errors
     cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
-    group.is_ambiguous = False
-    if cost < _MIN_COST:
+    # Without a member at its surveyed position, the mean of the offsets is uncertain.
+    group.is_ambiguous = smallest_m > _AMBIGUOUS_SHIFT_M
+    if cost < _MIN_COST and not group.is_ambiguous:
         return
     _add_neighbours(bridge, state, group)
     list_rows(state.scene[0], bridge, state.monitors, frame)
@@ -140,8 +141,8 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         group.anchor_evidence[anchor] += _score_neighbours(state, count, elapsed_s) - score
         gain = group.anchor_evidence[anchor] + cost - compute_prior_cost(group, moved, all_mask)
         gain += score_heading(sector, moved[COMMON, HEADING]) - heading_score
-        # If every member was seen to move, none of them is likely to be at its surveyed pose.
-        gain += group.lowest_movement_evidence * (1 if anchor == count else -1)
+        # If every member was seen to move, the measured motions are better than the survey.
+        gain -= group.movement_log_odds[:count].min()
         shift_m = 0.0
         for member in range(count):
             shift_m += abs(get_origin(group, moved, member) - get_origin(group, errors, member))
@@ -150,8 +151,7 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
             best_anchor, best_gain = anchor, gain
         if shift_m > count * _AMBIGUOUS_SHIFT_M:
             alternative_gain = max(alternative_gain, gain)
-    # Without a member at its surveyed position, the mean of the offsets is unknown.
-    group.is_ambiguous = alternative_gain > -_DECISIVE_LOG_ODDS or smallest_m > _AMBIGUOUS_SHIFT_M
+    group.is_ambiguous |= alternative_gain > -_DECISIVE_LOG_ODDS
     if best_anchor >= 0:
         _fit_group_to_anchor(group, errors, best_anchor)
         reset_estimate(group.current, group)

@@ -1,66 +1,125 @@
-"""Detects that a pole's view has moved as a whole, by comparing two of its own uploads.
+"""Corrects a pole that moves, by comparing its sightings with its own earlier ones.
 
-Pairs of poles show only that they disagree. This shows which of them has changed.
+Pairs of poles show only that they disagree. This shows which of them has moved and how, and it
+needs neither complete uploads nor objects in common. The earlier sightings are the pole's
+landmarks. They are renewed while the recent sightings match them, and are otherwise held, so that
+a motion can be fitted to several small uploads together.
 """
 
+import cmath
 import math
 from typing import Final
 
-from polefuse.constants import FRAME_PERIOD_S
-from polefuse.fusion.calibration.sightings import get_survey_rotation
-from polefuse.fusion.calibration.state import MAX_SIGHTING_AGE_FRAMES
+from polefuse.fusion.calibration.least_squares import reset_estimate
+from polefuse.fusion.calibration.registration import (
+    Motion,
+    fit_motion,
+    load_landmarks,
+    score_motion,
+)
+from polefuse.fusion.calibration.state import HEADING, CalibrationState, X, Y
 from polefuse.fusion.slots import Record, RecordArray
-from polefuse.jit import internal_kernel
+from polefuse.jit import internal_kernel, kernel
 
-# The log-likelihood ratio from which a pole counts as moved, and its upper limit.
+# The log-likelihood ratios from which a pole counts as moved, and from which its motion is applied.
 MOVED_EVIDENCE: Final = 4.0
+_CORRECTION_EVIDENCE: Final = 7.0
 _MAX_EVIDENCE: Final = 8.0
-_MIN_EXISTENCE: Final = 0.9
-_GATE: Final = 2.5  # a squared Mahalanobis distance
-_LOST_EVIDENCE: Final = 1.2
-_KEPT_EVIDENCE: Final = -2.0
+_FIT_COST: Final = 2.0  # the best of many hypotheses gains this much by chance
 _MEMORY_S: Final = 40.0
+_MIN_PERIOD_FRAMES: Final = 3
+_MAX_LANDMARK_AGE_FRAMES: Final = 20
+# Landmarks are held below this score per sighting, for at most this many comparisons.
+_HOLD_SCORE: Final = 1.0
+_MAX_HOLD_COUNT: Final = 3
+_MIN_DEFICIT: Final = 3.5  # below that level in total, from which a motion is fitted
+# A pole's first uploads may show different objects, so landmarks count only after this total score.
+_MIN_LANDMARK_SCORE: Final = 8.0
 
 
 @internal_kernel
-def _has_successor(
-    sighting: Record, pole: Record, tokens: RecordArray, rotation: complex, elapsed_s: float
-) -> bool:
-    """Return whether one of tokens is where the object of sighting should be after elapsed_s."""
-    to_radial = sighting.direction.conjugate()
-    expected_m = sighting.range_m + sighting.velocity_m_s * to_radial * elapsed_s
-    expected_m = expected_m * pole.range_scale + pole.range_offset_m
-    motion_m2 = sighting.velocity_m2_s2 * elapsed_s**2
-    radial_precision = 1 / (2 * sighting.radial_m2 + motion_m2)
-    tangential_precision = 1 / (2 * sighting.tangential_m2 + motion_m2)
-    rotation *= to_radial
-    for token in tokens:
-        error_m = token.range_m * complex(token.unit_x, token.unit_y) * rotation - expected_m
-        if error_m.real**2 * radial_precision + error_m.imag**2 * tangential_precision < _GATE:
-            return True
-    return False
+def _copy_recent_sightings(monitor: Record, source: RecordArray, target: RecordArray) -> int:
+    """Copy the sightings from after monitor.landmark_frame, and return their number."""
+    count = 0
+    for sighting in source[: monitor.sighting_count]:
+        target[count] = sighting
+        count += sighting.frame > monitor.landmark_frame
+    return count
 
 
 @internal_kernel
-def detect_movement(
-    monitor: Record, sightings: RecordArray, pole: Record, tokens: RecordArray, frame: int
+def _renew_landmarks(
+    monitor: Record, landmarks: RecordArray, recent: RecordArray, frame: int
 ) -> None:
-    """Update monitor.movement_evidence from a complete upload, before it replaces sightings."""
-    if frame - monitor.upload_frame > 2 * MAX_SIGHTING_AGE_FRAMES:
-        return
-    rotation, age_s = get_survey_rotation(pole), pole.view_age_s - pole.latency_s
-    kept_count = lost_count = 0
-    for sighting in sightings[: monitor.sighting_count]:
-        if sighting.existence > _MIN_EXISTENCE and kept_count < lost_count + 4:
-            elapsed_s = (frame - sighting.frame) * FRAME_PERIOD_S + sighting.reported_age_s - age_s
-            is_kept = _has_successor(sighting, pole, tokens, rotation, elapsed_s)
-            kept_count, lost_count = kept_count + is_kept, lost_count + (not is_kept)
-    # An obstruction loses objects too, but does not show them elsewhere.
-    lost_count = min(lost_count, len(tokens) - kept_count)
-    evidence = min(_LOST_EVIDENCE * lost_count + _KEPT_EVIDENCE * kept_count, _MAX_EVIDENCE)
-    monitor.movement_evidence = max(monitor.movement_evidence, evidence)
+    """Append recent, and remove the landmarks that are too old or of the same slots."""
+    count = 0
+    for landmark in landmarks[: monitor.landmark_count]:
+        is_kept = frame - landmark.frame <= _MAX_LANDMARK_AGE_FRAMES
+        for sighting in recent:
+            is_kept &= sighting.slot_index != landmark.slot_index
+        landmarks[count] = landmark
+        count += is_kept and count + len(recent) < len(landmarks)
+    for index, sighting in enumerate(recent):
+        landmarks[count + index] = sighting
+    monitor.landmark_count, monitor.landmark_frame = count + len(recent), frame
+    monitor.hold_count = 0
+
+
+@internal_kernel
+def _apply_motion(group: Record, monitor: Record, member: int, motion: Motion) -> None:
+    """Move member, starting from its pose at monitor.landmark_frame."""
+    shift_m = motion.shift_m * cmath.rect(1.0, monitor.landmark_errors[HEADING])
+    for column, change in ((X, shift_m.real), (Y, shift_m.imag), (HEADING, motion.turn_rad)):
+        group.current.errors[member, column] = monitor.landmark_errors[column] + change
+    reset_estimate(group.current, group)
+    group.candidate_mask = 0
+    group.anchor_evidence[:] = 0.0
+
+
+@internal_kernel
+def _record_movement(monitor: Record, evidence: float) -> None:
+    """Make a pole that has probably moved a suspect, whose errors the prior expects."""
     if evidence > MOVED_EVIDENCE:
-        monitor.moved_excess, monitor.search_count, monitor.is_corrected = evidence, 0.0, False
+        monitor.moved_excess = min(evidence, _MAX_EVIDENCE)
+        monitor.movement_evidence = max(monitor.movement_evidence, monitor.moved_excess)
+        monitor.search_count, monitor.is_corrected = 0.0, False
+
+
+@kernel
+def track_motion(state: CalibrationState, group: Record, member: int, frame: int) -> bool:
+    """Compare the member's recent sightings with its landmarks. Return whether it was corrected.
+
+    Overwrites the scene and the bridge.
+    """
+    row, landmarks = group.pole_rows[member], state.landmarks
+    scene, bridge, monitor = state.scene[0], state.bridge[0], state.monitors[row]
+    if frame - monitor.landmark_frame < _MIN_PERIOD_FRAMES:
+        return False
+    scene.frame, sightings = frame, state.sightings[row]
+    count = _copy_recent_sightings(monitor, sightings, landmarks[-1])
+    load_landmarks(scene, bridge, landmarks, row, (count, monitor.landmark_count))
+    score = score_motion(scene, bridge, landmarks, 0j, 0.0).score
+    deficit, is_corrected = _HOLD_SCORE * count - score, False
+    if monitor.landmark_score < _MIN_LANDMARK_SCORE:
+        monitor.landmark_score = max(0.0, monitor.landmark_score + score)
+    elif deficit > 0:
+        if deficit > _MIN_DEFICIT:
+            motion = fit_motion(scene, bridge, landmarks, max(score, 0.0))
+            evidence = motion.score - max(score, 0.0) - _FIT_COST
+            _record_movement(monitor, max(evidence, -score))
+            is_corrected = evidence > _CORRECTION_EVIDENCE
+            if is_corrected:
+                _apply_motion(group, monitor, member, motion)
+                monitor.sighting_count = _copy_recent_sightings(monitor, sightings, sightings)
+                monitor.landmark_count = 0
+        monitor.hold_count += 1
+        if not is_corrected and monitor.hold_count < _MAX_HOLD_COUNT:
+            return False
+        monitor.landmark_score = max(0.0, score)
+    _renew_landmarks(monitor, landmarks[row], landmarks[-1, :count], frame)
+    for column in (X, Y, HEADING):
+        monitor.landmark_errors[column] = group.current.errors[member, column]
+    return is_corrected
 
 
 @internal_kernel

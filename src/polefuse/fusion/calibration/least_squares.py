@@ -43,8 +43,12 @@ from polefuse.jit import internal_kernel, kernel
 # The memory of the estimate, in independent pairs per pole. An empty road makes it forget nothing.
 _MEMORY_PAIR_COUNT: Final = 150.0
 _DAMPING: Final = 0.2  # in units of the usual prior precision
-# The surveyed heading of a pole that is displaced by more than this means little.
-_REMOUNTED_M: Final = 4.0
+# The survey of a pole that is displaced by more than this means little, and damps its steps less.
+_REMOUNTED_M: Final = 1.8
+_MIN_DAMPING_SHARE: Final = 0.2
+# After a longer step, the past pairs were probably mismatched, so the initial updates are repeated.
+_MAX_SETTLED_STEP_M: Final = 0.2
+_RESTART_UPDATE_COUNT: Final = 2
 # The first updates give each object in view about two measurements in total, whether it moves or
 # not, and the oldest of them are forgotten quickly because their pairs were the least reliable.
 _INITIAL_WEIGHT: Final = 0.5
@@ -124,17 +128,20 @@ def _add_prior(system: Record, group: Record, errors: Errors, column: int) -> No
     """Add the prior of one column to system, eliminating and updating the COMMON row."""
     size = group.member_count * ERROR_COUNT
     deviation = measure_deviation(group, errors, COMMON, column)
-    total = evaluate_prior(deviation, COMMON, column)[1]
+    total = evaluate_prior(group, deviation, COMMON, column)[1]
     moment = -total * deviation
     for member in range(group.member_count):
         deviation = measure_deviation(group, errors, member, column)
-        precision = evaluate_prior(deviation, member, column)[1]
-        if column == HEADING:
+        precision = evaluate_prior(group, deviation, member, column)[1]
+        damping = _DAMPING / USUAL_SIGMAS[column] ** 2
+        if column <= HEADING:
             offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
-            precision /= 1 + (abs(offset_m) / _REMOUNTED_M) ** 2
+            survey_weight = math.exp(-((abs(offset_m) / _REMOUNTED_M) ** 4))
+            precision *= survey_weight
+            damping *= max(survey_weight, _MIN_DAMPING_SHARE)
         total, moment = total + precision, moment + precision * deviation
         unknown = member * ERROR_COUNT + column
-        system[unknown, unknown] += precision + _DAMPING / USUAL_SIGMAS[column] ** 2
+        system[unknown, unknown] += precision + damping
         system[unknown, size] -= precision * deviation
         system[size, member] = precision
     errors[COMMON, column] += moment / total
@@ -179,6 +186,8 @@ def _take_step(system: Record, group: Record, estimate: Record, free_mask: int) 
         limited = clip_magnitude(deviation + system[row, size], MAX_DEVIATIONS[index[1]])
         system[row, size] = limited - deviation
         estimate.errors[index] += system[row, size]
+        if index[1] <= Y and abs(system[row, size]) > _MAX_SETTLED_STEP_M:
+            estimate.update_count = min(estimate.update_count, _RESTART_UPDATE_COUNT)
     for row in range(size):
         change = estimate.information[row * size + row] * system[row, size]
         for column in range(row + 1, size):

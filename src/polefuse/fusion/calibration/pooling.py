@@ -30,14 +30,27 @@ def _pool_biases(groups: RecordArray) -> None:
 
 
 @internal_kernel
+def _measure_common_heading(group: Record) -> float:
+    """Return the mean heading error if every member has about the same, or else the COMMON row."""
+    errors, total_rad = group.current.errors, 0.0
+    first_rad = errors[0, HEADING] - group.priors[0, HEADING]
+    for member in range(group.member_count):
+        own_rad = errors[member, HEADING] - group.priors[member, HEADING]
+        if abs(own_rad) < _HEADING_TOLERANCE_RAD or abs(own_rad - first_rad) > abs(first_rad) / 2:
+            return float(errors[COMMON, HEADING])
+        total_rad += own_rad
+    return float(total_rad / max(group.member_count, 1))
+
+
+@internal_kernel
 def _pool_headings(sector: Record, groups: RecordArray) -> None:
     """Track the most frequent nonzero common heading error. Each call tries one group's value."""
-    proposed_rad = groups[sector.frame_count % len(groups)].current.errors[COMMON, HEADING]
+    proposed_rad = _measure_common_heading(groups[sector.frame_count % len(groups)])
     sector.turned_group_count = 0
     for heading_rad in (sector.heading_rad, proposed_rad):
         total_rad, count = 0.0, 0
         for group in groups:
-            own_rad = group.current.errors[COMMON, HEADING]
+            own_rad = _measure_common_heading(group)
             difference_rad = wrap_angle(own_rad - heading_rad)
             if abs(difference_rad) < _HEADING_TOLERANCE_RAD < abs(own_rad):
                 total_rad, count = total_rad + difference_rad, count + 1
@@ -68,7 +81,7 @@ def score_heading(sector: Record, heading_rad: float) -> float:
 @internal_kernel
 def compute_heading_log_odds(sector: Record, group: Record) -> float:
     """Return what other groups add to the log-odds that group should adopt sector.heading_rad."""
-    own_score = score_heading(sector, group.current.errors[COMMON, HEADING])
+    own_score = score_heading(sector, _measure_common_heading(group))
     return score_heading(sector, sector.heading_rad) - own_score
 
 

@@ -31,7 +31,7 @@ _UNIFORM_DISPLACEMENT_M: Final = 14.0  # a larger displacement costs the same
 _WIDE_FACTOR: Final = 4.0
 _WIDE_ODDS: Final = 0.05
 _GROSS_ODDS: Final = 0.02
-_MAX_MOVEMENT_SHARE: Final = 0.9  # of an error's cost, which an observed movement removes
+_MAX_GROSS_PEAK: Final = 0.3  # of the mixture's peak, for a pole that was seen to move
 
 
 class PolePrior(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -78,25 +78,31 @@ def measure_deviation(group: Record, errors: Errors, member: int, column: int) -
     return float(wrap_angle(deviation) if column == HEADING else deviation)
 
 
+@internal_kernel
+def _get_movement_log_odds(group: Record, member: int, column: int) -> float:
+    """Return how much more probable a gross error is because the views were seen to move."""
+    if member == COMMON:
+        return float(group.movement_log_odds.sum() / group.member_count * (column == HEADING))
+    return float(group.movement_log_odds[member] * (column <= HEADING))
+
+
 @kernel
-def evaluate_prior(deviation: float, member: int, column: int) -> tuple[float, float]:
+def evaluate_prior(
+    group: Record, deviation: float, member: int, column: int
+) -> tuple[float, float]:
     """Return the mixture's density relative to its peak, and its expected precision."""
     sigma = _COMMON_SIGMAS[column] if member == COMMON else USUAL_SIGMAS[column]
+    log_odds = _get_movement_log_odds(group, member, column)
+    gross_peak = _GROSS_ODDS * sigma / _GROSS_SIGMAS[column]
+    if log_odds:
+        gross_peak = min(gross_peak * math.exp(log_odds), _MAX_GROSS_PEAK)
     density = weighted_precision = 0.0
-    components = (1.0, sigma), (_WIDE_ODDS, _WIDE_FACTOR * sigma)
-    for odds, width in (*components, (_GROSS_ODDS, _GROSS_SIGMAS[column])):
-        term = odds * sigma / width * math.exp(-0.5 * min((deviation / width) ** 2, 200.0))
+    components = (1 - gross_peak, sigma), (_WIDE_ODDS / _WIDE_FACTOR, _WIDE_FACTOR * sigma)
+    for peak, width in (*components, (gross_peak, _GROSS_SIGMAS[column])):
+        term = peak * math.exp(-0.5 * min((deviation / width) ** 2, 200.0))
         density += term
         weighted_precision += term / width**2
     return density, weighted_precision / density
-
-
-@internal_kernel
-def _get_movement_log_odds(group: Record, member: int, column: int) -> float:
-    """Return how much more probable an error is because the views were seen to move."""
-    if member == COMMON:
-        return float(group.movement_log_odds.sum()) if column == HEADING else 0.0
-    return float(group.movement_log_odds[member]) if column in (X, HEADING) else 0.0
 
 
 @kernel
@@ -114,7 +120,5 @@ def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float
                     deviation = math.hypot(deviation, measure_deviation(group, errors, member, Y))
                     deviation = min(deviation, _UNIFORM_DISPLACEMENT_M)
                 if column != Y:
-                    term = -math.log(evaluate_prior(deviation, member, column)[0])
-                    log_odds = _get_movement_log_odds(group, member, column)
-                    cost += term - min(log_odds, _MAX_MOVEMENT_SHARE * max(term, 0.0))
+                    cost -= math.log(evaluate_prior(group, deviation, member, column)[0])
     return cost

@@ -14,7 +14,7 @@ from polefuse.fusion.calibration.candidates import (
     evaluate_candidate,
     propose_candidate,
 )
-from polefuse.fusion.calibration.continuity import detect_movement
+from polefuse.fusion.calibration.continuity import track_motion
 from polefuse.fusion.calibration.field_of_view import publish_visibilities
 from polefuse.fusion.calibration.health import (
     check_members,
@@ -66,7 +66,9 @@ _COMPARISON_PERIOD_FRAMES: Final = 3
 _SETTLED_PERIOD_FRAMES: Final = 6
 _REFINEMENT_PERIOD_FRAMES: Final = 12
 _INITIAL_UPDATE_COUNT: Final = 8  # these are made at every comparison
-_MAX_ELAPSED_S: Final = _REFINEMENT_PERIOD_FRAMES * FRAME_PERIOD_S
+_CONVERGED_UPDATE_COUNT: Final = 20
+_CONVERGED_PERIOD_FRAMES: Final = 24  # between later refinements, unless the group is ambiguous
+_MAX_ELAPSED_S: Final = _CONVERGED_PERIOD_FRAMES * FRAME_PERIOD_S
 # Searches are paid from a credit, which bounds their mean CPU time but allows a burst.
 _SEARCH_CREDIT_PER_FRAME: Final = 0.05
 MAX_SEARCH_CREDIT: Final = 250.0
@@ -155,21 +157,12 @@ def _find_latency_change(
     return best_member, best_change_s
 
 
-@internal_kernel
-def _compare_movements(group: Record, monitors: RecordArray) -> None:
-    lowest = math.inf
-    for row in group.pole_rows[: group.member_count]:
-        lowest = min(lowest, monitors[row].movement_evidence)
-    for member, row in enumerate(group.pole_rows[: group.member_count]):
-        group.movement_log_odds[member] = monitors[row].movement_evidence - lowest
-    group.lowest_movement_evidence = lowest
-
-
 @kernel
 def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
     sector, trusted_mask = state.sector[0], _load_scene(state, group, frame)
-    _compare_movements(group, monitors)
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        group.movement_log_odds[member] = monitors[row].movement_evidence
     elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, sector, monitors, trusted_mask, elapsed_s)
     delayed_member, change_s = _find_latency_change(scene, sector, group, monitors, elapsed_s)
@@ -177,7 +170,9 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         _score_scene(scene, group)
     current, interval = group.current, frame - group.updated_frame
     interval_s = min(interval * FRAME_PERIOD_S, _MAX_ELAPSED_S)
-    if interval >= _REFINEMENT_PERIOD_FRAMES or current.update_count < _INITIAL_UPDATE_COUNT:
+    is_converged = current.update_count >= _CONVERGED_UPDATE_COUNT and not group.is_ambiguous
+    period = _CONVERGED_PERIOD_FRAMES if is_converged else _REFINEMENT_PERIOD_FRAMES
+    if interval >= period or current.update_count < _INITIAL_UPDATE_COUNT:
         update_noise(scene, group, sightings, monitors, sector, trusted_mask)
         refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
         group.updated_frame = frame
@@ -279,7 +274,7 @@ def calibrate_frame(
     for group_row, group in enumerate(state.groups):
         period = _choose_period(group, state.monitors, frame)
         is_due = (state.sector[0].frame_count + group_row) % period == 0
-        for row in group.pole_rows[: group.member_count]:
+        for member, row in enumerate(group.pole_rows[: group.member_count]):
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
             is_complete = new_candidates[row] == 1
@@ -290,12 +285,14 @@ def calibrate_frame(
                 continue
             monitor.is_complete = is_complete
             detect_standstill(monitor, pole, own_tokens, frame)
-            if is_complete:
-                detect_movement(monitor, sightings, pole, own_tokens, frame)
             first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
             remove_sightings(monitor, sightings, own_tokens, first_frame)
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
+            if track_motion(state, group, member, frame):
+                state.sector[0].pose_fault_count += 1
+                clear_evidence(monitor)
+                _publish_group(state, group, poles)
         if is_due:
             _compare_group(state, group, frame)
             _publish_group(state, group, poles)

@@ -89,6 +89,7 @@ class SectorCalibration:
             groups=groups,
             monitors=np.zeros(layout.pole_count, MONITOR_DTYPE),
             sightings=np.zeros((layout.pole_count, TOKENS_PER_POLE), SIGHTING_DTYPE),
+            landmarks=np.zeros((layout.pole_count + 1, TOKENS_PER_POLE), SIGHTING_DTYPE),
             variance_priors=prior_values[:, ERROR_COUNT].copy(),
             has_jumped=np.zeros(layout.pole_count, np.bool_),
             scene=np.zeros(1, SCENE_DTYPE),

@@ -62,14 +62,17 @@ def remove_sightings(
     monitor: Record, sightings: RecordArray, tokens: RecordArray, first_frame: int
 ) -> None:
     """Remove the sightings from before first_frame, and those that the pole's tokens replace."""
-    count = 0
+    count, slot_mask = 0, 0  # bit i is set if a token's slot_index is i modulo 64
+    for token in tokens:
+        slot_mask |= 1 << (token.slot_index & 63)
     for index in range(monitor.sighting_count):
         sighting = sightings[index]
         if sighting.frame < first_frame or (len(tokens) and sighting.slot_index == NO_SLOT):
             continue
         is_replaced = False
-        for token in tokens:
-            is_replaced |= token.slot_index == sighting.slot_index
+        if slot_mask >> (sighting.slot_index & 63) & 1:
+            for token in tokens:
+                is_replaced |= token.slot_index == sighting.slot_index
         sightings[count] = sighting
         count += not is_replaced
     monitor.sighting_count = count

@@ -59,7 +59,10 @@ MONITOR_DTYPE: Final = np.dtype(
         ("search_frame", np.int64),
         *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
         ("latency_evidence", np.float32, LANE_COUNT),  # see latency.py
-        ("movement_evidence", np.float32),  # see continuity.py
+        # See continuity.py.
+        *((name, np.int64) for name in ("landmark_count", "landmark_frame", "hold_count")),
+        ("landmark_errors", np.float32, HEADING + 1),  # of the pose, at landmark_frame
+        *((name, np.float32) for name in ("landmark_score", "movement_evidence")),
         # See standstill.py.
         *((name, np.int64) for name in ("fast_frame", "fast_count")),
         ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
@@ -92,9 +95,7 @@ GROUP_DTYPE: Final = np.dtype(
         *((name, np.int64) for name in ("candidate_mask", "candidate_frame")),
         ("candidate_lead", np.float64),  # its log-odds against current
         ("candidate_weight", np.float64),  # how much the objects in view may still count
-        # By member: the monitor's movement_evidence, minus the lowest of the group.
-        ("movement_log_odds", np.float64, MAX_MEMBERS),
-        ("lowest_movement_evidence", np.float64),
+        ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
         # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
         ("neighbour_count", np.int64),
@@ -155,6 +156,7 @@ class CalibrationState(NamedTuple):
     groups: RecordArray  # [intersection]
     monitors: RecordArray  # [pole]
     sightings: RecordArray  # [pole, TOKENS_PER_POLE]
+    landmarks: RecordArray  # [pole + 1, TOKENS_PER_POLE] of SIGHTING_DTYPE; the last is scratch
     variance_priors: NDArray[np.float64]  # [pole]
     has_jumped: NDArray[np.bool_]  # [pole], set when it is excluded or its errors change abruptly
     scene: RecordArray  # [1], scratch space

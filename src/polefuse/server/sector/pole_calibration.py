@@ -3,6 +3,7 @@
 import math
 from typing import Final
 
+import numpy as np
 from msgspec.structs import replace
 
 from polefuse.constants import FRAMES_PER_SECOND
@@ -31,6 +32,9 @@ def add_calibration_faults(status: SectorStatus, pipeline: SectorPipeline) -> Se
         return status
     pole_ids, health = pipeline.layout.pole_ids, pipeline.fusion.pole_health
     is_ambiguous = pipeline.fusion.calibration.find_ambiguous_poles()
+    # Where the correction is ambiguous, a pole without one may be the displaced pole.
+    group_rows = pipeline.layout.pole_intersection_rows
+    is_suspect = is_ambiguous & np.isin(group_rows, group_rows[health.is_misaligned])
     corrections = tuple(
         PoseCorrection(
             pole=pipeline.pole_ids[row],
@@ -39,7 +43,7 @@ def add_calibration_faults(status: SectorStatus, pipeline: SectorPipeline) -> Se
             heading_deg=round(-math.degrees(health.heading_error_rad[row]), 2),
             is_ambiguous=bool(is_ambiguous[row]),
         )
-        for row in health.is_misaligned.nonzero()[0].tolist()
+        for row in np.flatnonzero(health.is_misaligned | is_suspect).tolist()
     )
     is_frozen = health.is_frozen | pipeline.views.find_frozen_poles()
     return replace(

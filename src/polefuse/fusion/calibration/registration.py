@@ -1,0 +1,109 @@
+"""Fits the rigid motion that puts a pole's recent sightings on its landmarks.
+
+The two sets are the members of a scratch group, in the pole's surveyed axes. A motion maps a recent
+position p to shift + p exp(i turn). With L the summed likelihood ratios of one sighting and the
+landmarks, its score is the sum of log(_NOVEL_SHARE + (1 - _NOVEL_SHARE) L) over the sightings.
+"""
+
+import cmath
+import math
+from typing import Final, NamedTuple
+
+from polefuse.fusion.calibration.matching import get_position, match_sightings, project_sightings
+from polefuse.fusion.calibration.state import HEADING, X, Y
+from polefuse.fusion.slots import Record, RecordArray
+from polefuse.jit import internal_kernel, kernel
+
+_RECENT, _EARLIER = range(2)
+_NOVEL_SHARE: Final = 0.35  # of the sightings, which have no landmark under the true motion
+_MAX_RATIO: Final = 30.0
+_MAX_SHIFT_M: Final = 6.0
+_RANGE_TOLERANCE_M: Final = 1.0
+_MAX_HYPOTHESIS_COUNT: Final = 60
+# The pattern search tries each shift in m and turn in rad, at each scale.
+_STEPS: Final = (
+    (0j, 0.06),
+    (0j, -0.06),
+    (0.7 + 0j, 0.0),
+    (-0.7 + 0j, 0.0),
+    (0.7j, 0.0),
+    (-0.7j, 0.0),
+)
+_STEP_SCALES: Final = (1.0, 1.0, 0.5, 0.5, 0.25)
+_MIN_STEP_GAIN: Final = 0.3
+
+
+class Motion(NamedTuple):
+    """A motion, and its log-likelihood ratio against a view that is unrelated to the landmarks."""
+
+    shift_m: complex
+    turn_rad: float
+    score: float
+
+
+@internal_kernel
+def load_landmarks(
+    scene: Record, group: Record, landmarks: RecordArray, pole_row: int, counts: tuple[int, int]
+) -> None:
+    """Make group the counts[0] sightings in landmarks[-1] and the pole's counts[1] landmarks."""
+    group.member_count = 2
+    group.pole_rows[_RECENT], group.pole_rows[_EARLIER] = len(landmarks) - 1, pole_row
+    group.current.errors[:2], group.origins_m[:2] = 0.0, 0j
+    scene.starts[1], scene.starts[2] = counts[0], counts[0] + counts[1]
+    project_sightings(scene, group, landmarks, group.current.errors, 1 << _EARLIER)
+
+
+@kernel
+def score_motion(
+    scene: Record, group: Record, landmarks: RecordArray, shift_m: complex, turn_rad: float
+) -> Motion:
+    """Score one motion of the sightings that load_landmarks has listed."""
+    errors, mask = group.current.errors, 1 << _RECENT
+    errors[_RECENT, X], errors[_RECENT, Y] = shift_m.real, shift_m.imag
+    errors[_RECENT, HEADING] = turn_rad
+    project_sightings(scene, group, landmarks, errors, mask)
+    match_sightings(scene, group, mask)
+    product = 1.0
+    for row in range(scene.starts[1]):
+        ratio = min(scene.ratio_sums[row, _EARLIER], _MAX_RATIO)
+        product *= _NOVEL_SHARE + (1 - _NOVEL_SHARE) * ratio
+    return Motion(shift_m, turn_rad, math.log(product))
+
+
+@internal_kernel
+def _refine_motion(scene: Record, group: Record, landmarks: RecordArray, best: Motion) -> Motion:
+    """Improve best by a pattern search that shifts the sightings or turns them about their mean."""
+    mean_m = 0j
+    for sighting in landmarks[-1, : scene.starts[1]]:
+        mean_m += sighting.range_m * sighting.direction / scene.starts[1]
+    for scale in _STEP_SCALES:
+        for step_m, step_rad in _STEPS:
+            turn_rad = best.turn_rad + scale * step_rad
+            arc_m = mean_m * (cmath.rect(1.0, turn_rad) - cmath.rect(1.0, best.turn_rad))
+            shift_m = best.shift_m + scale * step_m - arc_m
+            motion = score_motion(scene, group, landmarks, shift_m, turn_rad)
+            best = motion if motion.score > best.score + _MIN_STEP_GAIN else best
+    return best
+
+
+@kernel
+def fit_motion(scene: Record, group: Record, landmarks: RecordArray, min_score: float) -> Motion:
+    """Return the best motion, or no shift and turn with min_score if none scores higher.
+
+    Each hypothesis is a shift or a turn that puts one sighting on one landmark.
+    """
+    best, count = Motion(0j, 0.0, min_score), 0
+    for row, sighting in enumerate(landmarks[-1, : scene.starts[1]]):
+        source_m = complex(sighting.range_m * sighting.direction)
+        for other in range(scene.starts[1], scene.starts[2] * (count < _MAX_HYPOTHESIS_COUNT)):
+            velocity_m_s = complex(scene.vx_m_s[other], scene.vy_m_s[other])
+            interval_s = scene.age_s[other] - scene.age_s[row]
+            target_m = 0j + get_position(scene, other) + velocity_m_s * interval_s
+            if abs(target_m - source_m) < _MAX_SHIFT_M:
+                motion = score_motion(scene, group, landmarks, target_m - source_m, 0.0)
+                best, count = motion if motion.score > best.score else best, count + 1
+            if abs(abs(target_m) - sighting.range_m) < _RANGE_TOLERANCE_M:
+                turn_rad = cmath.phase(target_m * source_m.conjugate())
+                motion = score_motion(scene, group, landmarks, 0j, turn_rad)
+                best, count = motion if motion.score > best.score else best, count + 1
+    return _refine_motion(scene, group, landmarks, best) if best.score > min_score else best
