@@ -19,8 +19,7 @@ _encode_batch: Final = msgspec.msgpack.Encoder().encode
 _decode_batch: Final = msgspec.msgpack.Decoder(tuple[int, list[LogRecord]]).decode
 # Follows the last batch. A file whose batches end without it is torn or corrupt.
 _END_MARKER: Final = bytes(RECORD_HEADER_BYTES)
-# A batch that extends its file also allocates space for this many more of its size.
-_PREALLOCATED_BATCH_COUNT: Final = 15
+# A batch that extends its file doubles its size, but adds at most this much.
 _MAX_PREALLOCATED_BYTES: Final = 1 << 20
 
 
@@ -81,7 +80,7 @@ class VoteLog:
         end_offset = offset + len(batch)
         padding = _END_MARKER
         if end_offset + RECORD_HEADER_BYTES > self._sizes.get(name, 0):
-            padding = bytes(min(_PREALLOCATED_BATCH_COUNT * len(batch), _MAX_PREALLOCATED_BYTES))
+            padding = bytes(min(end_offset, _MAX_PREALLOCATED_BYTES))
             self._sizes[name] = end_offset + len(padding)
         try:
             self._directory.overwrite(name, offset, batch + padding)
