@@ -103,6 +103,10 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     published_variance_floor_m2: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
     # A latency that all poles share cannot be observed, and displaces objects along their velocity.
     published_latency_sigma_s: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.055
+    # Above 0, a published score includes the filter's probability of an error below this distance.
+    # On detection lists, whose errors the slot network was not fitted to, that gains 1 to 2 points
+    # of AP at 0.5 m (journal/recordings.md). Otherwise it would repeat the network's own estimate.
+    published_score_distance_m: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0
 
 
 def _build_dtype(values: msgspec.Struct) -> np.dtype[Any]:

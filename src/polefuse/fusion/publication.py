@@ -46,6 +46,15 @@ def select_objects(
     return offsets, slot_indices[:count]
 
 
+@internal_kernel
+def _discount_score(estimate: Record, distance_m: float) -> float:
+    """Return the score times P(error < distance_m), for Student's t with 2 degrees of freedom."""
+    if distance_m == 0:
+        return float(estimate.score)
+    variance_m2 = estimate.along_sigma_m**2 + estimate.across_sigma_m**2
+    return float(max(estimate.score / (1 + variance_m2 / distance_m**2), MIN_OBJECT_SCORE))
+
+
 @kernel
 def _fill_objects(
     table: SlotTable,
@@ -59,7 +68,8 @@ def _fill_objects(
         for row in range(objects.offsets[intersection_row], objects.offsets[intersection_row + 1]):
             slot = slots[slot_indices[row]]
             estimate = slot.estimate
-            objects.object_ids[row], objects.scores[row] = slot.object_id, estimate.score
+            objects.object_ids[row] = slot.object_id
+            objects.scores[row] = _discount_score(estimate, parameters.published_score_distance_m)
             objects.class_indices[row] = estimate.class_index
             objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[intersection_row, 0]
             objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[intersection_row, 1]

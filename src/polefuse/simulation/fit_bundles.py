@@ -81,8 +81,11 @@ def write_detection_bundle(directory: Path) -> None:
     """Write the bundle for detectors that no recording has calibrated."""
     write_bundle(directory, *fit_detection_model(draw_detections(50_000), FieldVariances()))
     write_parameters(directory, "sensors", msgspec.to_builtins(SensorSettings()))
-    floor = {"published_variance_floor_m2": _UNCALIBRATED_BIAS_M**2}
-    write_parameters(directory, "fusion", {"format_version": FORMAT_VERSION, "filter": floor})
+    values = {
+        "published_variance_floor_m2": _UNCALIBRATED_BIAS_M**2,
+        "published_score_distance_m": 2.0,
+    }
+    write_parameters(directory, "fusion", {"format_version": FORMAT_VERSION, "filter": values})
 
 
 def rebuild_bundles(
