@@ -82,7 +82,12 @@ def match_detections(
     positions_m, variances_m2 = detections["position_m"], detections["variances_m2"] + margin_m**2
     class_costs = detections["class_log_likelihood"].clip(min=-2)
     # Of two detections near one object, the more confident one is its measurement.
-    score_costs = -2 * np.log(detections["score"].clip(min=0.05))
+    own_costs = -2 * np.log(detections["score"].clip(min=0.05))
+    # The density's normalization, relative to the sensor's precise detections. Without it, wrong
+    # labels in one part of the image widen the gate that admitted them.
+    variance_ratios = variances_m2 / (compute_default_variances(positions_m) + margin_m**2)
+    log_ratios = np.log(variance_ratios.prod(axis=1)).clip(min=0)
+    own_costs += (log_ratios - np.quantile(np.append(log_ratios, 0), 0.25)).clip(min=0)
     images = np.arange(len(samples.image_times_s) + 1)
     offsets = np.searchsorted(samples.detection_images, images)
     truth_offsets = np.searchsorted(samples.truth_images, images)
@@ -95,9 +100,7 @@ def match_detections(
         costs = (
             errors_m.real**2 / variances_m2[rows, :1] + errors_m.imag**2 / variances_m2[rows, 1:]
         )
-        costs += (
-            score_costs[rows, None] - class_costs[rows, samples.truth["class_index"][truth_rows]]
-        )
+        costs += own_costs[rows, None] - class_costs[rows, samples.truth["class_index"][truth_rows]]
         indices, columns = linear_sum_assignment(np.minimum(costs, _GATE))
         is_matched = costs[indices, columns] < _GATE
         matches[rows][indices[is_matched]] = truth_rows[columns[is_matched]]
