@@ -10,6 +10,7 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.codec.sensor_calibration import read_sensor_settings
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
+from polefuse.fusion.parameters import FilterParameters
 from polefuse.pole import EncodedFrame
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.preparation import create_world, load_inputs
@@ -72,6 +73,15 @@ def test_fit_recovers_each_sensor_and_beats_the_plain_tracker(bundle_directory, 
     edit_rows(directory / "poles.csv", lambda row: {"x_m": float(row["x_m"]) + 1})
     with pytest.raises(InputError, match=r"pole 3 .* was fitted for"):
         load_inputs(build_scenario(directory, bundle_directory))
+
+
+def test_unsynchronized_clock_lengthens_the_ellipse(bundle_directory):
+    values = load_bundle(bundle_directory).fusion_parameters["filter"]
+    usual_s = FilterParameters().published_latency_sigma_s
+    usual_s2 = values["published_covariance_scale"] * usual_s**2
+    drift_s = math.sqrt(values["published_latency_sigma_s"] ** 2 - usual_s2)
+    # One of the four sensors has a latency of -0.1 s.
+    assert drift_s == pytest.approx(0.1 * math.sqrt(2 / 4), abs=0.02)
 
 
 @pytest.mark.processes

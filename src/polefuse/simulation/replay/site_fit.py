@@ -170,6 +170,16 @@ def _check_accuracy(accuracy: Accuracy, baseline: Accuracy) -> None:
         )
 
 
+def _estimate_clock_drift(calibrations: tuple[SensorCalibration, ...]) -> float:
+    """Return the standard deviation in seconds of the sensors' future clock offset.
+
+    A positive offset looks like a latency, so the negative ones show half of the variance. Sensors
+    may drift together, so averaging over them does not reduce it.
+    """
+    offsets_s = [min(item.latency_s, 0) for item in calibrations if not item.is_excluded]
+    return math.hypot(*offsets_s) * math.sqrt(2 / max(len(offsets_s), 1))
+
+
 def _fit_codec(sensors: FittedSensors, settings: SensorSettings) -> FittedModel:
     detections = np.concatenate(
         [
@@ -215,6 +225,7 @@ def fit_site(recording: Recording, show_stage: Callable[[str], None]) -> SiteFit
     show_stage("Fitting the bundle")
     sensors = _fit_checked_sensors(recording, steps)
     calibrations = tuple(item for item, _ in sensors)
+    values["clock_drift_s"] = _estimate_clock_drift(calibrations)
     settings = apply_values(
         SensorSettings(calibrations=calibrations, baselines=baseline_values), values
     )

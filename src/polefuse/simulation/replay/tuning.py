@@ -16,10 +16,9 @@ from polefuse.codec.sensor_calibration import SensorSettings
 from polefuse.constants import FRAME_PERIOD_NS, FRAME_PERIOD_S, SECOND_NS, TOKENS_PER_POLE
 from polefuse.evaluation.baselines import BASELINE_NAMES, compute_object_score, count_objects
 from polefuse.evaluation.columns import Columns, concatenate_columns, select_rows
-from polefuse.evaluation.matching import UNMATCHED
+from polefuse.evaluation.matching import UNMATCHED, Matches
 from polefuse.evaluation.plain_tracker import TRACKER_CHOICES, TrackerParameters, search_parameters
 from polefuse.evaluation.scoring import (
-    HAZARD_CURVE,
     HAZARD_WEIGHT,
     Accuracy,
     ScoreCounts,
@@ -61,11 +60,20 @@ _CHOICES: Final[Mapping[str, Sequence[float]]] = {
     **dict.fromkeys(_MOTION_MODELS, (0.1, 0.3, 1.0, 3.0, 10.0, 30.0)),
     **_FILTER_FACTORS,
 }
+_START: Final[Values] = {
+    **dict.fromkeys((*_CHOICES, "published_covariance_scale"), 1.0),
+    "min_probability": 0.5,
+    "clock_drift_s": 0.0,
+}
 _MAX_PARAMETER_VALUE: Final = 1e6
 # Of the 95% ellipse. The margin is for errors that grow as a calibration ages.
 _ELLIPSE_COVERAGE: Final = 0.965
 _COMMON_ERROR_M: Final = 0.1  # that all poles share, and that fusion cannot average out
 _MIN_GAIN: Final = 0.08  # points of accuracy; a smaller gain leaves the shipped value in place
+# One object can decide a short recording's score. A gain therefore counts only beyond this many
+# standard errors, which a jackknife over blocks of each excerpt's time estimates.
+_GAIN_STANDARD_ERRORS: Final = 2.0
+_BLOCK_COUNT: Final = 6
 _MIN_HAZARD_COUNT: Final = 100  # true pair-frames; with fewer, hazard AP is too noisy to tune on
 
 
@@ -132,7 +140,7 @@ class Excerpt:
         return max(choices, key=compute_object_score)
 
     def count_fusion(self, values: Values) -> tuple[ScoreCounts, FloatArray]:
-        """Score fusion with the tuned values. Also return its squared Mahalanobis errors."""
+        """Return fusion's counts by block of time, and its squared Mahalanobis errors."""
         parameters = build_fusion_parameters(self._bundle, values)
         bundle = dataclasses.replace(self._bundle, fusion_parameters=parameters)
         fusion, frames = SectorFusion(self._layout, bundle), []
@@ -142,13 +150,24 @@ class Excerpt:
             if step in self._scored_steps:
                 frames.append(_tabulate_frame(fused))
         objects, hazards = self._join_frames(frames)
-        counts, ids = allocate_counts(1), np.array([self._intersection])
-        count_matches(counts, ids, hazards, self._true_hazards, self._areas)
-        _, matches, _ = count_matches(counts, ids, objects, self._true_objects, self._areas)
+        counts = allocate_counts(_BLOCK_COUNT)
+        self._count_blocks(counts, hazards, self._true_hazards)
+        _, matches, _ = self._count_blocks(counts, objects, self._true_objects)
         is_matched = (matches.truth_rows != UNMATCHED) & (objects["score"] >= MIN_TRACK_SCORE)
         is_matched &= matches.is_prediction_scored
         truth = select_rows(self._true_objects, matches.truth_rows[is_matched])
         return counts, compute_squared_distances(select_rows(objects, is_matched), truth)
+
+    def _count_blocks(self, counts: ScoreCounts, *tables: Columns) -> list[Matches]:
+        """Match the tables of predictions and truth, with each block as its own intersection."""
+        blocks, steps = np.arange(_BLOCK_COUNT), self._scored_steps
+        predictions, truth = (
+            {**table, "intersection": (table["frame"] - steps.start) * _BLOCK_COUNT // len(steps)}
+            for table in tables
+        )
+        polygon_m = self._areas.get(self._intersection)
+        areas = {} if polygon_m is None else dict.fromkeys(range(_BLOCK_COUNT), polygon_m)
+        return count_matches(counts, blocks, predictions, truth, areas)
 
     def _join_frames(self, frames: Sequence[Sequence[Columns]]) -> list[Columns]:
         return [
@@ -207,6 +226,13 @@ def build_fusion_parameters(bundle: ModelBundle, values: Values) -> dict[str, An
     changes["published_variance_floor_m2"] = (
         values["published_covariance_scale"] * _COMMON_ERROR_M**2
     )
+    changes["published_latency_sigma_s"] = min(
+        math.hypot(
+            shipped["published_latency_sigma_s"] * math.sqrt(values["published_covariance_scale"]),
+            values["clock_drift_s"],
+        ),
+        1.0,
+    )
     for model in _MOTION_MODELS:
         changes[model] = shipped[model] | {
             name: [value * values[model] for value in shipped[model][name]]
@@ -232,22 +258,34 @@ def score_fusion(excerpts: Sequence[Excerpt], values: Values) -> tuple[Accuracy,
     return compute_accuracy(sum_counts(parts)), factor
 
 
+def compute_gain_bound(gains: FloatArray) -> float:
+    """Return a lower confidence bound of gains[0]. gains[1:] each leave out one block of time."""
+    return float(gains[0] - _GAIN_STANDARD_ERRORS * math.sqrt((len(gains) - 2) * gains[1:].var()))
+
+
 def tune_fusion(excerpts: Sequence[Excerpt]) -> Values:
-    """Return the values of _CHOICES with the best accuracy, which includes mAP at 0.5 m."""
+    """Return the values of _CHOICES with the largest reliable gain, including mAP at 0.5 m."""
+    has_hazards = sum(excerpt.true_hazard_count for excerpt in excerpts) >= _MIN_HAZARD_COUNT
+    weight, blocks = HAZARD_WEIGHT * has_hazards, np.arange(_BLOCK_COUNT)
 
-    def compute_score(values: Values) -> float:
-        counts = sum_counts([excerpt.count_fusion(values)[0] for excerpt in excerpts])
-        weight = HAZARD_WEIGHT * float(counts.truth[0, HAZARD_CURVE] >= _MIN_HAZARD_COUNT)
-        hazard_ap = compute_accuracy(counts).hazard_ap or 0
-        return (1 - weight) * compute_object_score(counts) + weight * hazard_ap
+    def compute_scores(values: Values) -> FloatArray:
+        totals, scores = sum_counts([item.count_fusion(values)[0] for item in excerpts]), []
+        for rows in blocks, *(np.delete(blocks, block) for block in blocks):
+            counts = totals.pool_intersections(rows)
+            hazard_ap = compute_accuracy(counts).hazard_ap or 0
+            scores.append((1 - weight) * compute_object_score(counts) + weight * hazard_ap)
+        return np.array(scores)
 
-    start = dict.fromkeys((*_CHOICES, "published_covariance_scale"), 1.0)
-    start |= {"min_probability": 0.5, "variance_scale": 2.5}
-    choices = dict(_CHOICES)
-    if sum(excerpt.true_hazard_count for excerpt in excerpts) < _MIN_HAZARD_COUNT:
+    choices, start_scores = dict(_CHOICES), compute_scores(_START)
+    if not has_hazards:
         # The networks suppress most false alarms, which the score cannot show without hazards.
         del choices["has_networks"]
-    return search_parameters(start, choices, compute_score, _MIN_GAIN)
+    return search_parameters(
+        _START,
+        choices,
+        lambda values: compute_gain_bound(compute_scores(values) - start_scores),
+        _MIN_GAIN,
+    )
 
 
 def score_baseline(excerpts: Sequence[Excerpt], name: str, values: Values) -> ScoreCounts:
