@@ -1,6 +1,7 @@
 """The settings that the nodes of a running site share, and the rules for changing them."""
 
 import hmac
+from typing import Final
 
 from polefuse.config.access import AccessList
 from polefuse.config.geography import validate_distances
@@ -15,6 +16,8 @@ from polefuse.config.revisions import (
 from polefuse.config.site import Record, Sector, Site, validate_site
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
+
+KEY_PROOF_HEADER: Final = "Polefuse-Key-Proof"
 
 
 class Configuration(Record, frozen=True):
@@ -46,6 +49,11 @@ class Configuration(Record, frozen=True):
 def derive_node_token(root_key: bytes) -> str:
     """Return the bearer token with which nodes read each other's configuration."""
     return hmac.digest(root_key, b"polefuse node token", "sha256").hex()
+
+
+def derive_key_proof(node_token: str) -> str:
+    """Return the value of KEY_PROOF_HEADER that proves possession of node_token's root key."""
+    return hmac.digest(node_token.encode(), b"polefuse key proof", "sha256").hex()
 
 
 def merge_configurations(current: Configuration, offered: Configuration) -> Configuration:

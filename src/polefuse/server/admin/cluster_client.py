@@ -1,5 +1,6 @@
 """Concurrent requests to all nodes of a site."""
 
+import contextlib
 import urllib.error
 import urllib.request
 from collections.abc import Mapping, Sequence
@@ -11,12 +12,18 @@ import msgspec
 
 from polefuse import __version__
 from polefuse.config.access import Role
-from polefuse.config.configuration import Configuration
+from polefuse.config.configuration import (
+    KEY_PROOF_HEADER,
+    Configuration,
+    derive_key_proof,
+    derive_node_token,
+)
 from polefuse.config.files import load_client_tls
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import Topology
 from polefuse.config.votes import Proposal, Vote
+from polefuse.errors import InputError
 from polefuse.replication.interface import Permit
 from polefuse.server.status import NodeStatus
 from polefuse.server.versions import describe_incompatibility
@@ -25,6 +32,8 @@ Body = TypeVar("Body")
 
 _STATUS_TIMEOUT_S: Final = 2.0
 _DOCUMENT_TIMEOUT_S: Final = 20.0
+# A copy may predate some rotations of the root key. More proofs would exceed a header's size limit.
+_MAX_PROOF_COUNT: Final = 100
 _BUNDLES_PATH: Final = "/v1/admin/bundles"
 _CONFIGURATION_PATH: Final = "/v1/admin/configuration"
 
@@ -40,13 +49,19 @@ class Failure(NamedTuple):
 
 
 class ClusterClient:
-    """Authenticates with the token of role from directory."""
+    """Authenticates with the token of role from directory.
+
+    A node that waits for a bootstrap or a restore answers only if directory also has the root key.
+    """
 
     def __init__(self, directory: SiteDirectory, role: Role) -> None:
         self._headers = {
             "Authorization": f"Bearer {directory.load_token(role)}",
             "Content-Type": "application/json",
         }
+        with contextlib.suppress(InputError):
+            tokens = map(derive_node_token, directory.load_root_keys()[-_MAX_PROOF_COUNT:])
+            self._headers[KEY_PROOF_HEADER] = " ".join(map(derive_key_proof, tokens))
         tls = load_client_tls(directory.ca_path)
         # Nodes are addressed directly, so that the token never passes through a proxy.
         self._opener = urllib.request.build_opener(

@@ -1,5 +1,6 @@
 """The routes of the HTTP API, and the handling that they share."""
 
+import functools
 from http import HTTPStatus
 from typing import Final
 
@@ -70,6 +71,7 @@ def build_application(
     application = web.Application(middlewares=[admit_request], client_max_size=_MAX_REQUEST_BYTES)
     application.on_response_prepare.append(_add_shared_headers)
     router = application.router
+    require_role = functools.partial(authorizer.require_role, verify_list=node.verify_access_list)
     read_handlers: dict[str, Handler] = {
         "/v1/intersections/{intersection}/results/{frame}": results.get_result,
         "/v1/intersections/{intersection}/results": results.stream_results,
@@ -83,20 +85,18 @@ def build_application(
         "/metrics": node.get_metrics,
     }
     for path, handler in read_handlers.items():
-        guarded = authorizer.require_role({"subscriber", "admin"}, handler, node.verify_access_list)
+        guarded = require_role({"subscriber", "admin"}, handler)
         router.add_route("GET", path, guarded)
     configuration = router.add_resource("/v1/admin/configuration")
-    configuration.add_route(
-        "GET", authorizer.require_role({"admin", PEER_ROLE}, node.get_configuration)
-    )
-    configuration.add_route("PUT", authorizer.require_role({"admin"}, node.put_configuration))
-    router.add_put("/v1/admin/proposal", authorizer.require_role({"admin"}, node.put_proposal))
-    router.add_put("/v1/admin/permits", authorizer.require_role({"admin"}, results.put_permits))
-    router.add_put("/v1/admin/bundles", authorizer.require_role({"admin"}, bundles.put_bundle))
+    configuration.add_route("GET", require_role({"admin", PEER_ROLE}, node.get_configuration))
+    configuration.add_route("PUT", require_role({"admin"}, node.put_configuration))
+    router.add_put("/v1/admin/proposal", require_role({"admin"}, node.put_proposal))
+    router.add_put("/v1/admin/permits", require_role({"admin"}, results.put_permits))
+    router.add_put("/v1/admin/bundles", require_role({"admin"}, bundles.put_bundle))
     router.add_route(
         "GET",
         "/v1/admin/bundles/{hash}",
-        authorizer.require_role({"admin", PEER_ROLE}, bundles.get_bundle),
+        require_role({"admin", PEER_ROLE}, bundles.get_bundle),
     )
     router.add_get("/healthz", node.get_health)
     router.add_get("/readyz", node.get_readiness)

@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from polefuse.config.access import AccessList, hash_token
+from polefuse.config.configuration import KEY_PROOF_HEADER, derive_key_proof
 from polefuse.server.api.responses import ApiError
 
 PEER_ROLE: Final = "peer"
@@ -29,18 +30,17 @@ class Authorizer:
     """Maps bearer tokens to roles, and disconnects the open requests of revoked tokens."""
 
     def __init__(self) -> None:
-        self._issued_digests: set[str] = set()  # of the tokens that no administrator needs
+        self._proof_digests: set[str] = set()  # of the proofs of the valid root keys
         self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
         self._roles: dict[str, str] = {}
         self._open_requests: dict[asyncio.Transport | None, str] = {}
 
     def set_access_list(self, access: AccessList, node_tokens: Iterable[str]) -> None:
         """Accept exactly the tokens of access and node_tokens from now on."""
+        node_tokens = list(node_tokens)
         self._roles = {token.sha256: token.role for token in access.tokens}
         self._roles |= dict.fromkeys(map(hash_token, node_tokens), PEER_ROLE)
-        self._issued_digests = {
-            token.sha256 for token in access.tokens if token.role == "subscriber" != token.name
-        }
+        self._proof_digests = {hash_token(derive_key_proof(token)) for token in node_tokens}
         self._scopes = {
             token.sha256: set(map(str, token.intersections))
             for token in access.tokens
@@ -54,11 +54,12 @@ class Authorizer:
         self,
         roles: Container[str],
         handler: Handler,
-        verify_list: Callable[[], Awaitable[None]] | None = None,
+        verify_list: Callable[[], Awaitable[None]],
     ) -> Handler:
         """Return a handler that calls handler only for a token with one of roles.
 
-        For a token that was issued to a subscriber, verify_list may also raise an ApiError.
+        verify_list raises an ApiError while the access list may predate a revocation. Only a caller
+        that holds a root key, as nodes and the site directory do, is exempt from it.
         """
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
@@ -77,10 +78,14 @@ class Authorizer:
             transport = request.transport
             self._open_requests[transport] = digest
             try:
-                if verify_list and digest in self._issued_digests:
+                if role != PEER_ROLE and not self._has_root_key(request):
                     await verify_list()
                 return await handler(request)
             finally:
                 self._open_requests.pop(transport, None)
 
         return handle_request
+
+    def _has_root_key(self, request: web.Request) -> bool:
+        proofs = request.headers.get(KEY_PROOF_HEADER, "").split()
+        return not self._proof_digests.isdisjoint(map(hash_token, proofs))
