@@ -187,6 +187,8 @@ class Recorder:
         while True:
             try:
                 async for data in self.client.replay_json(intersection, next_frame):
+                    if isinstance(data, Gap):  # No audited fault may lose a frame.
+                        return self.write_event("client_error", intersection, repr(data))
                     self.write_event("replayed", intersection, self.store_body(data))
                     next_frame = msgspec.json.decode(data)["frame"] + 1
             except ServiceUnavailableError:

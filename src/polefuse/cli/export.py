@@ -1,6 +1,9 @@
 """polefuse export"""
 
+import sys
 import tempfile
+from collections.abc import AsyncIterable, AsyncIterator
+from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated
 
@@ -16,9 +19,18 @@ from polefuse.cli.client_options import (
     resolve_intersection,
     run_with_client,
 )
-from polefuse.client import Client
+from polefuse.client import Client, Gap, RequestError
 from polefuse.client.export import WRITERS_BY_SUFFIX
 from polefuse.errors import InputError
+
+
+async def _report_gaps(events: AsyncIterable[bytes | Gap]) -> AsyncIterator[bytes]:
+    """Yield the results of events, and print each gap to standard error."""
+    async for event in events:
+        if isinstance(event, Gap):
+            print(f"frames {event.first_frame} to {event.last_frame} are lost", file=sys.stderr)
+        else:
+            yield event
 
 
 def run_command(
@@ -32,7 +44,10 @@ def run_command(
     urls: UrlsOption = None,
     token_file: TokenFileOption = None,
 ) -> None:
-    """Write an intersection's saved results to a file, which appears only when it is complete."""
+    """Write an intersection's saved results to a file, which appears only when it is complete.
+
+    Frames that were lost in a restore have no row, and are listed on standard error.
+    """
     first_frame, last_frame = parse_frame(start), parse_frame(end)
     if last_frame < first_frame:
         raise InputError(f"--to {end} is before --from {start}")
@@ -45,8 +60,14 @@ def run_command(
         intersection_id = await resolve_intersection(client, intersection)
         # A range that the service holds only in part is refused before any of it is read.
         for frame in (first_frame, last_frame):
-            await client.get_result_json(intersection_id, frame)
-        return await write_file(client.replay_json(intersection_id, first_frame, last_frame), path)
+            try:
+                await client.get_result_json(intersection_id, frame)
+            except RequestError as error:
+                # The replay refuses an expired first_frame, and skips lost frames.
+                if error.http_status != HTTPStatus.GONE:
+                    raise
+        events = client.replay_json(intersection_id, first_frame, last_frame)
+        return await write_file(_report_gaps(events), path)
 
     try:
         with tempfile.TemporaryDirectory(dir=output_path.parent) as directory:

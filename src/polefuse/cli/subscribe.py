@@ -46,7 +46,7 @@ async def _print_events(
 def run_command(
     intersection: IntersectionArgument,
     start: Annotated[
-        str | None, typer.Option("--from", help=f"Replay from here without a gap. {FRAME_HELP}")
+        str | None, typer.Option("--from", help=f"Replay saved results from here. {FRAME_HELP}")
     ] = None,
     count: Annotated[int | None, typer.Option(min=1, help="Stop after this many frames.")] = None,
     site_directory: SiteOption = Path(),

@@ -12,7 +12,13 @@ from typing import Final, Self
 import msgspec
 
 from polefuse.client.connection import TRANSIENT_ERRORS, Connection, ServiceUnavailableError
-from polefuse.client.event_stream import BINARY_FORMAT, EVENT_FORMAT, iterate_result_events
+from polefuse.client.event_stream import (
+    BINARY_FORMAT,
+    EVENT_FORMAT,
+    GAP_EVENT,
+    RESULT_EVENT,
+    iterate_events,
+)
 from polefuse.client.shared_streams import SharedStreams
 from polefuse.client.subscription import Gap, Subscription, Unavailable
 from polefuse.config.topology import Topology
@@ -86,7 +92,7 @@ class Client:
         first_frame: int,
         last_frame: int | None = None,
         timeout_s: float = 10.0,
-    ) -> AsyncGenerator[bytes, None]:
+    ) -> AsyncGenerator[bytes | Gap, None]:
         """Like replay_results, but yield the bytes that were delivered."""
         path = f"/v1/intersections/{intersection}/results"
         if last_frame is not None:
@@ -100,9 +106,11 @@ class Client:
                 async with self.connection.open_stream(
                     urls[attempt % len(urls)] + path, headers
                 ) as content:
-                    async for frame, data in iterate_result_events(content):
-                        yield data
-                        next_frame, progress_s = frame + 1, time.monotonic()
+                    async for event_type, event_id, data in iterate_events(content):
+                        if event_type in (RESULT_EVENT, GAP_EVENT):
+                            is_gap = event_type == GAP_EVENT
+                            yield msgspec.json.decode(data, type=Gap) if is_gap else data
+                            next_frame, progress_s = int(event_id) + 1, time.monotonic()
                 if last_frame is not None and next_frame <= last_frame:
                     # Raises RequestError if the range ends before the intersection's service began.
                     await self.get_result_json(intersection, next_frame)
@@ -122,9 +130,10 @@ class Client:
         first_frame: int,
         last_frame: int | None = None,
         timeout_s: float = 10.0,
-    ) -> AsyncGenerator[Result, None]:
-        """Yield every frame from first_frame to last_frame, or without end, with no gap.
+    ) -> AsyncGenerator[Result | Gap, None]:
+        """Yield every frame from first_frame to last_frame, or without end.
 
+        Frames that were lost, such as in a restore from backups, are yielded as a Gap.
         The replay moves to another replica when one fails, and raises ServiceUnavailableError
         after timeout_s without progress. It starts no earlier than the intersection's service.
         """
@@ -132,4 +141,4 @@ class Client:
             self.replay_json(intersection, first_frame, last_frame, timeout_s)
         ) as lines:
             async for data in lines:
-                yield parse_result(data)
+                yield data if isinstance(data, Gap) else parse_result(data)

@@ -15,6 +15,9 @@ from polefuse.results.row_records import (
 )
 from polefuse.results.schema import Result, parse_result
 
+RESULT_EVENT: Final = b"message"
+GAP_EVENT: Final = b"gap"
+
 
 class StreamFormat(NamedTuple):
     """iterate_results yields each copy's frame and content; only the first copy is parsed."""
@@ -25,8 +28,8 @@ class StreamFormat(NamedTuple):
     parse_result: Callable[[bytes], Result]
 
 
-async def iterate_result_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tuple[int, bytes]]:
-    """Yield the frame and JSON of each complete result event, skipping events of other types."""
+async def iterate_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tuple[bytes, bytes, bytes]]:
+    """Yield the type, the ID and the data of each complete Server-Sent Event."""
     fields: dict[bytes, bytes] = {}
     async for line in lines:
         if line := line.rstrip(b"\r\n"):
@@ -35,9 +38,16 @@ async def iterate_result_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tu
             is_continuation = name == b"data" and name in fields
             fields[name] = fields[name] + b"\n" + value if is_continuation else value
             continue
-        if b"data" in fields and fields.get(b"event", b"") in (b"", b"message"):
-            yield int(fields[b"id"]), fields[b"data"]
+        if b"data" in fields:
+            yield fields.get(b"event") or RESULT_EVENT, fields.get(b"id", b""), fields[b"data"]
         fields.clear()
+
+
+async def iterate_result_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tuple[int, bytes]]:
+    """Yield the frame and JSON of each complete result event, skipping events of other types."""
+    async for event_type, event_id, data in iterate_events(lines):
+        if event_type == RESULT_EVENT:
+            yield int(event_id), data
 
 
 async def _iterate_result_records(content: StreamReader) -> AsyncIterator[tuple[int, bytes]]:

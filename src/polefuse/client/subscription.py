@@ -32,7 +32,10 @@ _MAX_PENDING_COUNT: Final = 5
 
 
 class Gap(msgspec.Struct, frozen=True):
-    """Frames first_frame to last_frame, inclusive, were skipped. They can be reread."""
+    """Frames first_frame to last_frame, inclusive, were skipped.
+
+    Those of a live subscription can be reread. Those of a replay are lost.
+    """
 
     first_frame: int
     last_frame: int

@@ -82,7 +82,7 @@ class ReadAnswer(NamedTuple):
     first_frame: int
     status: ReadStatus
     outcomes: list[bytes]
-    stop_frame: int = 0  # with BEFORE_START or LOST, the frame at which service begins, if known
+    stop_frame: int = 0  # with BEFORE_START or LOST, the frames up to it have that status too
 
 
 class Effects(msgspec.Struct, gc=False):

@@ -10,7 +10,13 @@ from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import MAX_READ_ENTRIES, NEVER_NS, READ_HEDGE_NS, READ_TIMEOUT_NS
+from polefuse.replication.limits import (
+    MAX_FRAME,
+    MAX_READ_ENTRIES,
+    NEVER_NS,
+    READ_HEDGE_NS,
+    READ_TIMEOUT_NS,
+)
 from polefuse.replication.membership import Membership
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.timeline import Timeline
@@ -110,26 +116,31 @@ class Reader:
     def _receive_entries(self, read: _Read, entries: list[HistoryEntry]) -> None:
         if read not in self._reads:
             return
-        if entries:
+        if entries and entries[0].outcome == LOST_OUTCOME:
+            *_, last = itertools.takewhile(lambda item: item.outcome == LOST_OUTCOME, entries)
+            if last.stop < read.stop:
+                self._answer_read(read, ReadStatus.LOST, [], last.stop)
+            else:  # One more read finds the end of a loss of any length.
+                read.stop, read.asked_nodes, read.failure_count = MAX_FRAME, [], 0
+                self._ask_node(read, self._membership.node)
+        elif entries:
             outcomes = [
                 entry.outcome
                 for entry in itertools.takewhile(lambda item: item.outcome != LOST_OUTCOME, entries)
                 for _ in range(entry.start, min(entry.stop, read.stop))
             ]
-            self._answer_read(read, ReadStatus.FOUND if outcomes else ReadStatus.LOST, outcomes)
+            self._answer_read(read, ReadStatus.FOUND, outcomes)
         else:
             read.failure_count += 1
             self._continue_read(read)
 
-    def _answer_read(self, read: _Read, status: ReadStatus, outcomes: list[bytes]) -> None:
+    def _answer_read(
+        self, read: _Read, status: ReadStatus, outcomes: list[bytes], stop_frame: int = 0
+    ) -> None:
         del self._reads[read]
         if not self._reads:
             self.deadline_ns = NEVER_NS
-        stop_frame = 0
         if status is ReadStatus.BEFORE_START:
             stop_frame = self._membership.epochs.items[0].first_frame
-        elif status is ReadStatus.LOST and read.start not in self._learner.service.frames:
-            edges = self._learner.service.frames.bounds
-            stop_frame = next((edge for edge in edges if edge > read.start), 0)
         answer = ReadAnswer(read.request_id, read.start, status, outcomes, stop_frame)
         self._outbox.effects.read_answers.append(answer)

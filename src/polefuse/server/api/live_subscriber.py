@@ -13,6 +13,11 @@ from polefuse.results.rows import decode_rows
 _MAX_UNSENT_BYTES: Final = 32 << 10
 
 
+def format_gap_event(first_frame: int, last_frame: int) -> bytes:
+    """Return the Server-Sent Event for skipping first_frame to last_frame, inclusive."""
+    return b'event: gap\ndata: {"first_frame":%d,"last_frame":%d}\n\n' % (first_frame, last_frame)
+
+
 class LiveSubscriber:
     """A connection whose response headers have been sent.
 
@@ -45,8 +50,7 @@ class LiveSubscriber:
     def report_gap(self, frame: int) -> None:
         """Send the range of frames that this subscriber has missed before frame."""
         if self.next_frame is not None and not self.is_binary:
-            data = b'{"first_frame":%d,"last_frame":%d}' % (self.next_frame, frame - 1)
-            self.send_content(b"event: gap\ndata: %b\n\n" % data)
+            self.send_content(format_gap_event(self.next_frame, frame - 1))
 
 
 class FrameMessages:

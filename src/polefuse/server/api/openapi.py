@@ -85,7 +85,7 @@ _STATUS_DESCRIPTIONS: Final = {
     403: "The token's role does not allow this request.",
     404: "Unknown intersection or sector, or a frame in the future or before the start of service.",
     409: "The configuration is invalid or conflicts with the one in use.",
-    410: "The frame is older than the retention period, or was lost before a restore.",
+    410: "The frame is older than the retention period, or was lost in a rollback.",
     421: "This address does not serve the sector; the body lists those that do.",
     503: "This replica cannot tell yet, or is not ready. Retry, or ask another replica.",
     507: "The node could not save the configuration.",

@@ -18,7 +18,7 @@ from polefuse.results.rendering import format_result_event, render_result, rende
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, format_outcome_record
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
-from polefuse.server.api.live_subscriber import LiveSubscriber
+from polefuse.server.api.live_subscriber import LiveSubscriber, format_gap_event
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.sector_driver import SectorDriver
@@ -36,12 +36,11 @@ _READ_BATCH_FRAMES: Final = 64
 _REPLAY_RETRY_INTERVAL_S: Final = 1.0
 # Keeps clients and proxies from timing out while a replay waits.
 _KEEPALIVE_COMMENT: Final = b":\n\n"
-_GONE_STATUSES: Final = (ReadStatus.EXPIRED, ReadStatus.LOST)
 READ_ERRORS: Final = {
     ReadStatus.NOT_YET: (HTTPStatus.NOT_FOUND, "is in the future"),
     ReadStatus.BEFORE_START: (HTTPStatus.NOT_FOUND, "is before the start of service"),
     ReadStatus.EXPIRED: (HTTPStatus.GONE, "has expired"),
-    ReadStatus.LOST: (HTTPStatus.GONE, "was lost before the site was restored"),
+    ReadStatus.LOST: (HTTPStatus.GONE, "is lost: no replica knows whether it had a result"),
     ReadStatus.UNKNOWN: (HTTPStatus.SERVICE_UNAVAILABLE, "is not known to this replica yet"),
 }
 
@@ -57,7 +56,7 @@ def _parse_integer(name: str, text: str | None) -> int:
 def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> ApiError:
     http_status, description = READ_ERRORS[status]
     if stop_frame and status is ReadStatus.LOST:
-        message = f"frame {frame} {description}; the next served frame is {stop_frame}"
+        message = f"frame {frame} {description}; the loss ends before frame {stop_frame}"
         return ApiError(http_status, message, next_frame=stop_frame)
     return ApiError(http_status, f"frame {frame} {description}")
 
@@ -103,10 +102,9 @@ class ResultEndpoints:
 
     async def get_result(self, request: web.Request) -> web.Response:
         """Answer with one saved result."""
-        await self._throttle.acquire_slice()
         intersection, route = self._find_route(request)
         frame = _parse_integer("frame", request.match_info["frame"])
-        answer = await self._find_driver(route).read_outcomes(frame, 1)
+        answer = await self._read_outcomes(self._find_driver(route), frame, frame)
         if answer.status != ReadStatus.FOUND:
             raise _build_read_error(answer.status, frame, answer.stop_frame)
         await self._throttle.acquire_slice()
@@ -115,8 +113,15 @@ class ResultEndpoints:
         return build_json_response(result)
 
     async def _read_outcomes(self, driver: SectorDriver, frame: int, last_frame: int) -> ReadAnswer:
+        """Read a batch from frame. If frame is lost, stop_frame is the first one that is not."""
         await self._throttle.acquire_slice()
-        return await driver.read_outcomes(frame, min(_READ_BATCH_FRAMES, last_frame - frame + 1))
+        answer = await driver.read_outcomes(frame, min(_READ_BATCH_FRAMES, last_frame - frame + 1))
+        following = answer
+        while following.status is ReadStatus.LOST:
+            answer = answer._replace(stop_frame=following.stop_frame)
+            await self._throttle.acquire_slice()
+            following = await driver.read_outcomes(answer.stop_frame, 1)
+        return answer
 
     async def get_intersection_history(self, request: web.Request) -> web.StreamResponse:
         """Answer with one intersection's results for a range of frames, as JSON Lines."""
@@ -184,7 +189,7 @@ class ResultEndpoints:
         return response
 
     async def stream_results(self, request: web.Request) -> web.StreamResponse:
-        """Answer with Server-Sent Events: live, or without a gap after Last-Event-ID."""
+        """Answer with Server-Sent Events: live, or every saved one after Last-Event-ID."""
         intersection, route = self._find_route(request)
         driver = self._find_driver(route)
         if last_event_id := request.headers.get("Last-Event-ID"):
@@ -250,8 +255,8 @@ class ResultEndpoints:
         if frame > last_frame:
             # A Server-Sent Events client reconnects after every stream that had status 200.
             return web.Response(status=HTTPStatus.NO_CONTENT)
-        if (answer := await self._read_outcomes(driver, frame, frame)).status in _GONE_STATUSES:
-            raise _build_read_error(answer.status, frame, answer.stop_frame)
+        if (await self._read_outcomes(driver, frame, frame)).status is ReadStatus.EXPIRED:
+            raise _build_read_error(ReadStatus.EXPIRED, frame)
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
         await response.prepare(request)
         feed = driver.feed
@@ -264,9 +269,13 @@ class ResultEndpoints:
                 frame += 1
             else:
                 answer = await self._read_outcomes(driver, frame, last_frame)
-                if answer.status in _GONE_STATUSES:
+                if answer.status is ReadStatus.EXPIRED:
                     break
-                if answer.status is ReadStatus.BEFORE_START:
+                if answer.status is ReadStatus.LOST:
+                    # With the ID, a client that reconnects continues after the gap.
+                    end = min(answer.stop_frame - 1, last_frame)
+                    await response.write(b"id: %d\n%b" % (end, format_gap_event(frame, end)))
+                if answer.status in (ReadStatus.BEFORE_START, ReadStatus.LOST):
                     frame = answer.stop_frame
                     continue
                 await self._replay_answer(response, driver, intersection, answer)
