@@ -8,6 +8,7 @@ import typer
 from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
 from polefuse.cli.extras import require_extra
 from polefuse.cli.server_addresses import parse_address
+from polefuse.config.site import format_url
 
 _DEFAULT_PORT = 7390
 
@@ -38,8 +39,7 @@ def run_command(
     listen_address = parse_address(listen, "--listen", _DEFAULT_PORT) if listen else None
     primary_url = None
     if standby_of:
-        host, port = parse_address(standby_of, "--standby-of", _DEFAULT_PORT)
-        primary_url = f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
+        primary_url = format_url("http", *parse_address(standby_of, "--standby-of", _DEFAULT_PORT))
     run_with_client(
         site_directory,
         urls,

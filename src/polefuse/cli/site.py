@@ -20,6 +20,7 @@ from polefuse.config.site import DEFAULT_PORT, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.histories import DEFAULT_TIMEOUT_S, HistoryOperator, bootstrap_site
+from polefuse.server.admin.load_factors import measure_load_factors
 from polefuse.server.admin.rollout import roll_out_bundle
 
 command = typer.Typer(no_args_is_help=True)
@@ -181,7 +182,7 @@ def rebalance(
     if measure_s:
         with connect_administrator(site) as administrator:
             administrator.require_no_local_edits()
-            load_factors = administrator.measure_load_factors(measure_s)
+            load_factors = measure_load_factors(administrator, measure_s)
     change_site(site, lambda current: site_edits.rebalance_sectors(current, load_factors))
 
 

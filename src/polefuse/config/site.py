@@ -63,6 +63,11 @@ class Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Base of the immutable configuration structs; change one with msgspec.structs.replace."""
 
 
+def format_url(scheme: str, host: str, port: int) -> str:
+    """Return the base URL of host, which may be an IPv6 address."""
+    return f"{scheme}://[{host}]:{port}" if ":" in host else f"{scheme}://{host}:{port}"
+
+
 class Node(Record, frozen=True):
     """One server. It listens on 2 * workers TCP ports from port, and on UDP port + sector ID."""
 
@@ -103,8 +108,7 @@ class Node(Record, frozen=True):
     def get_api_url(self, worker: int = 0) -> str:
         """Return the base URL of worker's HTTP API."""
         scheme = "http" if self.is_loopback else "https"
-        host = f"[{self.host}]" if ":" in self.host else self.host
-        return f"{scheme}://{host}:{self.get_api_port(worker)}"
+        return format_url(scheme, self.host, self.get_api_port(worker))
 
 
 class ZoneLink(Record, frozen=True):

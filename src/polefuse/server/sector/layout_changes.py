@@ -1,13 +1,34 @@
-"""Carries plans and objects across an epoch that changes a sector's poles or intersections."""
+"""Carries settings, plans and objects across a change of a sector's poles or intersections."""
 
+import dataclasses
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
 from polefuse.config.site import Intersection
 from polefuse.results.tables import ObjectTable
+from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.plan import Plan, allocate_plan
+
+
+def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> SectorSettings:
+    """Return settings with the bundles and the pole poses of target, if that is a later revision.
+
+    They affect only what a proposal contains, so replicas may disagree on them. The rows of the
+    poles and the centres of the intersections give decided values their meaning, and so they stay.
+    """
+    if target.revision <= settings.revision:
+        return settings
+    poles = {pole.id: pole for pole in target.sector.poles}
+    intersections = tuple(
+        replace(item, poles=tuple(poles.get(old.id, old) for old in item.poles))
+        for item in settings.sector.intersections
+    )
+    hashes = target.sector.bundle_hashes
+    sector = replace(settings.sector, intersections=intersections, bundle_hashes=hashes)
+    return dataclasses.replace(settings, sector=sector)
 
 
 def transfer_plan(plan: Plan, old_pole_ids: list[int], new_pole_ids: list[int]) -> Plan:

@@ -15,6 +15,7 @@ from polefuse.server.sector.closing import CloseTimer
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan, encode_frame_plan
 from polefuse.server.sector.ingest import Ingest
+from polefuse.server.sector.layout_changes import adopt_fusion_inputs
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.plan_builder import PlanBuilder
@@ -50,7 +51,7 @@ class FrameProposer:
         self._close_timer: CloseTimer | None = None  # of the oldest requested frame
         model_hash = bundles.list_hashes(settings)[0]
         self._settings = {settings.build_configuration(model_hash).payload: settings}
-        self._pipeline_settings = self._target = settings
+        self._pipeline_settings = self._target = self._early_target = settings
         self.pipeline = self._create_pipeline(settings)
 
     def set_target(self, settings: SectorSettings) -> None:
@@ -63,6 +64,13 @@ class FrameProposer:
             self._settings.clear()
         self._target = settings
 
+    def adopt_blocked_target(self, frame: int) -> None:
+        """Use the target's bundles and poses without an epoch if a member of frame is down."""
+        if self._early_target is not self._target and self._replica.is_member_down(frame):
+            self._early_target = self._target
+            if self.get_settings(frame).revision < self._target.revision:
+                self._settings.clear()
+
     def get_settings(self, frame: int) -> SectorSettings:
         """Return the settings of the epoch of frame, or the newest used if it is unknown."""
         epoch = self._replica.get_epoch(frame)
@@ -71,9 +79,8 @@ class FrameProposer:
         if payload not in self._settings:
             if len(self._settings) >= _CACHED_SETTINGS_COUNT:
                 del self._settings[next(iter(self._settings))]
-            self._settings[payload] = decode_settings(epoch.configuration).limit_budget(
-                self._target
-            )
+            settings = decode_settings(epoch.configuration).limit_budget(self._target)
+            self._settings[payload] = adopt_fusion_inputs(settings, self._early_target)
         return self._settings[payload]
 
     def update_requests(self, time_ns: int, requests: list[ProposalRequest]) -> None:

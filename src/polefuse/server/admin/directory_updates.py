@@ -1,0 +1,50 @@
+"""Writes a decided configuration, and the key files that follow from it, to the site directory."""
+
+from collections.abc import Hashable
+
+from polefuse.config.access import AccessList
+from polefuse.config.site import Site
+from polefuse.config.site_directory import SiteDirectory
+
+
+def save_configuration(
+    directory: SiteDirectory, site: Site, access: AccessList, previous: Site
+) -> None:
+    """Write the key files that changed since previous, then access and site."""
+    previous_ids = {node.id for node in previous.nodes}
+    for node in site.nodes:
+        if node.id not in previous_ids or not directory.get_certificate_path(node).exists():
+            directory.create_node_secrets(node, access)
+    save_credentials(directory, site, access, previous)
+    # Written last, so that repeating an interrupted command finds the same differences.
+    directory.save_site(site)
+
+
+def save_credentials(
+    directory: SiteDirectory, site: Site, access: AccessList, previous: Site
+) -> None:
+    """Write the pole files that changed since previous, then access."""
+    previous_settings = _list_pole_settings(previous, directory.load_access())
+    if changed := _list_pole_settings(site, access) - previous_settings:
+        directory.write_pole_files(site, access, [pole for pole, _ in changed])
+    for sector in site.sectors:
+        for pole in sector.removed_pole_ids:
+            directory.get_pole_path(pole).unlink(missing_ok=True)
+    directory.save_access(access)
+
+
+def _list_pole_settings(site: Site, access: AccessList) -> set[tuple[int, Hashable]]:
+    """Return the ID of each pole, with those inputs of its key file that can change."""
+    return {
+        (
+            pole.id,
+            (
+                pole.name,
+                sector.replicas,
+                access.key_generations.get(pole.id),
+                access.root_key_ids[:1],
+            ),
+        )
+        for sector in site.sectors
+        for pole in sector.poles
+    }
