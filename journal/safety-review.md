@@ -81,7 +81,7 @@ group from adding rounds.
 
 - A group that starts with all clocks ahead saves future frames. Moving back by itself would give those frames a
   second outcome, so the only way back is a restore.
-- A replay stops at a lost frame, because it promises no gaps. The error names the frame at which service resumed.
+- A replay stopped at a lost frame. It [now states the gap](snapshot-witnesses.md), where the next item is explained too.
 - One restore that copied backups over the old directories, against the runbook, left 125 frames at HTTP 503. The
   likely cause is a newer vote file that survived, so that two replicas took the frames for damaged and refused each
   other's rounds. It did not recur with a site old enough to have both vote files.

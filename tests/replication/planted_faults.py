@@ -22,6 +22,7 @@ from polefuse.replication.reconfiguration import Reconfigurer
 from polefuse.replication.timing import FrameTiming
 from polefuse.replication.vote_log import VoteLog
 from polefuse.replication.voters import Voters
+from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule, generate_schedule
 from tests.replication.scripted_schedules import (
@@ -35,6 +36,15 @@ from tests.replication.scripted_schedules import (
     build_return_of_retired_members,
     build_split_during_change,
 )
+
+
+def disable_witnesses(monkeypatch):
+    """Fill every frame without a vote as an outage."""
+
+    def choose_outage(_self, _start, _stop, epoch, _accepted):
+        return epoch.configuration.outage_outcome
+
+    monkeypatch.setattr(OutageWitnesses, "choose_outcome", choose_outage)
 
 
 class PlantedFault(NamedTuple):
@@ -61,6 +71,7 @@ class PlantedFault(NamedTuple):
         if not self.detects_losses:
             monkeypatch.setattr(DiskLosses, "is_uncertain", lambda *_: False)
             monkeypatch.setattr(Fence, "cover_lost_frame", lambda *_: None)
+            disable_witnesses(monkeypatch)
         source = textwrap.dedent(inspect.getsource(self.function))
         assert source.count(self.old_text) == 1
         namespace = {}

@@ -67,7 +67,8 @@ class Cluster:
         )
         self.settings = build_sector_settings(self.site, self.site.sectors[0])
         self.keys = {pole: bytes([pole + 1]) * 16 for pole in self.world.layout.pole_ids.tolist()}
-        self.now_ns = START_NS
+        self.now_ns = self.boot_ns = START_NS  # boot_ns is that of the nodes' machines
+        self.disks, self._read_answers = {}, []
         self.replicas, self.agents, self.pole_skews_ns = {}, {}, {}
         self.uplink, self.downlink, self.outcomes, self.latencies_ns = [], [], {}, {}
         self.filter_uplink = self.filter_downlink = lambda transmission: RADIO_DELAY_NS
@@ -92,7 +93,8 @@ class Cluster:
         return next(iter(self.replicas.values())).owner_node
 
     def read_clocks(self, pole=None):
-        return Instant(self.now_ns - START_NS, self.now_ns + self.pole_skews_ns.get(pole, 0))
+        boot_ns = self.boot_ns if pole is None else START_NS
+        return Instant(self.now_ns - boot_ns, self.now_ns + self.pole_skews_ns.get(pole, 0))
 
     def call_later(self, delay_ns, function, *arguments):
         event = (self.now_ns + delay_ns, next(self._sequence), function, arguments)
@@ -110,7 +112,7 @@ class Cluster:
             function(*arguments)
         self.now_ns = end_ns
 
-    def start_replica(self, node, bundle=None):
+    def start_replica(self, node, bundle=None, disk=None):
         identity = Owner(node, next(self._sequence))
         now, worker_load = self.read_clocks(), self.worker_loads[node]
         replica = SectorReplica(
@@ -122,7 +124,8 @@ class Cluster:
             worker_load,
             self.bundles,
         )
-        self.replicas[node], self._storages[node] = replica, Storage(MemoryDisk())
+        self.disks[node] = disk or MemoryDisk()
+        self.replicas[node], self._storages[node] = replica, Storage(self.disks[node])
         if not self.outcomes:
             replica.apply_permit(now, Permit(history_id=1))
         self._drive_replica(replica, SectorReplica.handle_timer)
@@ -171,6 +174,14 @@ class Cluster:
             self.read_clocks()
         )
 
+    def read_frames(self, frames):
+        """Return the answers of all replicas for each of frames."""
+        self._read_answers = []
+        for replica, frame in itertools.product(self.replicas.values(), frames):
+            self._drive_replica(replica, SectorReplica.read_outcomes, frame, frame)
+        self.run_frames(3)
+        return self._read_answers
+
     def count_drops(self, *reasons):
         statuses = [self.get_status(node) for node in self.replicas]
         return sum(status.counters.drop_counts[key] for status in statuses for key in reasons)
@@ -198,7 +209,8 @@ class Cluster:
                 del self._timers[machine]
                 function(*arguments)
 
-        deadline_ns = max(START_NS + machine.get_deadline_ns() + lag_ns, self.now_ns)
+        boot_ns = START_NS if isinstance(machine, PoleAgent) else self.boot_ns
+        deadline_ns = max(boot_ns + machine.get_deadline_ns() + lag_ns, self.now_ns)
         if self._timers.get(machine) != deadline_ns:
             self._timers[machine] = deadline_ns
             self.call_later(deadline_ns - self.now_ns, fire_timer)
@@ -241,6 +253,7 @@ class Cluster:
             self.call_later(
                 DISK_DELAY_NS, drive, replica, SectorReplica.complete_storage, completion
             )
+        self._read_answers += effects.read_answers
         for decision in effects.decisions:
             frame, outcome = decision.frame, decision.outcome
             assert self.outcomes.setdefault(frame, outcome) == outcome

@@ -1,6 +1,7 @@
 """Poles change their bundle and their key while the sector runs."""
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.constants import DEADLINE_NS
 from tests.sector.cluster import get_bundle, list_fused_poles, list_overruns, start_cluster
@@ -51,6 +52,32 @@ def test_reverted_rollout_returns_every_pole_to_the_old_bundle():
     cluster.change_sector(bundle_hashes=(old.hash, new.hash))
     assert not list_dense_poles(run_without_gaps(cluster, 70))
     assert cluster.get_status().lagging_bundle_poles == ()
+
+
+@pytest.mark.parametrize("delay_frames", [0, 3, 12])
+def test_bundle_and_poses_change_although_the_primary_dies(delay_frames):
+    cluster, old, new = start_cluster(), get_bundle("compact"), get_bundle("dense")
+    cluster.bundles[new.hash] = new
+    for agent in cluster.agents.values():
+        agent.add_bundle(new)
+    first, second = cluster.settings.sector.intersections
+    pole = replace(first.poles[0], heading_deg=first.poles[0].heading_deg + 0.25)
+    intersections = (replace(first, poles=(pole, *first.poles[1:])), second)
+    cluster.change_sector(bundle_hashes=(new.hash, old.hash), intersections=intersections)
+    cluster.run_frames(delay_frames)
+    del cluster.replicas[primary := cluster.owner_node]
+    outcomes = run_without_gaps(cluster, 70)
+    assert (outcomes[-1].model_hash, list_dense_poles(outcomes)) == (new.hash, ALL_POLES)
+    layout = cluster.replicas[cluster.owner_node]._proposer.pipeline.layout
+    assert layout.pole_heading_rad.tolist() == cluster.settings.layout.pole_heading_rad.tolist()
+
+    cluster.start_replica(primary, disk=cluster.disks[primary])
+    outcomes = cluster.run_frames(80)
+    assert {item.model_hash for item in outcomes} == {new.hash}
+    assert not any(item.abstain_reasons.any() for item in outcomes)
+    assert cluster.get_status(primary).replica.revision == cluster.settings.revision
+    assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+    assert not list_overruns(cluster)
 
 
 def test_poles_that_change_their_keys_together_lose_no_upload():

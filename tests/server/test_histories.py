@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from polefuse.config.configuration import KEY_PROOF_HEADER
 from tests.server.cluster import Cluster, read_events, wait_until
 
 pytestmark = pytest.mark.processes
@@ -105,7 +106,10 @@ def test_site_whose_data_is_lost_starts_anew_with_lost_results(cluster):
 @pytest.mark.parametrize("uses_backup_command", [True, False])
 def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_command):
     early_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
-    token = cluster.run_command("keys", "add-token", "cabinet").stdout.strip()
+    tokens = [
+        cluster.run_command("keys", "add-token", *arguments).stdout.strip()
+        for arguments in (["cabinet"], ["alice", "--admin"])
+    ]
     installed_path = shutil.copytree(cluster.directory.path, cluster.path / "installed")
     for name in NAMES:
         data_path, backup_path = cluster.path / name, cluster.path / f"{name}-backup"
@@ -114,14 +118,17 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
         else:
             shutil.copytree(data_path, backup_path)
     cluster.run_command("keys", "revoke-token", "cabinet")
+    cluster.run_command("keys", "revoke-token", "alice")
     late_results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
 
-    def fetch_with_revoked_token():
+    def fetch_with_tokens(tokens):
         path = f"/v1/intersections/0/results/{min(early_results)}"
-        headers = {"Authorization": f"Bearer {token}"}
         paths = (path, "/v1/site", "/v1/status", "/metrics", "/v1/intersections/0")
         return {
-            cluster.fetch(url, item, headers)[0] for url in cluster.get_urls() for item in paths
+            cluster.fetch(url, item, {"Authorization": f"Bearer {token}"})[0]
+            for url in cluster.get_urls()
+            for item in paths
+            for token in tokens
         }
 
     with restart_nodes(cluster, site_path=installed_path):
@@ -130,10 +137,16 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
             shutil.copytree(cluster.path / f"{name}-backup", cluster.path / name)
     wait_for_problem(cluster, "the data directory is a copy")
     assert "--yes" in cluster.run_command("site", "restore", expected_status=2).stderr
-    assert reread_statuses(cluster, late_results) == fetch_with_revoked_token() == {503}
+    assert reread_statuses(cluster, late_results) == {503}
+    assert fetch_with_tokens([*tokens, cluster.token]) == {503}
+    url, headers = cluster.get_urls()[0], {"Authorization": f"Bearer {tokens[1]}"}
+    assert cluster.fetch(url, "/v1/admin/configuration", headers)[0] == 503
+    for name in ("configuration", "proposal", "permits", "bundles"):
+        for proof in ({}, {KEY_PROOF_HEADER: "0" * 64}):
+            assert cluster.fetch(url, f"/v1/admin/{name}", headers | proof, "PUT", b"{}")[0] == 503
 
     cluster.run_command("site", "restore", "--yes")
-    assert fetch_with_revoked_token() == {401}
+    assert fetch_with_tokens(tokens) == {401}
     assert reread_statuses(cluster, early_results) == {200}
     assert reread_statuses(cluster, late_results) == {410}
     url, path = cluster.get_urls()[0], "/v1/intersections/0/results"
@@ -141,7 +154,33 @@ def test_restore_loses_later_results_and_keeps_revocations(cluster, uses_backup_
     next_frame = json.loads(cluster.fetch(url, f"{path}/{min(late_results)}")[1])["next_frame"]
     assert next_frame > max(late_results)
     assert cluster.fetch(url, f"{path}/{next_frame}")[0] == 200
+
+    def export_frames(first_frame, last_frame):
+        output_path = cluster.path / f"{first_frame}-{last_frame}.jsonl"
+        arguments = (0, output_path, "--from", first_frame, "--to", last_frame)
+        message = cluster.run_command("export", *arguments).stderr
+        return [json.loads(line)["frame"] for line in output_path.read_text().splitlines()], message
+
+    frames, message = export_frames(min(early_results), next_frame)
+    assert frames == [*range(min(early_results), frames[-2] + 1), next_frame]
+    assert message == f"frames {frames[-2] + 1} to {next_frame - 1} are lost\n"
+    assert cluster.fetch(url, f"{path}/{frames[-2] + 1}")[0] == 410
+    first_frame, last_frame = min(late_results), max(late_results)
+    expected_message = f"frames {first_frame} to {last_frame} are lost\n"
+    assert export_frames(first_frame, last_frame) == ([], expected_message)
     cluster.run_command("site", "set-budget", 0, 2)
+
+
+def test_restore_declares_frames_lost_that_all_copies_list_but_lack(cluster):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    cluster.receive_results(cluster.get_urls()[0], 0, 110)  # A checkpoint drops the votes on them.
+    with restart_nodes(cluster):
+        for path in cluster.path.glob("n?/sector-0"):
+            for history_path in path.glob("history*"):
+                history_path.unlink()
+            (path / "restored").touch()
+    cluster.run_command("site", "restore", "--yes")
+    wait_until(lambda: reread_statuses(cluster, results) == {410})
 
 
 def test_originals_that_return_after_a_restore_rewrite_no_result(cluster):

@@ -7,6 +7,7 @@ from polefuse.server.sector.settings import SectorSettings
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.sectors import Severity, find_violations, generate_scenario
 from polefuse.simulation.virtual.replica_process import ReplicaProcess
+from tests.replication.planted_faults import disable_witnesses
 
 
 def is_violated(promise, severity, **event_keys):
@@ -41,6 +42,7 @@ def test_unserved_new_intersection_is_found(monkeypatch):
 
 def test_refill_from_unrecognized_copies_is_found(monkeypatch):
     monkeypatch.setattr(storage, "detect_copy", lambda *_: False)
+    disable_witnesses(monkeypatch)
     assert is_violated("P3", Severity.ACCIDENT, disk="stale")
 
 

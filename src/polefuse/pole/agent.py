@@ -34,7 +34,13 @@ from polefuse.wire.downlink import (
 )
 from polefuse.wire.drops import DropReason
 from polefuse.wire.grant import Grant, parse_grant
-from polefuse.wire.hello import BUNDLE_FINGERPRINT_BYTES, Hello, compute_bundle_tag, seal_hello
+from polefuse.wire.hello import (
+    BUNDLE_FINGERPRINT_BYTES,
+    Hello,
+    compute_bundle_tag,
+    compute_grant_age,
+    seal_hello,
+)
 from polefuse.wire.sizes import REPEAT_DELAY_NS
 from polefuse.wire.upload import REPEAT_ORDINAL, list_uploads, seal_upload, select_receiver
 from polefuse.wire.view_code import ViewState
@@ -284,6 +290,7 @@ class PoleAgent:
             fingerprint,
             is_verified,
             self._hellos.is_uploading(frame),
+            compute_grant_age(frame, self.newest_granted_frame),
         )
         return [(node, seal_hello(self._boots[0].key, hello, node))]
 

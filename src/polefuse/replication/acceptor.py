@@ -3,6 +3,7 @@
 from typing import Final
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.learner import Learner
@@ -50,6 +51,7 @@ class Acceptor:
         fence: Fence,
         learner: Learner,
         writer: VoteWriter,
+        losses: DiskLosses,
     ) -> None:
         self._timeline = timeline
         self._membership = membership
@@ -57,6 +59,7 @@ class Acceptor:
         self._fence = fence
         self._learner = learner
         self._writer = writer
+        self._losses = losses
         self._votes: list[_Vote] = []
         self._vote_stop = 0  # No vote covers this frame or a later one.
         self._sealed_frame: int | None = None
@@ -176,11 +179,13 @@ class Acceptor:
                 number = max(item.number for _, _, item, _ in self._votes)
                 self._outbox.send_message((node,), Reject(ballot, start, number))
                 return False
-        # Only the local proposer knows that it must not get a new value.
+        # Only the local proposer knows that it must not get a new value. An uncertain frame gets
+        # none from any proposer, and a restore must declare it lost even if all copies lack it.
         if (
             learner.damaged.bounds
             and node != self._membership.node
             and learner.damaged.overlaps(start, stop)
+            and not (self._losses.is_uncertain(start) and self._losses.may_decide(start, stop))
         ):
             return False
         return (

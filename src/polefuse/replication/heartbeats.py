@@ -11,6 +11,7 @@ from polefuse.replication.outbox import Outbox
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.reconfiguration import Reconfigurer
 from polefuse.replication.timeline import Timeline
+from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 
 
@@ -29,6 +30,7 @@ class Heartbeats:
         ownership: Ownership,
         reconfigurer: Reconfigurer,
         losses: DiskLosses,
+        witnesses: OutageWitnesses,
     ) -> None:
         self._timeline = timeline
         self._membership = membership
@@ -40,6 +42,7 @@ class Heartbeats:
         self._ownership = ownership
         self._reconfigurer = reconfigurer
         self._losses = losses
+        self._witnesses = witnesses
         self._was_busy = False  # in the latest summary
 
     @property
@@ -112,4 +115,5 @@ class Heartbeats:
             held_back_ns=clock.get_held_back_ns(now),
             sealed_members=self._acceptor.get_sealed_members(),
             served_bounds=self._learner.service.frames.bounds,
+            witness=self._witnesses.build_report(),
         )

@@ -18,7 +18,7 @@ from polefuse.replication.messages import HistoryReply, HistoryRequest
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import ReadHistory, StorageCompletion
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import HistoryEntry
+from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
 
 EntriesCallback = Callable[[list[HistoryEntry]], None]
 
@@ -116,7 +116,16 @@ class HistorySources:
             stop = min(max(completion.damage_stop, request.start + 1), stored_stop)
             self._fence.cover_lost_frame(stop - 1)
             self._learner.discard_damaged_frames(request.start, stop)
+        if not was_stored:
+            self._record_service(completion.entries)
         self._disk_callbacks.pop(request.read_id)(completion.entries)
+
+    def _record_service(self, entries: list[HistoryEntry]) -> None:
+        """Count the recovered entries as served, since the manifest lacks that fact too."""
+        for entry in entries:
+            epoch = self._membership.epochs.get_epoch(entry.start)
+            if epoch and entry.outcome not in (LOST_OUTCOME, epoch.configuration.outage_outcome):
+                self._learner.service.frames.add_range(entry.start, entry.stop)
 
     def receive_request(self, node: int, message: HistoryRequest) -> None:
         """Answer a peer from local sources."""

@@ -138,6 +138,15 @@ class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
     latest_close_offset_ns: int  # that leaves it the time for a takeover
 
 
+class WitnessReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The evidence of a replica's OutageWitnesses."""
+
+    start_frame: int  # its process has run since this frame
+    boot_frame: int  # its machine has not been rolled back since this frame
+    # By a pole's newest granted frame, the latest frame at which it had received no other grant.
+    ungranted_ranges: dict[int, int]
+
+
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The state that a replica reports to all its peers."""
 
@@ -159,6 +168,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     held_back_ns: int | None  # wall_ns minus its anchored clock; None until it is anchored
     sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide
     served_bounds: list[int]  # of its ServiceRecord
+    witness: WitnessReport
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

@@ -40,6 +40,7 @@ from polefuse.replication.values import (
     Value,
 )
 from polefuse.replication.voters import UNFENCED_WEIGHT, Voters, compute_vote_weight
+from polefuse.replication.witnesses import OutageWitnesses
 
 
 class _Round(msgspec.Struct, gc=False):
@@ -69,6 +70,7 @@ class Proposer:
         fence: Fence,
         damaged: FrameSet,
         losses: DiskLosses,
+        witnesses: OutageWitnesses,
         learn_span: Callable[[Span], None],
         find_voters: Callable[[Epoch], Voters],
     ) -> None:
@@ -80,6 +82,7 @@ class Proposer:
         self._outbox = outbox
         self._fence = fence
         self._damaged = damaged
+        self._witnesses = witnesses
         self._learn_span = learn_span
         self._find_voters = find_voters
         self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *membership.identity)
@@ -240,23 +243,30 @@ class Proposer:
 
     def _finish_prepare(self, round_: _Round) -> None:
         round_.request, round_.retransmit_ns = None, NEVER_NS
-        outage_outcome = round_.epoch.configuration.outage_outcome
         # The promises may lack a value that was delivered.
         if not self.losses.may_decide(round_.start, round_.stop):
             return
-        is_uncertain = self.losses.is_uncertain(round_.start)
+        is_uncertain, is_waiting = self.losses.is_uncertain(round_.start), False
         for start, stop, value in _select_values(round_, is_uncertain):
             if value is None and self._damaged.overlaps(start, stop):
                 continue  # The frames were decided, and no vote tells their value.
+            next_owner = None
             if value is None and round_.stop - round_.start == 1:
                 value = self.proposals.get(start)
                 if value is None and self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
                     self._outbox.effects.proposal_requests.append(ProposalRequest(start, True))
                     return
                 # Naming an owner returns the sector to one-phase commits.
-                value = value or Value(outage_outcome, next_owner=self._membership.identity)
-            span = Span(start, stop, value or Value(outage_outcome))
-            self._continue_round(round_, span)
+                next_owner = self._membership.identity
+            if value is None:
+                outcome = self._witnesses.choose_outcome(start, stop, round_.epoch, round_.accepted)
+                if outcome is None:
+                    is_waiting = True
+                    continue
+                value = Value(outcome, next_owner=next_owner)
+            self._continue_round(round_, Span(start, stop, value))
+        if is_waiting:  # A new round asks the witnesses again.
+            round_.expiry_ns = self._timeline.now.monotonic_ns + RETRANSMIT_INTERVAL_NS
 
     def _announce_decision(self, round_: _Round, request: Accept) -> None:
         """Send the value to the replicas that cannot count the votes themselves."""

@@ -59,6 +59,7 @@ from polefuse.replication.values import (
     Value,
 )
 from polefuse.replication.vote_writer import VoteWriter
+from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.replication.worker_load import WorkerLoad
 
 
@@ -67,7 +68,7 @@ class Replica:
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
     site_first_frame, once all members run with the same target, the same Permit and empty disks.
-    The replicas of one worker share worker_load.
+    The replicas of one worker share worker_load. OutageWitnesses describes pole_timeout_ns.
     """
 
     def __init__(
@@ -78,6 +79,7 @@ class Replica:
         target: Configuration,
         now: Instant,
         worker_load: WorkerLoad | None = None,
+        pole_timeout_ns: int = 0,
     ) -> None:
         self.identity = identity
         self._timeline = timeline = Timeline(phase_ns, now)
@@ -88,7 +90,10 @@ class Replica:
         self._writer = writer = VoteWriter(timeline, outbox)
         self._losses = losses = DiskLosses(timeline, membership, writer)
         self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
-        self._acceptor = acceptor = Acceptor(timeline, membership, outbox, fence, learner, writer)
+        self._witnesses = OutageWitnesses(timeline, membership, learner, pole_timeout_ns)
+        self._acceptor = acceptor = Acceptor(
+            timeline, membership, outbox, fence, learner, writer, losses
+        )
         self._proposer = proposer = Proposer(
             timeline,
             membership,
@@ -96,6 +101,7 @@ class Replica:
             fence,
             learner.damaged,
             losses,
+            self._witnesses,
             self._learn_span,
             acceptor.find_voters,
         )
@@ -119,6 +125,7 @@ class Replica:
             ownership,
             reconfigurer,
             losses,
+            self._witnesses,
         )
         self._sources = sources = HistorySources(timeline, membership, outbox, fence, learner)
         self._reader = Reader(timeline, membership, outbox, fence, learner, sources, losses)
@@ -225,6 +232,10 @@ class Replica:
     def report_starvation(self, frame: int) -> None:
         """Let peers own the frames from frame on, since this replica cannot use the uploads."""
         self._ownership.report_starvation(frame)
+
+    def add_ungranted_range(self, granted_frame: int, frame: int) -> None:
+        """State that at frame, the newest grant that a pole had received was for granted_frame."""
+        self._witnesses.add_ungranted_range(granted_frame, frame)
 
     def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
         """State when frame closes, from its capture, and which nodes receive its uploads.
@@ -367,6 +378,7 @@ class Replica:
             completion, self._membership.epochs, self._acceptor, self._learner, self._losses
         )
         self._sources.corrupt_record_count += completion.corrupt_record_count
+        self._witnesses.has_host_record = completion.has_host_record
         self._is_loaded = True
         self._write_checkpoint()
         self._reconfigurer.apply_permit(self._early_permit)
@@ -395,6 +407,7 @@ class Replica:
         self._timing.update_round_trips()
         self._ownership.update_distant_nodes()
         self._takeovers.discard_past_frames()
+        self._witnesses.discard_decided_frames()
         self._takeovers.reset_deadline()
         if self._timeline.clock.is_synchronized and not learner.is_backlogged:
             self._outages.fill_outages(self._acceptor.get_sealed_frame())

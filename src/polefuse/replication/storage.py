@@ -153,6 +153,7 @@ class Storage:
             records=[record for record in records if not isinstance(record, FingerprintRecord)],
             corrupt_record_count=damaged_file_count,
             is_copy=self._is_copy,
+            has_host_record=bool(epochs) and payload is not None and not self._is_copy,
             host_confirmations=confirmations,
         )
 

@@ -202,6 +202,7 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     damage_stop: int = 0  # of a ReadHistory without entries: the end of the unreadable frames
     intact_stop: int = 0  # of a BulkRequest: the end of the verified or fetched frames
     is_copy: bool = False  # of a LoadVotes: the files are a copy of the replica's directory
+    has_host_record: bool = False  # of a LoadVotes: it shows that the files are the newest ones
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.
     host_confirmations: list[tuple[int, int]] = msgspec.field(default_factory=list)

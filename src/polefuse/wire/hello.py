@@ -1,5 +1,6 @@
 """Hellos: token-free, authenticated datagrams that a pole sends under its standing grant."""
 
+import hmac
 import struct
 from typing import Final, NamedTuple
 
@@ -8,7 +9,7 @@ from numpy.typing import NDArray
 
 from polefuse.config.site import HELLO_WIRE_BYTES
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_HELLO_WIRE_BYTES, POLE_PROTOCOL_VERSION
-from polefuse.wire.crypto import FULL_TAG_BYTES, PoleKey, decrypt_full_tag
+from polefuse.wire.crypto import PoleKey
 
 BUNDLE_FINGERPRINT_BYTES: Final = 4
 
@@ -17,14 +18,14 @@ _VERSION_SHIFT, _VERSION_BIAS = 2, 2
 _TYPE: Final = (POLE_PROTOCOL_VERSION + _VERSION_BIAS) << _VERSION_SHIFT
 _VERIFIED_FLAG, _UPLOADING_FLAG = 1, 2
 _TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG)
-_POLE_BYTES, _FRAME_BYTES = 3, 5
-_HEADER: Final = struct.Struct(f">B{_POLE_BYTES}s{_FRAME_BYTES}sq{BUNDLE_FINGERPRINT_BYTES}s")
-# The nonce holds every field that varies within a boot, so equal nonces mean equal datagrams.
-_NONCE: Final = struct.Struct(">qH??")  # frame, destination node, both flags
-
-assert (
-    IP_UDP_HEADER_BYTES + _HEADER.size + FULL_TAG_BYTES == HELLO_WIRE_BYTES <= MAX_HELLO_WIRE_BYTES
+_POLE_BYTES, _FRAME_BYTES, _AGE_BYTES, _TAG_BYTES = 3, 5, 3, 13
+_HEADER: Final = struct.Struct(
+    f">B{_POLE_BYTES}s{_FRAME_BYTES}s{_AGE_BYTES}sq{BUNDLE_FINGERPRINT_BYTES}s"
 )
+# The nonce holds every field that varies within a boot, so equal nonces mean equal datagrams.
+_NONCE: Final = struct.Struct(f">{_FRAME_BYTES}s{_AGE_BYTES}sH??")  # frame, age, node, both flags
+
+assert IP_UDP_HEADER_BYTES + _HEADER.size + _TAG_BYTES == HELLO_WIRE_BYTES <= MAX_HELLO_WIRE_BYTES
 
 
 class Hello(NamedTuple):
@@ -36,6 +37,12 @@ class Hello(NamedTuple):
     bundle_fingerprint: bytes  # the first BUNDLE_FINGERPRINT_BYTES of the bundle's hash
     is_clock_verified: bool  # the pole has compared its clock with the service's since it booted
     is_uploading: bool  # the pole is spending grants, so the hello only keeps a path open
+    grant_age: int = 0  # see compute_grant_age
+
+
+def compute_grant_age(frame: int, granted_frame: int) -> int:
+    """Return the frames since the newest granted one; 0 unless that is 1 frame to 19 days ago."""
+    return age if 0 < (age := frame - granted_frame) < 256**_AGE_BYTES else 0
 
 
 def compute_bundle_tag(bundle_hash: str) -> int:
@@ -52,25 +59,28 @@ def compute_hello_bytes(
 
 def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
     """Return the datagram of hello, which is valid only at node."""
+    frame = hello.frame.to_bytes(_FRAME_BYTES, signed=True)
+    age = hello.grant_age.to_bytes(_AGE_BYTES)
     header = _HEADER.pack(
         _TYPE | hello.is_clock_verified * _VERIFIED_FLAG | hello.is_uploading * _UPLOADING_FLAG,
         hello.pole.to_bytes(_POLE_BYTES),
-        hello.frame.to_bytes(_FRAME_BYTES, signed=True),
+        frame,
+        age,
         hello.boot_id,
         hello.bundle_fingerprint,
     )
-    nonce = _NONCE.pack(hello.frame, node, hello.is_clock_verified, hello.is_uploading)
-    return header + key.get_hello_cipher(hello.boot_id).encrypt(nonce, b"", header)
+    nonce = _NONCE.pack(frame, age, node, hello.is_clock_verified, hello.is_uploading)
+    return header + key.get_hello_cipher(hello.boot_id).encrypt(nonce, b"", header)[:_TAG_BYTES]
 
 
 def parse_hello(datagram: bytes) -> Hello | None:
     """Return the unauthenticated content of datagram, or None if it is not a hello."""
-    if len(datagram) != _HEADER.size + FULL_TAG_BYTES or datagram[0] & _TYPE_MASK != _TYPE:
+    if len(datagram) != _HEADER.size + _TAG_BYTES or datagram[0] & _TYPE_MASK != _TYPE:
         return None
-    first_byte, pole, frame, boot_id, fingerprint = _HEADER.unpack_from(datagram)
+    first_byte, pole, frame, age, boot_id, fingerprint = _HEADER.unpack_from(datagram)
     frame = int.from_bytes(frame, signed=True)
     flags = first_byte & _VERIFIED_FLAG != 0, first_byte & _UPLOADING_FLAG != 0
-    return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, *flags)
+    return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, *flags, int.from_bytes(age))
 
 
 def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
@@ -78,7 +88,7 @@ def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
 
     Every version starts its hellos with these two fields.
     """
-    if len(datagram) <= _POLE_BYTES + FULL_TAG_BYTES or datagram[0] & _TYPE_MASK == _TYPE:
+    if len(datagram) <= _POLE_BYTES + _TAG_BYTES or datagram[0] & _TYPE_MASK == _TYPE:
         return None
     version = (datagram[0] >> _VERSION_SHIFT) - _VERSION_BIAS
     return int.from_bytes(datagram[1 : 1 + _POLE_BYTES]), version
@@ -86,6 +96,4 @@ def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
 
 def verify_hello(key: PoleKey, datagram: bytes, hello: Hello, node: int) -> bool:
     """Return whether datagram, which parsed to hello, is authentic and was sent to node."""
-    nonce = _NONCE.pack(hello.frame, node, hello.is_clock_verified, hello.is_uploading)
-    header, tag = datagram[: _HEADER.size], datagram[_HEADER.size :]
-    return decrypt_full_tag(key.get_hello_cipher(hello.boot_id), nonce, tag, header) is not None
+    return hmac.compare_digest(datagram, seal_hello(key, hello, node))

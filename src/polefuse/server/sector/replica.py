@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
-from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES
+from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES, SECOND_NS
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -49,6 +49,8 @@ _RELAY_PREFIX: Final = b"\xc1"
 _RELAYED_FRAME_COUNT: Final = 2 * PLAN_LEAD_FRAMES
 # A pole is reported as silent after this time, or three hello periods if that is longer.
 _SILENCE_FRAMES: Final = 3 * FRAMES_PER_SECOND
+# Within this time after service resumes, some pole's hello has reached every replica.
+_POLE_TIMEOUT_NS: Final = 2 * SECOND_NS
 
 
 class SectorReplica:
@@ -75,7 +77,13 @@ class SectorReplica:
         layout = settings.layout
         self._load = load = worker_load or WorkerLoad()
         self._replica = Replica(
-            identity, layout.phase_ns, settings.site_first_frame, target, now, load
+            identity,
+            layout.phase_ns,
+            settings.site_first_frame,
+            target,
+            now,
+            load,
+            _POLE_TIMEOUT_NS,
         )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable()
@@ -310,6 +318,7 @@ class SectorReplica:
             standbys = {*self._settings.members} - {self.identity.node}
             self._effects.messages += build_snapshot_messages(pipeline, decision.frame, standbys)
         frame, revision = decision.frame + PLAN_LEAD_FRAMES, self._settings.revision
+        self._proposer.adopt_blocked_target(frame)
         newest = self._proposer.get_settings(MAX_FRAME)
         if newest is not self._settings or not self._ingest.collections:
             self._settings = self._proposer.get_settings(frame)
@@ -363,6 +372,8 @@ class SectorReplica:
         ingest.process_datagrams(time_ns, self.clock_offset_ns)
         if hellos := ingest.take_direct_hellos():
             self._plans.receivers.observe_hello(self.identity.node, layout.get_frame(time_ns))
+        for hello in hellos:
+            self._replica.add_ungranted_range(hello.frame - hello.grant_age, hello.frame)
         collections = [*ingest.collections.values()][-_RELAYED_FRAME_COUNT:]
         members = self._settings.members
         self._send_relays(

@@ -1,5 +1,6 @@
 """One run of a simulated node: the production Replica and Storage under a minimal application."""
 
+import itertools
 from collections.abc import Callable
 from random import Random
 from typing import Any, Final
@@ -195,10 +196,21 @@ class NodeProcess:
         if epoch is not None and decision.next_owner is not None:
             frame, members = decision.frame + PLAN_LEAD_FRAMES, epoch.configuration.members
             self.replica.expect_close(frame, self._draw_close_offset_ns(frame), members)
+        if decision.author is not None:
+            self._report_ungranted_ranges(decision.frame)
         if rng.random() < _REREAD_PROBABILITY:
             oldest_age = min(environment.trace.schedule.retention_frames, _MAX_REREAD_AGE_FRAMES)
             age = rng.choice((oldest_age, int(_MAX_REREAD_AGE_FRAMES ** rng.random())))
             self.read_frames(decision.frame - age + rng.randint(-3, 3), rng.choice((1, 5)))
+
+    def _report_ungranted_ranges(self, served_frame: int) -> None:
+        """Act as poles that remember every interruption of their grants."""
+        trace = self._environment.trace
+        trace.served_frames.add_range(served_frame, served_frame + 1)
+        for (_, stop), (start, _) in itertools.pairwise(trace.served_frames.list_ranges()):
+            self.replica.add_ungranted_range(
+                stop - 1 + PLAN_HORIZON_FRAMES, start + PLAN_HORIZON_FRAMES
+            )
 
     def _draw_close_offset_ns(self, frame: int) -> int:
         """Return the same offset on every node, as if the plan of frame held it."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import Decision, ReadAnswer, ReplicaStatus
 from polefuse.simulation.schedules.schedule import Schedule
 
@@ -49,6 +50,7 @@ class Trace:
     schedule: Schedule
     deliveries: list[Delivery] = field(default_factory=list)
     rereads: list[Reread] = field(default_factory=list)
+    served_frames: FrameSet = field(default_factory=FrameSet)  # delivered, and no outage
     proposed_frames: dict[bytes, int] = field(default_factory=dict)  # by outcome
     sync_times_ns: dict[bytes, dict[int, int]] = field(default_factory=lambda: defaultdict(dict))
     final_statuses: dict[int, ReplicaStatus] = field(default_factory=dict)

@@ -1,0 +1,129 @@
+"""Chooses the outcome of the past frames on which a quorum has no vote.
+
+Machines that were rolled back to snapshots are identical to machines after a power failure, so the
+absence of votes does not prove that nothing was delivered. Only state that no snapshot of a disk
+contains can confirm an outage. journal/snapshot-witnesses.md gives the argument.
+"""
+
+from typing import Final
+
+from polefuse.constants import (
+    FRAMES_PER_SECOND,
+    PLAN_HORIZON_FRAMES,
+    REPLICA_COUNT,
+    SECOND_NS,
+)
+from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.learner import Learner
+from polefuse.replication.limits import MAX_FRAME, NEVER_NS
+from polefuse.replication.membership import Membership
+from polefuse.replication.messages import WitnessReport
+from polefuse.replication.storage_requests import AcceptRecord
+from polefuse.replication.timeline import Timeline
+from polefuse.replication.values import LOST_OUTCOME, Epoch
+
+# Frames that nothing has confirmed as an outage after this time are decided as lost.
+WITNESS_TIMEOUT_NS: Final = 20 * SECOND_NS
+# A pole's time without grants may start this much before an outage, and end this much before it.
+_TOLERANCE_FRAMES: Final = 2 * FRAMES_PER_SECOND
+
+
+class OutageWitnesses:
+    """An outage is confirmed by two members' processes, by the poles, or by two members' kernels.
+
+    One pole may have been cut off, and a container can be rolled back under a running kernel. So
+    poles and kernels count only once other poles have had pole_timeout_ns to report a later grant.
+    """
+
+    def __init__(
+        self, timeline: Timeline, membership: Membership, learner: Learner, pole_timeout_ns: int
+    ) -> None:
+        self.has_host_record = False  # It would show a rollback since this machine booted.
+        self._timeline = timeline
+        self._membership = membership
+        self._learner = learner
+        self._pole_timeout_ns = pole_timeout_ns
+        self._start_ns = timeline.now.monotonic_ns
+        self._offset_ns = NEVER_NS  # the lowest one of the synchronized group clock
+        self._ungranted_ranges: dict[int, int] = {}
+        self._wait_start_ns: dict[int, int] = {}  # by the first frame without an outcome
+
+    def add_ungranted_range(self, granted_frame: int, frame: int) -> None:
+        """Record that at frame, the newest grant that a pole had received was for granted_frame."""
+        if granted_frame < frame and self._has_unknown_frames(granted_frame, frame):
+            ranges = self._ungranted_ranges
+            ranges[granted_frame] = max(frame, ranges.get(granted_frame, 0))
+
+    def discard_decided_frames(self) -> None:
+        """Drop the state that concerns only decided frames."""
+        known, waits = self._learner.known, self._wait_start_ns.items()
+        self._wait_start_ns = {frame: time_ns for frame, time_ns in waits if frame not in known}
+        ranges = self._ungranted_ranges.items()
+        self._ungranted_ranges = dict(item for item in ranges if self._has_unknown_frames(*item))
+
+    def build_report(self) -> WitnessReport:
+        """Return what this replica can confirm."""
+        timeline = self._timeline
+        if not timeline.clock.is_synchronized:
+            return WitnessReport(MAX_FRAME, MAX_FRAME, {})
+        # This replica also ran during the frames that a forward step of the clock has skipped.
+        self._offset_ns = min(self._offset_ns, timeline.clock.offset_ns)
+        start_frame = timeline.get_frame_at(self._start_ns + self._offset_ns)
+        # The monotonic clock starts at the boot.
+        boot_frame = timeline.get_frame_at(self._offset_ns) if self.has_host_record else start_frame
+        return WitnessReport(start_frame, boot_frame, self._ungranted_ranges)
+
+    def choose_outcome(
+        self, start: int, stop: int, epoch: Epoch, accepted: list[AcceptRecord]
+    ) -> bytes | None:
+        """Return the outcome of [start, stop) in epoch; None while a witness may still report.
+
+        accepted holds the votes that the same round has found on other frames.
+        """
+        peers, configuration = self._membership.peers, epoch.configuration
+        reports = [self.build_report()]
+        reports += [peers[node].summary.witness for node in configuration.members if node in peers]
+        stop = min(stop, _find_majority_frame([item.start_frame for item in reports]))
+        # Nothing precedes the first served frame: a snapshot from before it holds no history.
+        if start >= stop or not self._learner.service.frames.overlaps(0, start):
+            return configuration.outage_outcome
+        now_ns = self._timeline.now.monotonic_ns
+        waited_ns = now_ns - self._wait_start_ns.setdefault(start, now_ns)
+        served = FrameSet(self._learner.service.frames.bounds)
+        for record in accepted:
+            if record.span.value.author is not None:
+                served.add_range(record.span.start, record.span.stop)
+        is_outage = _judge_by_poles(start, stop, served.bounds, reports)
+        if is_outage is None:
+            is_outage = _find_majority_frame([item.boot_frame for item in reports]) <= start
+        if is_outage and waited_ns >= self._pole_timeout_ns:
+            return configuration.outage_outcome
+        # A later grant is no reason to hurry: another round may still find the frame of its plan.
+        return LOST_OUTCOME if waited_ns >= WITNESS_TIMEOUT_NS else None
+
+    def _has_unknown_frames(self, granted_frame: int, frame: int) -> bool:
+        """Return whether a past frame is unknown between the plan of granted_frame and frame."""
+        unknown_frame = self._learner.known.find_absent(granted_frame - PLAN_HORIZON_FRAMES)
+        return unknown_frame < min(frame, self._timeline.get_first_live_frame())
+
+
+def _find_majority_frame(first_frames: list[int]) -> int:
+    """Return the first frame from which a majority of the members can confirm an outage."""
+    return min(sorted(first_frames)[REPLICA_COUNT // 2 :], default=MAX_FRAME)
+
+
+def _judge_by_poles(
+    start: int, stop: int, served_bounds: list[int], reports: list[WitnessReport]
+) -> bool | None:
+    """Return whether the grants ended with the service before start; None if no pole knows."""
+    served_stop = max((edge for edge in served_bounds[1::2] if edge <= start), default=start)
+    resumed_frame = min((edge for edge in served_bounds[::2] if edge > start), default=MAX_FRAME)
+    ranges = [
+        (granted_frame, frame)
+        for report in reports
+        for granted_frame, frame in report.ungranted_ranges.items()
+        if served_stop - _TOLERANCE_FRAMES <= granted_frame < resumed_frame
+    ]
+    if any(granted_frame >= served_stop + PLAN_HORIZON_FRAMES for granted_frame, _ in ranges):
+        return False
+    return any(stop <= frame + _TOLERANCE_FRAMES for _, frame in ranges) or None

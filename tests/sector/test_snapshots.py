@@ -1,0 +1,96 @@
+"""Unmarked snapshots of several machines read as lost frames, and a power failure as an outage."""
+
+import pytest
+
+from polefuse.replication.interface import ReadStatus
+from polefuse.results.packing import unpack_outcome
+from polefuse.results.tables import AbstainReason
+from tests.replication.planted_faults import disable_witnesses
+from tests.sector.cluster import list_fused_poles, start_cluster
+
+NODES = (0, 1, 2)
+
+
+def restart_nodes(cluster, nodes=NODES, reboots_machines=True, reboots_poles=False):
+    """Stop all nodes for 4 s, start nodes, and return the frames in between."""
+    first_frame = cluster.frame + 1
+    cluster.replicas.clear()
+    cluster.run_frames(40)
+    frames = range(first_frame, cluster.frame - 8)
+    if reboots_machines:
+        cluster.boot_ns = cluster.now_ns
+    for pole in cluster.agents if reboots_poles else ():
+        cluster.boot_pole(pole)
+    for node in nodes:
+        cluster.start_replica(node, disk=cluster.disks[node])
+    assert list_fused_poles(cluster.run_frames(60)[-10:]) == set(cluster.agents)
+    return frames
+
+
+def roll_back_nodes(served_frame_count, keeps_host_records=True, **options):
+    """Return the statuses of the frames that were delivered after the snapshots."""
+    cluster = start_cluster()
+    saved_frames = set(cluster.outcomes)
+    snapshots = [
+        (disk, disk.take_snapshot(), disk.read_host_record()) for disk in cluster.disks.values()
+    ]
+    first_frame = cluster.frame + 1
+    cluster.run_frames(served_frame_count)
+    frames = [frame for frame in cluster.outcomes if frame >= first_frame]
+    for disk, files, host_record in snapshots:
+        disk.roll_back_volume(files)
+        disk.write_host_record(host_record if keeps_host_records else b"")
+    restart_nodes(cluster, **options)
+    cluster.run_frames(200)
+    for answer in cluster.read_frames(saved_frames):
+        assert answer.outcomes == [cluster.outcomes[answer.first_frame]]
+    return {answer.status for answer in cluster.read_frames(frames)}
+
+
+def read_abstain_reasons(cluster, frames):
+    answers = cluster.read_frames(frames)
+    assert {answer.status for answer in answers} == {ReadStatus.FOUND}
+    return {unpack_outcome(*answer.outcomes).abstain_reasons[0] for answer in answers}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param({}, id="machines"),
+        pytest.param({"keeps_host_records": False, "reboots_machines": False}, id="volumes"),
+        pytest.param({"reboots_machines": False}, id="containers"),
+        pytest.param({"reboots_poles": True}, id="without a witness"),
+    ],
+)
+@pytest.mark.parametrize("served_frame_count", [8, 50])
+def test_results_after_unmarked_snapshots_read_as_lost(served_frame_count, options):
+    assert roll_back_nodes(served_frame_count, **options) == {ReadStatus.LOST}
+
+
+def test_outage_without_a_witness_is_found(monkeypatch):
+    disable_witnesses(monkeypatch)
+    assert roll_back_nodes(8) == {ReadStatus.FOUND}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        pytest.param({}, id="poles"),
+        pytest.param({"reboots_machines": False, "reboots_poles": True}, id="kernels"),
+    ],
+)
+def test_witnesses_confirm_an_outage(options):
+    cluster = start_cluster()
+    frames = restart_nodes(cluster, **options)
+    assert read_abstain_reasons(cluster, frames) == {AbstainReason.OUTAGE}
+
+
+def test_member_that_returns_late_gets_the_reports_of_the_poles():
+    cluster = start_cluster()
+    primary, *standbys = cluster.settings.members
+    frames = restart_nodes(cluster, standbys)
+    cluster.run_frames(200)
+    assert {answer.status for answer in cluster.read_frames(frames)} == {ReadStatus.UNKNOWN}
+    cluster.start_replica(primary, disk=cluster.disks[primary])
+    cluster.run_frames(60)
+    assert read_abstain_reasons(cluster, frames) == {AbstainReason.OUTAGE}
