@@ -43,7 +43,7 @@ class Run:
         fusion = SectorFusion(self.episode.layout, BUNDLE)
         self.results = [fusion.fuse_frame(*batch) for batch in self.episode.batches]
 
-    def match_objects(self, class_name, start_s=3):
+    def match_objects(self, class_name, start_s=3, min_score=0.5):
         """Return a row per true object within 40 m and frame, with the nearest published one."""
         rows, class_index = [], CLASS_NAMES.index(class_name)
         for frame in range(round(10 * start_s), len(self.results)):
@@ -53,7 +53,7 @@ class Run:
             for row in np.flatnonzero((truth["class"] == class_index) & (abs(positions_m) < 40)):
                 intersection = truth["intersection"][row]
                 members = np.arange(*objects.offsets[intersection : intersection + 2])
-                members = members[objects.scores[members] >= 0.5]
+                members = members[objects.scores[members] >= min_score]
                 errors_m = abs(objects.position_xy_m[members] @ [1, 1j] - positions_m[row])
                 if errors_m.min(initial=2) == 2:
                     rows.append((intersection, False, False, 0, np.inf, np.nan))
@@ -160,6 +160,15 @@ def test_person_in_the_field_of_one_camera_is_published(tmp_path, speed_m_s, sta
     track = PERSON, positions_m, np.pi / 4
     run = Run(tmp_path, [track], start_s, sensors={"camera_field_deg": 60})
     assert run.match_objects("pedestrian", start_s).is_found.mean() > 0.9
+
+
+@pytest.mark.parametrize("profile", ["standard", "field"])
+@pytest.mark.parametrize(("field_deg", "position_m"), [(120, 16 - 17j), (60, 9 + 9j)])
+def test_waiting_person_is_published_after_one_second(tmp_path, profile, field_deg, position_m):
+    sensors = {"profile": profile, "camera_field_deg": field_deg}
+    run = Run(tmp_path, [(PERSON, position_m, 1)], 3, sensors=sensors)
+    assert run.match_objects("pedestrian", 1, min_score=0).is_found.mean() > 0.9
+    assert run.match_objects("pedestrian", 4).is_found.mean() > 0.8
 
 
 @pytest.mark.parametrize(("count", "is_incomplete"), [(16, False), (150, True), (300, True)])

@@ -68,6 +68,14 @@ def test_objectness_decides_a_stationary_candidate_of_one_camera(
     assert not len(scene.advance_frames(20, [], scene.create_coverage(1)).objects.scores)
 
 
+def test_pedestrian_of_one_weak_camera_is_published_at_once_with_a_rising_score():
+    scene, scores = Scene([Actor(2 + 2j, class_index=PEDESTRIAN)]), []
+    for scene.step in range(150):
+        scores.append(fuse_camera_frame(scene, objectness=0.2).scores.max(initial=0))
+    assert min(scores[3:]) > 0
+    assert scores[10] < 0.5 < scores[-1]
+
+
 @pytest.mark.parametrize(("objectness", "expected_count"), [(0.7, 1), (-0.7, 0)])
 def test_weak_objectness_decides_a_pedestrian_after_20_s_and_a_takeover(objectness, expected_count):
     scene = Scene([Actor(2 + 2j, class_index=PEDESTRIAN)])

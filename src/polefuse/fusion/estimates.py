@@ -18,6 +18,7 @@ from polefuse.fusion.geometry import (
 )
 from polefuse.fusion.motion import filter_motion
 from polefuse.fusion.networks import MEMORY_WIDTH, Networks, apply_slot_network
+from polefuse.fusion.pair_features import get_motor_probability
 from polefuse.fusion.sizes import estimate_size
 from polefuse.fusion.slots import (
     ACROSS_ERROR,
@@ -62,17 +63,22 @@ MAX_CORRECTION_SIGMAS: Final = 2.5
 MAX_CLASS_CORRECTION: Final = 4.0
 
 # Objectness evidence averages 0 over all tokens, most of which are real. With this offset it is
-# about a log-likelihood ratio. The existence floor is 0.5 when its sum reaches _FLOOR_EVIDENCE.
-_OBJECTNESS_OFFSET: Final = 0.3
-_FLOOR_EVIDENCE: Final = 5.0
-_MIN_FLOOR_WEIGHT: Final = 1.3  # more than one token
-_MIN_FLOOR_LOG_ODDS: Final = -1.0
+# about a log-likelihood ratio.
+_OBJECTNESS_OFFSET: Final = 0.25
+_FLOOR_PRIOR_LOG_ODDS: Final = -1.3
+_MIN_FLOOR_WEIGHT: Final = 1.05  # more than one token
+# The floor exceeds a probability of 0.14 only with this much further evidence.
+_MAX_TENTATIVE_LOG_ODDS: Final = -1.8
+_CONFIRMATION_MARGIN: Final = 3.5
 _MAX_FLOOR_LOG_ODDS: Final = 2.0
 _CONFIRMED_SCORE: Final = 0.6
-# Log-odds per unit of proximity to a stronger slot, per four silent frames, and per miss.
+# Log-odds against a motor vehicle, per contradiction, per unit of proximity to a stronger slot,
+# per four silent frames, and per miss.
+_MOTOR_VEHICLE_WEIGHT: Final = 1.2
+_CONTRADICTION_WEIGHT: Final = 0.7
 _PROXIMITY_WEIGHT: Final = 12.0
-_SILENCE_WEIGHT: Final = 0.5
-_MISS_WEIGHT: Final = 0.05
+_SILENCE_WEIGHT: Final = 0.2
+_MISS_WEIGHT: Final = 0.08
 _MIN_COASTING_EXISTENCE: Final = 0.85
 _SURVIVAL_PROBABILITY: Final = 0.995  # per frame
 # Whatever the network says, an object is withdrawn after this many expected detections fail.
@@ -135,21 +141,26 @@ def _estimate_motion(slot: Block, baseline: Block, output: Block) -> None:
 
 @internal_kernel
 def _compute_existence_floor(slot: Block, features: Block) -> Vector:
-    """Return the log-odds of existence that the camera's accumulated objectness alone implies.
+    """Return the log-odds that the slot is an object which only one camera can see.
 
-    The network takes a candidate that other poles should see, and do not, for clutter. That is
-    wrong behind an obstacle, so enough direct evidence overrules it.
+    The network takes such a candidate for clutter, as it nearly always is in the fitting traffic.
+    This sequential likelihood ratio test publishes it until its objectness refutes it.
     """
     evidence, context = slot.evidence, features.context
-    log_odds = evidence.objectness + _OBJECTNESS_OFFSET * evidence.camera_weight - _FLOOR_EVIDENCE
+    weight = evidence.camera_weight + evidence.dual_weight
+    log_odds = _FLOOR_PRIOR_LOG_ODDS + evidence.objectness + _OBJECTNESS_OFFSET * weight
+    prior_penalty = _MOTOR_VEHICLE_WEIGHT * get_motor_probability(slot.estimate)
+    prior_penalty += _CONTRADICTION_WEIGHT * slot.contradictions
     # A seeded slot's evidence is unknown, so the previous owner's confirmation replaces it.
-    log_odds += _FLOOR_EVIDENCE * (slot.seed_score >= _CONFIRMED_SCORE)
+    margin = select_lanes(
+        slot.seed_score >= _CONFIRMED_SCORE, _FLOOR_PRIOR_LOG_ODDS, _CONFIRMATION_MARGIN
+    )
+    log_odds = max(min(log_odds - prior_penalty, _MAX_TENTATIVE_LOG_ODDS), log_odds - margin)
     # Two slots that one pole sees at the same time are not duplicates.
     proximity = context.stronger_proximity * (context.shared_pole_count == 0) + context.body_overlap
     penalty = _PROXIMITY_WEIGHT * proximity + _SILENCE_WEIGHT * features.silence**2
     floor = min(log_odds, _MAX_FLOOR_LOG_ODDS) - penalty - _MISS_WEIGHT * slot.missed_detections
-    is_applied = (floor > _MIN_FLOOR_LOG_ODDS) & (evidence.camera_weight > _MIN_FLOOR_WEIGHT)
-    return select_lanes(is_applied, floor, -math.inf)
+    return select_lanes(weight > _MIN_FLOOR_WEIGHT, floor, -math.inf)
 
 
 @internal_kernel
@@ -204,13 +215,13 @@ def estimate_slots(
             prefetch_rows(memories, index, 1)
         apply_slot_network(networks, view_columns(features), memory, view_columns(output))
         _estimate_motion(slot, baseline, output)
+        class_probability = _estimate_class(estimate, baseline, output)
         log_odds = baseline.existence_log_odds + output.existence_log_odds
         log_odds = max(log_odds, _compute_existence_floor(slot, features))
         log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
         log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
         estimate.existence = compute_probability(log_odds)
         precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
-        class_probability = _estimate_class(estimate, baseline, output)
         estimate_size(slot)
         estimate.score = estimate.existence * class_probability * (1 + precise) / 2
         store_block(table.slots, indices, slot)

@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.constants import BUS
 from polefuse.fusion.interface import Coverage
 from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE
 from polefuse.fusion.links import find_link, get_link, prefetch_links
@@ -47,6 +48,15 @@ def _add_miss(context: Record, slot: Record, pole: Record, probability: float) -
     context.missed_near_camera += camera_share * max(0.0, 1 - range_m2 / _NEAR_CAMERA_RANGE_M**2)
     context.missed_far_camera += camera_share * max(0.0, 1 - range_m2 / _FAR_CAMERA_RANGE_M**2)
     context.missed_radar += probability * _compute_radar_exposure(slot, pole)
+
+
+@internal_kernel
+def _compute_contradiction(slot: Record, pole: Record) -> float:
+    """Return the pole's detection probability for slot, or 0 while its field is unknown there."""
+    offset_x, offset_y = slot.state[X] - pole.x_m, slot.state[Y] - pole.y_m
+    limit_m = _FAR_CAMERA_RANGE_M if slot.estimate.class_index <= BUS else _NEAR_CAMERA_RANGE_M
+    certainty = max(0.0, 2 * get_visibility(pole, offset_x, offset_y) - 1)
+    return certainty * float(max(0.0, 1 - (offset_x**2 + offset_y**2) / limit_m**2))
 
 
 @internal_kernel
@@ -149,4 +159,6 @@ def describe_misses(
             if find_link(slot, row) == NO_LINK:
                 miss = poles[row].weight * coverage.new_candidates[row]
                 _add_miss(context, slot, poles[row], 1.0 * miss)
+                miss *= max(count_frames(slot.estimate_frame, frame), 1)
+                slot.contradictions += miss * _compute_contradiction(slot, poles[row])
     return count

@@ -221,7 +221,9 @@ SLOT_DTYPE: Final = np.dtype(
         # The nearest stronger slot, and the evidence that both follow one object.
         ("twin_index", np.int32),
         ("twin_evidence", np.float32),
-        ("padding", np.int32, 7),
+        # Expected detections by cameras that are known to face the slot and have never seen it.
+        ("contradictions", np.float32),
+        ("padding", np.int32, 6),
     ]
 )
 assert SLOT_DTYPE.itemsize == 6 * 64
