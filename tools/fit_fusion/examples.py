@@ -111,7 +111,7 @@ def _build_labels(slots: np.ndarray, truth: Columns, matches: np.ndarray) -> np.
 
 
 class LabelledSlots(NamedTuple):
-    """The slots of one frame, without dormant clutter."""
+    """The slots of one frame, without deferred clutter."""
 
     indices: np.ndarray
     slots: np.ndarray
@@ -121,7 +121,7 @@ class LabelledSlots(NamedTuple):
 
 def label_slots(fusion: SectorFusion, episode: Episode, frame: int) -> LabelledSlots:
     """Match fusion's slots, just after it has fused frame, to the truth."""
-    is_ignored = fusion.table.slots["is_dormant"] & (fusion.slots.existence < CONFIRMED_EXISTENCE)
+    is_ignored = fusion.table.slots["is_deferred"] & (fusion.slots.existence < CONFIRMED_EXISTENCE)
     indices = np.flatnonzero(fusion.slots.is_active & ~is_ignored)
     slots = fusion.table.slots.take(indices)
     truth = _convert_truth(episode, frame, fusion.origin_xy_m)
@@ -186,7 +186,7 @@ def extract_examples(episode: Episode, bundle: ModelBundle, seed: int) -> Exampl
     for frame, batch in enumerate(episode.batches):
         objects = fusion.fuse_frame(*batch).objects
         *columns, truth_ids = label_slots(fusion, episode, frame)
-        indices, slots, labels = (column.compress(~columns[1]["is_dormant"]) for column in columns)
+        indices, slots, labels = (column.compress(~columns[1]["is_deferred"]) for column in columns)
         member_ids = truth_ids[_get_member_indices(fusion)]
         forecasts = [
             _label_forecasts(member_ids, episode, frame, offsets)

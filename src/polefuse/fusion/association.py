@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from polefuse.fusion.assignment import MIN_PAIR_ODDS, assign_tokens
 from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE, MAX_DORMANT_SPEED_M_S, create_token_slot
+from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE, MAX_DEFERRED_SPEED_M_S, create_token_slot
 from polefuse.fusion.likelihoods import compute_pair_odds
 from polefuse.fusion.links import add_link, find_link, get_link, get_track_row, prefetch_links
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE
@@ -92,8 +92,8 @@ def _link_token(table: SlotTable, token: Record) -> None:
     prefetch_rows(table.sensor_tracks, token.track_row, 1)
     if slot.estimate.existence < CLUTTER_EXISTENCE:
         known_mask = table.sensor_tracks[token.track_row].modality_mask
-        slot.is_dormant &= token.modality_mask & ~known_mask == 0
-    slot.is_dormant &= abs(token.radial_speed_m_s) < MAX_DORMANT_SPEED_M_S
+        slot.is_deferred &= token.modality_mask & ~known_mask == 0
+    slot.is_deferred &= abs(token.radial_speed_m_s) < MAX_DEFERRED_SPEED_M_S
     has_heading = token.heading_variance < MAX_VARIANCE
     if has_heading & (slot.heading_variance > MAX_USABLE_HEADING_VARIANCE):
         # The variance is widened because the token will also be applied as a measurement.

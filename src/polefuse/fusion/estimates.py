@@ -64,12 +64,14 @@ MAX_CLASS_CORRECTION: Final = 4.0
 
 # Objectness evidence averages 0 over all tokens, most of which are real. With this offset it is
 # about a log-likelihood ratio.
-_OBJECTNESS_OFFSET: Final = 0.25
+_OBJECTNESS_OFFSET: Final = 0.2
+_SAMPLES_PER_WEIGHT: Final = 1.6  # independent samples of objectness, after the first token
 _FLOOR_PRIOR_LOG_ODDS: Final = -1.3
 _MIN_FLOOR_WEIGHT: Final = 1.05  # more than one token
-# The floor exceeds a probability of 0.14 only with this much further evidence.
 _MAX_TENTATIVE_LOG_ODDS: Final = -1.8
+# Existence steers association and the planner, so its floor needs this much further evidence.
 _CONFIRMATION_MARGIN: Final = 3.5
+_MAX_PRIOR_PENALTY: Final = 2.0  # an obstacle may hide the object from the other cameras
 _MAX_FLOOR_LOG_ODDS: Final = 2.0
 _CONFIRMED_SCORE: Final = 0.6
 # Log-odds against a motor vehicle, per contradiction, per unit of proximity to a stronger slot,
@@ -140,27 +142,31 @@ def _estimate_motion(slot: Block, baseline: Block, output: Block) -> None:
 
 
 @internal_kernel
-def _compute_existence_floor(slot: Block, features: Block) -> Vector:
-    """Return the log-odds that the slot is an object which only one camera can see.
+def _compute_camera_floors(slot: Block, features: Block) -> tuple[Vector, Vector]:
+    """Return the least log-odds for the existence and the score of an object of one camera.
 
     The network takes such a candidate for clutter, as it nearly always is in the fitting traffic.
     This sequential likelihood ratio test publishes it until its objectness refutes it.
     """
     evidence, context = slot.evidence, features.context
     weight = evidence.camera_weight + evidence.dual_weight
-    log_odds = _FLOOR_PRIOR_LOG_ODDS + evidence.objectness + _OBJECTNESS_OFFSET * weight
+    sample_count = 1 + _SAMPLES_PER_WEIGHT * (weight - 1)
+    mean_log_ratio = evidence.objectness / max(weight, 1.0) + _OBJECTNESS_OFFSET
+    log_odds = _FLOOR_PRIOR_LOG_ODDS + sample_count * mean_log_ratio
     prior_penalty = _MOTOR_VEHICLE_WEIGHT * get_motor_probability(slot.estimate)
     prior_penalty += _CONTRADICTION_WEIGHT * slot.contradictions
     # A seeded slot's evidence is unknown, so the previous owner's confirmation replaces it.
-    margin = select_lanes(
-        slot.seed_score >= _CONFIRMED_SCORE, _FLOOR_PRIOR_LOG_ODDS, _CONFIRMATION_MARGIN
-    )
-    log_odds = max(min(log_odds - prior_penalty, _MAX_TENTATIVE_LOG_ODDS), log_odds - margin)
+    margin = _CONFIRMATION_MARGIN + min(prior_penalty, _MAX_PRIOR_PENALTY)
+    margin = select_lanes(slot.seed_score >= _CONFIRMED_SCORE, _FLOOR_PRIOR_LOG_ODDS, margin)
     # Two slots that one pole sees at the same time are not duplicates.
     proximity = context.stronger_proximity * (context.shared_pole_count == 0) + context.body_overlap
     penalty = _PROXIMITY_WEIGHT * proximity + _SILENCE_WEIGHT * features.silence**2
-    floor = min(log_odds, _MAX_FLOOR_LOG_ODDS) - penalty - _MISS_WEIGHT * slot.missed_detections
-    return select_lanes(weight > _MIN_FLOOR_WEIGHT, floor, -math.inf)
+    penalty += _MISS_WEIGHT * slot.missed_detections
+    penalty = select_lanes(weight > _MIN_FLOOR_WEIGHT, penalty, math.inf)
+    return (
+        min(log_odds - margin, _MAX_FLOOR_LOG_ODDS) - penalty,
+        min(log_odds - prior_penalty, _MAX_TENTATIVE_LOG_ODDS) - penalty,
+    )
 
 
 @internal_kernel
@@ -216,14 +222,15 @@ def estimate_slots(
         apply_slot_network(networks, view_columns(features), memory, view_columns(output))
         _estimate_motion(slot, baseline, output)
         class_probability = _estimate_class(estimate, baseline, output)
-        log_odds = baseline.existence_log_odds + output.existence_log_odds
-        log_odds = max(log_odds, _compute_existence_floor(slot, features))
+        existence_floor, score_floor = _compute_camera_floors(slot, features)
+        log_odds = max(baseline.existence_log_odds + output.existence_log_odds, existence_floor)
         log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
         log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
         estimate.existence = compute_probability(log_odds)
         precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
         estimate_size(slot)
-        estimate.score = estimate.existence * class_probability * (1 + precise) / 2
+        probability = max(estimate.existence, compute_probability(score_floor))
+        estimate.score = probability * class_probability * (1 + precise) / 2
         store_block(table.slots, indices, slot)
         store_block(memories, indices, memory)
         if len(recording.features):

@@ -91,7 +91,7 @@ def _accumulate_evidence(features: Block, slot: Block, sums: Block, frame: int) 
     for axis in range(2):
         slot.size_precisions[axis] += sums.size_precisions[axis]
         slot.weighted_log_sizes[axis] += sums.weighted_log_sizes[axis]
-    # The sums of a slot that was dormant cover several frames.
+    # The sums of a slot that was deferred cover several frames.
     inputs, added = view_columns(features.tokens), view_columns(sums.features)
     scale = 1 / math.sqrt(max(count_frames(slot.estimate_frame, frame), 1))
     for column in range(TOKEN_FEATURE_COUNT):

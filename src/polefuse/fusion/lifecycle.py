@@ -51,7 +51,7 @@ _CLUTTER_PERIOD_FRAMES: Final = 8
 _RESTING_PROBABILITY: Final = 0.93
 _RESTING_PERIOD_FRAMES: Final = 3
 _MAX_RESTING_PROXIMITY: Final = 0.5
-MAX_DORMANT_SPEED_M_S: Final = 0.7
+MAX_DEFERRED_SPEED_M_S: Final = 0.7
 # Until its first estimate, a slot counts as real with this probability.
 _BIRTH_EXISTENCE: Final = 0.2
 _BIRTH_POSITION_VARIANCE_M2: Final = 100.0
@@ -164,7 +164,7 @@ def _has_expired(slot: Record, frame: int) -> bool:
     silent_frames = count_frames(slot.alive_frame, frame)
     min_existence = _MIN_EXISTENCE_PER_SILENT_FRAME * silent_frames
     is_improbable = (silent_frames >= _MIN_SILENT_FRAMES) & (
-        slot.estimate.existence < min_existence
+        max(slot.estimate.existence, slot.estimate.score) < min_existence
     )
     is_stale = count_frames(slot.update_frame, frame) > MAX_SILENT_FRAMES
     return bool(is_improbable | is_stale | (slot.missed_detections > _MAX_MISSED_DETECTIONS))
@@ -175,7 +175,7 @@ def _get_estimate_period(slot: Record, frame: int) -> int:
     """Return the number of frames from the slot's last estimate to its next one."""
     estimate = slot.estimate
     is_clutter = estimate.existence < CLUTTER_EXISTENCE
-    is_clutter &= abs(slot.state[VX]) + abs(slot.state[VY]) < MAX_DORMANT_SPEED_M_S
+    is_clutter &= abs(slot.state[VX]) + abs(slot.state[VY]) < MAX_DEFERRED_SPEED_M_S
     is_resting = min(estimate.rest_probability, estimate.existence) > _RESTING_PROBABILITY
     is_resting &= slot.update_frame == frame
     is_resting &= slot.hazard_proximity <= _MAX_RESTING_PROXIMITY * (estimate.class_index <= BUS)
@@ -185,9 +185,9 @@ def _get_estimate_period(slot: Record, frame: int) -> int:
 
 @internal_kernel
 def _expire_slots(
-    slots: RecordArray, counters: Record, frame_count: int, awake_indices: NDArray[np.int32]
+    slots: RecordArray, counters: Record, frame_count: int, due_indices: NDArray[np.int32]
 ) -> int:
-    """Remove expired slots. List those that are not dormant, and return their count."""
+    """Remove expired slots. List those that are not deferred, and return their count."""
     count = 0
     for index in range(counters.slot_limit):
         prefetch_rows(slots, index + LANE_COUNT, 1)
@@ -195,10 +195,10 @@ def _expire_slots(
         slot.is_active &= frame_count <= MAX_SILENT_FRAMES
         slot.is_active &= not _has_expired(slot, counters.frame)
         idle_frames = count_frames(slot.estimate_frame, counters.frame) + frame_count
-        slot.is_dormant = idle_frames < _get_estimate_period(slot, counters.frame)
+        slot.is_deferred = idle_frames < _get_estimate_period(slot, counters.frame)
         slot.hazard_proximity = slot.hazard_forecast = 0.0
-        awake_indices[count] = index
-        count += slot.is_active & (not slot.is_dormant)
+        due_indices[count] = index
+        count += slot.is_active & (not slot.is_deferred)
     return count
 
 
@@ -208,9 +208,9 @@ def advance_slots(
 ) -> None:
     """Predict the slots over frame_count frames to frame, and put those that remain into grid."""
     counters, slots, parameters = table.counters[0], table.slots, table.parameters[0]
-    awake_count = _expire_slots(slots, counters, frame_count, scratch)
-    for start in range(0, awake_count, LANE_COUNT):
-        indices = gather_vector(scratch, get_block_rows(start, awake_count))
+    due_count = _expire_slots(slots, counters, frame_count, scratch)
+    for start in range(0, due_count, LANE_COUNT):
+        indices = gather_vector(scratch, get_block_rows(start, due_count))
         block = load_fields(slots, indices, "intersection_row", "covariance")
         for _ in range(frame_count):
             _extrapolate_moments(block, parameters)

@@ -110,7 +110,7 @@ def _check_clutter(
 
 
 @internal_kernel
-def _select_awake_slots(
+def _select_due_slots(
     table: SlotTable, poles: RecordArray, coverage: Coverage, slot_indices: NDArray[np.int32]
 ) -> int:
     counters, count = table.counters[0], 0
@@ -118,10 +118,10 @@ def _select_awake_slots(
         prefetch_links(table.links, index + _PREFETCH_DISTANCE)
         slot = table.slots[index]
         is_unseen = slot.is_active & (slot.update_frame != counters.frame)
-        if is_unseen & (slot.estimate.existence < CLUTTER_EXISTENCE):
+        if is_unseen & (max(slot.estimate.existence, slot.estimate.score) < CLUTTER_EXISTENCE):
             _check_clutter(table, index, poles, coverage)
         slot_indices[count] = index
-        count += slot.is_active & (not slot.is_dormant)
+        count += slot.is_active & (not slot.is_deferred)
     return count
 
 
@@ -141,7 +141,7 @@ def describe_misses(
     prefetch_rows(coverage.absent_tokens, 0, len(poles))
     prefetch_rows(coverage.is_token_alive, 0, len(poles))
     frame = table.counters[0].frame
-    count = _select_awake_slots(table, poles, coverage, slot_indices)
+    count = _select_due_slots(table, poles, coverage, slot_indices)
     for index in range(table.counters[0].slot_limit):
         clear_record(contexts[index])
     for position in range(count):

@@ -31,7 +31,7 @@ _DUPLICATE_RADIUS_M: Final = 3.0
 # The centres of two touching vehicles of equal size have a body distance of 2.
 _MAX_DUPLICATE_BODY_DISTANCE: Final = 1.2
 _MIN_DUPLICATE_PROBABILITY: Final = 0.08
-_MIN_TWIN_EVIDENCE: Final = -40.0
+_MIN_DUPLICATE_EVIDENCE: Final = -40.0
 _PARALLEL_SINE: Final = 0.25
 
 
@@ -82,30 +82,33 @@ def _compute_similarity(slot: Record, other: Record) -> float:
 
 
 @internal_kernel
-def _compare_twins(table: SlotTable, index: int, twin_index: int) -> None:
-    """Remove a slot if the poles that see it and those that see its stronger twin stay disjoint.
+def _check_duplicate(table: SlotTable, index: int, primary_index: int) -> None:
+    """Remove a slot if the poles that see it and those that see a stronger one stay disjoint.
 
     Poles that disagree about an object's position would otherwise each keep their own slot.
     """
-    slot, twin, parameters = table.slots[index], table.slots[twin_index], table.parameters[0]
-    shared_count = _count_shared_poles(table, index, twin_index)
+    slot, primary, parameters = table.slots[index], table.slots[primary_index], table.parameters[0]
+    shared_count = _count_shared_poles(table, index, primary_index)
     single_count = _count_shared_poles(table, index, index) - 2 * shared_count
-    single_count += _count_shared_poles(table, twin_index, twin_index)
+    single_count += _count_shared_poles(table, primary_index, primary_index)
     distance_m2 = 0.0  # a difference of 1 m/s counts like 1 m
     for component in (X, Y, VX, VY):
-        distance_m2 += (slot.state[component] - twin.state[component]) ** 2
+        distance_m2 += (slot.state[component] - primary.state[component]) ** 2
     scale_m2 = parameters.duplicate_distance_m**2 + 4 * slot.bias_variance_m2
-    weight = _compute_similarity(slot, twin) / (1 + (distance_m2 / scale_m2) ** 2)
-    # A slot without tokens may be hidden behind its twin.
-    weight *= twin.estimate.existence * (slot.alive_frame == table.counters[0].frame)
-    evidence = slot.twin_evidence * (slot.twin_index == twin_index)
+    weight = _compute_similarity(slot, primary) / (1 + (distance_m2 / scale_m2) ** 2)
+    # A slot without tokens may be hidden behind the other.
+    weight *= primary.estimate.existence * (slot.alive_frame == table.counters[0].frame)
+    evidence = slot.duplicate_evidence * (slot.primary_index == primary_index)
     evidence += weight * single_count - parameters.shared_view_weight * shared_count
-    slot.twin_index, slot.twin_evidence = twin_index, max(evidence, _MIN_TWIN_EVIDENCE)
+    slot.primary_index, slot.duplicate_evidence = (
+        primary_index,
+        max(evidence, _MIN_DUPLICATE_EVIDENCE),
+    )
     slot.is_active &= evidence < parameters.duplicate_view_count
     # The older of the two IDs is the one that consumers know.
-    is_older = count_frames(slot.birth_frame, twin.birth_frame) > 0
+    is_older = count_frames(slot.birth_frame, primary.birth_frame) > 0
     if not slot.is_active and is_older and slot.estimate.existence > 0.5:
-        twin.object_id = slot.object_id
+        primary.object_id = slot.object_id
 
 
 @internal_kernel
@@ -137,7 +140,7 @@ def relate_slots(
     for index in slot_indices:
         slot, context = slots[index], contexts[index]
         x_m, y_m = slot.state[X], slot.state[Y]
-        nearest_index, twin_index, largest_proximity = index, index, 0.0
+        nearest_index, primary_index, largest_proximity = index, index, 0.0
         for neighbour in range(
             find_neighbours(grid, x_m, y_m, _NEIGHBOUR_RADIUS_M, _MIN_EXISTENCE)
         ):
@@ -149,7 +152,7 @@ def relate_slots(
             proximity = 2 * _describe_neighbour(context, slot, other, distance_m2)
             if _rank_slot(other, contexts[other_index]) >= _rank_slot(slot, context):
                 if proximity > context.stronger_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
-                    twin_index = other_index
+                    primary_index = other_index
                 context.stronger_proximity = max(context.stronger_proximity, proximity)
                 slot.is_active &= not _is_duplicate_vehicle(slot, other)
             else:
@@ -158,6 +161,6 @@ def relate_slots(
                 nearest_index, largest_proximity = other_index, proximity
         if nearest_index != index:
             context.shared_pole_count = _count_shared_poles(table, index, nearest_index) / 2
-        if twin_index != index and slot.is_active:
-            _compare_twins(table, index, twin_index)
-            context.twin_evidence = compress_value(slot.twin_evidence) / 4
+        if primary_index != index and slot.is_active:
+            _check_duplicate(table, index, primary_index)
+            context.duplicate_evidence = compress_value(slot.duplicate_evidence) / 4

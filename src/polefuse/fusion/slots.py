@@ -121,7 +121,7 @@ _CONTEXT_NAMES: Final = (
     # The slot's strength and its surroundings.
     *("recent_pole_count", "age", "stronger_proximity", "weaker_proximity", "body_overlap"),
     *("crowding", "shared_pole_count", "flow_heading", "flow_weight", "pole_count"),
-    "twin_evidence",
+    "duplicate_evidence",
 )
 CONTEXT_DTYPE: Final = np.dtype([(name, np.float32) for name in _CONTEXT_NAMES])
 _OWN_FEATURE_NAMES: Final = (
@@ -191,7 +191,7 @@ SLOT_DTYPE: Final = np.dtype(
     [
         ("is_active", np.bool_),
         # The slot is clutter or at rest, and skips the filter and the network this frame.
-        ("is_dormant", np.bool_),
+        ("is_deferred", np.bool_),
         ("link_count", np.int16),
         ("link_pole_rows", np.int16, LANE_COUNT),  # MAX_LINKS, padded to a vector
         ("object_id", np.uint32),
@@ -219,8 +219,8 @@ SLOT_DTYPE: Final = np.dtype(
         ("travel_m", np.float32),  # the largest distance from birth_xy_m
         ("moving_frames", np.float32),  # expected count
         # The nearest stronger slot, and the evidence that both follow one object.
-        ("twin_index", np.int32),
-        ("twin_evidence", np.float32),
+        ("primary_index", np.int32),
+        ("duplicate_evidence", np.float32),
         # Expected detections by cameras that are known to face the slot and have never seen it.
         ("contradictions", np.float32),
         ("padding", np.int32, 6),

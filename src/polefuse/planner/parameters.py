@@ -120,7 +120,7 @@ class RankingWeights(NamedTuple):
     radar_only_weight: NonNegative = 0.47
     quality_exponent: float = 0.26  # on the token's precision relative to the last one sent
     datagram_cost: NonNegative = 10.0  # of each further datagram, in tokens at min_priority
-    doubted_weight: NonNegative = 0.28  # of a token whose object probably does not exist
+    low_existence_weight: NonNegative = 0.28  # of a token whose object probably does not exist
     # Without a priority, a token's value is the frames since it was last sent, weighted by these.
     staleness_novelty_weight: NonNegative = 2.2  # divided by how often its candidate has been sent
     staleness_speed_weight: NonNegative = 0.43  # per m/s of radial speed

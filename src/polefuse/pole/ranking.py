@@ -41,7 +41,7 @@ def compute_token_value(state: Record, priority: int, header: Record, weights: R
     if priority == NO_PRIORITY or not state.is_reported:
         return _compute_local_value(state, header, weights)
     if priority == 0:
-        return float(weights.doubted_weight * _compute_local_value(state, header, weights))
+        return float(weights.low_existence_weight * _compute_local_value(state, header, weights))
     age = min(state.seen_frame - state.sent_frame, MAX_AGE_FRAMES)
     value = decode_priority(priority) * (1 + (age - 1) * header.age_bonus_percent / 100)
     value *= (sent.variance_m2 / token.variance_m2) ** weights.quality_exponent
