@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from polefuse.constants import FRAME_PERIOD_S
+from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.evaluation.report import build_report
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
@@ -51,6 +51,31 @@ def test_real_rear_end_conflict_raises_an_alarm(leader_m_s, shared_pole_count):
     results = [fuse_views(scene, views) for _ in range(15)]
     assert results[-1].hazards.is_alarm.tolist() == [True]
     assert results[-1].hazards.time_to_collision_s[0] > 1
+
+
+def create_pedestrians(step, delay_s, speed_m_s):
+    """Return eight pedestrians on concentric circles, as they were delay_s before step."""
+    actors = []
+    for index in range(8):
+        radius_m, velocity_m_s = 6 + 2 * index, speed_m_s * (-1) ** index
+        angle_rad = 2.4 * index + velocity_m_s * (step * FRAME_PERIOD_S - delay_s) / radius_m
+        unit = np.exp(1j * angle_rad)
+        actors.append(create_actor(step, radius_m * unit, 1j * velocity_m_s * unit, PEDESTRIAN))
+    return actors
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "speed_m_s"), [(0, 1.2), (0.3, 0.7), (0.3, 1.2), (0.6, 1.2), (1.5, 1.2)]
+)
+def test_latency_is_found_from_pedestrians_alone_and_so_is_its_end(delay_s, speed_m_s):
+    scene = Scene([])
+    for expected_s in (np.array([0, delay_s, 0, 0]), np.zeros(4)):
+        for step in range(scene.step + 1, scene.step + 301):
+            fuse_views(scene, [create_pedestrians(step, delay, speed_m_s) for delay in expected_s])
+        health = scene.fusion.pole_health
+        np.testing.assert_allclose(health.latency_s, expected_s, atol=0.1)
+        np.testing.assert_equal(health.is_stale, expected_s > 0)
+        assert not health.is_misaligned.any()
 
 
 @pytest.mark.parametrize("latency_ms", [[0, 0], [100, 150]])

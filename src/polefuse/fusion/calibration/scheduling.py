@@ -22,7 +22,7 @@ from polefuse.fusion.calibration.health import (
     compute_suspicion,
     record_search,
 )
-from polefuse.fusion.calibration.latency import update_latency_evidence
+from polefuse.fusion.calibration.latency import adopt_lag, detect_lag
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
     get_origin,
@@ -80,7 +80,6 @@ _ROUTINE_SEARCH_FRAMES: Final = 6000
 _TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
 _JUMP_S: Final = 0.15
-_UNSETTLED_LATENCY_EVIDENCE: Final = 3.0
 
 
 @kernel
@@ -141,22 +140,6 @@ def _score_scene(scene: Record, group: Record) -> None:
         scene.current_scores[row] = score_row(scene, group, row)
 
 
-@internal_kernel
-def _find_latency_change(
-    scene: Record, sector: Record, group: Record, monitors: RecordArray, elapsed_s: float
-) -> tuple[int, float]:
-    """Return a member and the change of its latency, which is 0 without enough evidence."""
-    best_member, best_change_s = 0, 0.0
-    best_log_odds = ADOPTION_LEAD - compute_fault_log_odds(sector.latency_fault_count)
-    for member in range(group.member_count):
-        monitor = monitors[group.pole_rows[member]]
-        if monitor.upload_frame > group.compared_frame:
-            change_s, log_odds = update_latency_evidence(scene, group, monitor, member, elapsed_s)
-            if log_odds > best_log_odds:
-                best_member, best_change_s, best_log_odds = member, change_s, log_odds
-    return best_member, best_change_s
-
-
 @kernel
 def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
@@ -165,7 +148,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         group.movement_log_odds[member] = monitors[row].movement_evidence
     elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, sector, monitors, trusted_mask, elapsed_s)
-    delayed_member, change_s = _find_latency_change(scene, sector, group, monitors, elapsed_s)
+    late_mask, lag_s = detect_lag(scene, sector, group, monitors, elapsed_s)
     if group.candidate_mask:
         _score_scene(scene, group)
     current, interval = group.current, frame - group.updated_frame
@@ -187,13 +170,12 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
             if group.candidate_mask >> member & 1:
                 clear_evidence(monitors[group.pole_rows[member]])
         adopt_candidate(group)
-    elif change_s:
+    elif late_mask:
         sector.latency_fault_count += 1
-        current.errors[delayed_member, LATENCY] += change_s
+        adopt_lag(group, late_mask, lag_s)
         reset_estimate(current, group)
-    if is_adopted or change_s:
-        for row in group.pole_rows[: group.member_count]:
-            monitors[row].latency_evidence[:] = 0.0
+    if is_adopted or late_mask:
+        group.lag_evidence[:] = 0.0
         group.updated_frame = frame
     if group.updated_frame == frame:
         anchor_group(state, group, frame, interval_s)
@@ -253,11 +235,9 @@ def _choose_period(group: Record, monitors: RecordArray, frame: int) -> int:
     if group.candidate_mask and group.candidate_lead > 0:
         is_new = frame - group.candidate_frame <= _COMPARISON_PERIOD_FRAMES
         return 1 if is_new else _COMPARISON_PERIOD_FRAMES
-    is_unsettled = group.current.update_count < _INITIAL_UPDATE_COUNT
+    is_unsettled = group.current.update_count < _INITIAL_UPDATE_COUNT or group.has_lag_evidence > 0
     for row in group.pole_rows[: group.member_count]:
         is_unsettled |= monitors[row].unmatched_excess > _MIN_SUSPICION / 2
-        for evidence in monitors[row].latency_evidence:
-            is_unsettled |= evidence > _UNSETTLED_LATENCY_EVIDENCE
     return _COMPARISON_PERIOD_FRAMES if is_unsettled else _SETTLED_PERIOD_FRAMES
 
 

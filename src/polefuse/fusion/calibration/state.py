@@ -58,7 +58,6 @@ MONITOR_DTYPE: Final = np.dtype(
         ("is_corrected", np.bool_),  # since its view last moved
         ("search_frame", np.int64),
         *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
-        ("latency_evidence", np.float32, LANE_COUNT),  # see latency.py
         # See continuity.py.
         *((name, np.int64) for name in ("landmark_count", "landmark_frame", "hold_count")),
         ("landmark_errors", np.float32, HEADING + 1),  # of the pose, at landmark_frame
@@ -102,6 +101,8 @@ GROUP_DTYPE: Final = np.dtype(
         ("anchor_evidence", np.float64, MAX_MEMBERS + 1),
         ("is_ambiguous", np.int64),  # another anchor is about as probable
         ("is_restored", np.int64),  # a snapshot has replaced current.errors
+        ("has_lag_evidence", np.int64),
+        ("lag_evidence", np.float32, 2**MAX_MEMBERS * LANE_COUNT),  # [subset, lag], see latency.py
         ("current", ESTIMATE_DTYPE),
         ("candidate", ESTIMATE_DTYPE),
     ]
@@ -142,6 +143,7 @@ SCENE_DTYPE: Final = np.dtype(
         ("current_scores", np.float64, MAX_SCENE_ROWS),  # score_row under group.current
         ("speeds_m_s", np.float64, MAX_SCENE_ROWS),
         ("witness_masks", np.int64, MAX_SCENE_ROWS),  # the members that have a match for the row
+        ("lag_gains", np.float32, MAX_MEMBERS**2 * LANE_COUNT),  # [late, punctual member, lag]
         ("jacobian", np.complex128, 2 * ERROR_COUNT),
         # The normal equations. The next column is their right side, and the next row is scratch.
         ("system", np.float64, (MAX_UNKNOWNS + 1, MAX_UNKNOWNS + 1)),
