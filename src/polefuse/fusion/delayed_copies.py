@@ -40,14 +40,15 @@ def _is_on_one_path(first_slot: Record, second_slot: Record) -> bool:
 def _has_shared_view(table: SlotTable, first_index: int, second_index: int) -> bool:
     """Return whether a pole has last seen both slots in the same recent frame."""
     first, frame = table.slots[first_index], table.counters[0].frame
-    for first_link in range(first.link_count):
-        second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
-        view_frame = get_link(table.links, first_index, first_link).alive_frame
-        if (
-            second_link != NO_LINK
-            and get_link(table.links, second_index, second_link).alive_frame == view_frame
-            and count_frames(view_frame, frame) <= _MAX_VIEW_AGE_FRAMES
-        ):
+    for link_index in range(first.link_count):
+        other_index = find_link(table.slots[second_index], first.link_pole_rows[link_index])
+        if other_index == NO_LINK:
+            continue
+        link = get_link(table.links, first_index, link_index)
+        other = get_link(table.links, second_index, other_index)
+        # A summary keeps both links of a candidate alive after it has changed slots.
+        is_shared = link.alive_frame == other.alive_frame and link.token_index != other.token_index
+        if is_shared and count_frames(link.alive_frame, frame) <= _MAX_VIEW_AGE_FRAMES:
             return True
     return False
 

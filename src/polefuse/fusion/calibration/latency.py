@@ -17,7 +17,6 @@ from polefuse.fusion.calibration.matching import (
     measure_novelty,
     measure_speed,
 )
-from polefuse.fusion.calibration.pooling import compute_fault_log_odds
 from polefuse.fusion.calibration.state import LATENCY, MAX_MEMBERS
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
@@ -47,10 +46,13 @@ _COINCIDENCE_SCORE: Final = 0.5
 _COINCIDENCE_M: Final = 6.0
 _MAX_GAIN: Final = 7.0  # per comparison, so that one late image decides nothing
 _UNSETTLED_EVIDENCE: Final = 3.0
-# The negative prior log-odds of any change, of each late pole, and of a late majority.
-_CHANGE_COST: Final = 9.5
+# The negative prior log-odds of a change by each lag, of each late pole, and of a late majority.
+# A small lag costs more because the position bias of one long vehicle resembles it.
+_CHANGE_COSTS: Final = 7.5 + 0.75 / np.maximum(_LAGS_S, 0.01)
 _LATE_POLE_COST: Final = 1.5
 _LATE_MAJORITY_COST: Final = 4.0
+# A lag that other groups have just adopted may have a common cause, and costs up to this much less.
+_MAX_SHARED_LOG_ODDS: Final = 5.5
 
 
 @internal_kernel
@@ -166,14 +168,14 @@ def detect_lag(
             members = (second, first) if pair[0].is_excluded else (first, second)
             _compare_members(scene, members[0], members[1], elapsed_s * is_new)
     best_mask, best_lag_s, group.has_lag_evidence = 0, 0.0, False
-    best_log_odds = _CHANGE_COST - compute_fault_log_odds(sector.latency_fault_count)
-    best_log_odds -= _compute_lag_cost(group, monitors, 0, 0.0) / 2
+    best_log_odds = -_compute_lag_cost(group, monitors, 0, 0.0) / 2
     for mask in range(1, (1 << group.member_count) - 1):
         lanes = int(pack_mask(_update_evidence(scene, group, mask) > _UNSETTLED_EVIDENCE))
         while lanes:
             lane, group.has_lag_evidence = find_lowest_bit(lanes), True
             lanes &= lanes - 1
-            log_odds = group.lag_evidence[mask * LANE_COUNT + lane]
+            log_odds = group.lag_evidence[mask * LANE_COUNT + lane] - _CHANGE_COSTS[lane]
+            log_odds += min(2.5 * math.log(1 + sector.lag_counts[lane]), _MAX_SHARED_LOG_ODDS)
             log_odds -= _compute_lag_cost(group, monitors, mask, _LAGS_S[lane])
             if log_odds > best_log_odds:
                 best_mask, best_lag_s, best_log_odds = mask, _LAGS_S[lane], log_odds
@@ -181,8 +183,10 @@ def detect_lag(
 
 
 @internal_kernel
-def adopt_lag(group: Record, mask: int, lag_s: float) -> None:
+def adopt_lag(sector: Record, group: Record, mask: int, lag_s: float) -> None:
     """Delay the members in mask by lag_s against the others. The earliest gets its prior."""
+    for lane in range(LANE_COUNT):
+        sector.lag_counts[lane] += abs(_LAGS_S[lane] - lag_s) < 3 * _LAG_RESOLUTION * lag_s
     least_s = _find_least_latency(group, mask, lag_s)
     for member in range(group.member_count):
         group.current.errors[member, LATENCY] += lag_s * (mask >> member & 1) - least_s

@@ -15,6 +15,7 @@ _LOG_ODDS_PER_GROUP: Final = 1.5
 _MAX_HEADING_LOG_ODDS: Final = 7.5
 _MAX_FAULT_LOG_ODDS: Final = 3.5
 _FAULT_RETENTION: Final = 0.998  # per frame
+_LAG_RETENTION: Final = 0.99
 
 
 @internal_kernel
@@ -65,7 +66,8 @@ def pool_errors(sector: Record, groups: RecordArray) -> None:
         _pool_biases(groups)
         _pool_headings(sector, groups)
     sector.pose_fault_count *= _FAULT_RETENTION * (sector.pose_fault_count > 0.1)
-    sector.latency_fault_count *= _FAULT_RETENTION * (sector.latency_fault_count > 0.1)
+    for lane, count in enumerate(sector.lag_counts):
+        sector.lag_counts[lane] *= _LAG_RETENTION * (count > 0.1)
 
 
 @internal_kernel

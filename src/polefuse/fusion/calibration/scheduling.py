@@ -171,8 +171,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
                 clear_evidence(monitors[group.pole_rows[member]])
         adopt_candidate(group)
     elif late_mask:
-        sector.latency_fault_count += 1
-        adopt_lag(group, late_mask, lag_s)
+        adopt_lag(sector, group, late_mask, lag_s)
         reset_estimate(current, group)
     if is_adopted or late_mask:
         group.lag_evidence[:] = 0.0

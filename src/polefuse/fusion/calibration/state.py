@@ -118,7 +118,8 @@ SECTOR_DTYPE: Final = np.dtype(
         # See pooling.py: a heading error, how many groups have it, and recent corrections.
         ("heading_rad", np.float64),
         ("turned_group_count", np.int64),
-        *((name, np.float64) for name in ("pose_fault_count", "latency_fault_count")),
+        ("pose_fault_count", np.float64),
+        ("lag_counts", np.float64, LANE_COUNT),
     ]
 )
 
