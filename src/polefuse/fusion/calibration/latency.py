@@ -40,6 +40,9 @@ _ERROR_DRIFT_M_S: Final = 2.0
 _MARGIN_M: Final = 3.0
 # Per axis: how much a velocity may differ from its mean over the lag.
 _MANOEUVRE_M2_S2: Final = 0.15
+# Poles disagree about the centre of a long vehicle by this share of its length beyond a car's.
+_LENGTH_ERROR_SHARE: Final = 0.2
+_CAR_LENGTH_M: Final = 5.0
 # A lag must explain this much per sighting and pole if it moves the object by _COINCIDENCE_M. A
 # misaligned pole would otherwise collect evidence from the other vehicles in a lane.
 _COINCIDENCE_SCORE: Final = 0.5
@@ -47,7 +50,7 @@ _COINCIDENCE_M: Final = 6.0
 _MAX_GAIN: Final = 7.0  # per comparison, so that one late image decides nothing
 _UNSETTLED_EVIDENCE: Final = 3.0
 # The negative prior log-odds of a change by each lag, of each late pole, and of a late majority.
-# A small lag costs more because the position bias of one long vehicle resembles it.
+# A small lag costs more because a sensor's persistent error resembles it.
 _CHANGE_COSTS: Final = 7.5 + 0.75 / np.maximum(_LAGS_S, 0.01)
 _LATE_POLE_COST: Final = 1.5
 _LATE_MAJORITY_COST: Final = 4.0
@@ -61,6 +64,8 @@ def _sum_ratios(scene: Record, row: int, member: int, speed_m_s: float) -> tuple
     lags_s, end = load_vector(_LAGS_S, 0), scene.starts[member + 1]
     earlier = later = 1 + 0 * lags_s
     own_vx, own_vy = scene.vx_m_s[row], scene.vy_m_s[row]
+    spread_m2 = (_LENGTH_ERROR_SHARE * max(0.0, scene.length_m[row] - _CAR_LENGTH_M)) ** 2
+    spreads_m2 = spread_m2 + _MANOEUVRE_M2_S2 * lags_s * lags_s
     for start in range(scene.starts[member], end, LANE_COUNT):
         offset_x = load_vector(scene.x_m, start) - scene.x_m[row]
         offset_y = load_vector(scene.y_m, start) - scene.y_m[row]
@@ -78,9 +83,9 @@ def _sum_ratios(scene: Record, row: int, member: int, speed_m_s: float) -> tuple
             travel_x = lags_s * (own_vx + gain * (scene.vx_m_s[other] - own_vx))
             travel_y = lags_s * (own_vy + gain * (scene.vy_m_s[other] - own_vy))
             covariance = (
-                xx + _LAG_RESOLUTION**2 * travel_x * travel_x + _MANOEUVRE_M2_S2 * lags_s * lags_s,
+                xx + _LAG_RESOLUTION**2 * travel_x * travel_x + spreads_m2,
                 xy + _LAG_RESOLUTION**2 * travel_x * travel_y,
-                yy + _LAG_RESOLUTION**2 * travel_y * travel_y + _MANOEUVRE_M2_S2 * lags_s * lags_s,
+                yy + _LAG_RESOLUTION**2 * travel_y * travel_y + spreads_m2,
             )
             earlier += compute_ratio(x_m + travel_x, y_m + travel_y, *covariance)
             later += compute_ratio(x_m - travel_x, y_m - travel_y, *covariance)
@@ -102,9 +107,10 @@ def _compare_members(scene: Record, member: int, other: int, elapsed_s: float) -
         if speed_m_s > _MIN_SPEED_M_S:
             earlier, later = _sum_ratios(scene, row, other, speed_m_s)
             earlier, later = compute_log(earlier), compute_log(later)
-            baseline = _COINCIDENCE_SCORE * min(speed_m_s * lags_s / _COINCIDENCE_M, 1.0) ** 2
-            baseline = max(baseline, sum_lanes(later * (lags_s == 0)))
-            novelty = measure_novelty(speed_m_s + _ERROR_DRIFT_M_S, elapsed_s)
+            shift = min(speed_m_s * lags_s / _COINCIDENCE_M, 1.0) ** 2
+            baseline = max(_COINCIDENCE_SCORE * shift, sum_lanes(later * (lags_s == 0)))
+            # No persistent sensor error resembles a large shift, so its repetitions count more.
+            novelty = measure_novelty(speed_m_s + _ERROR_DRIFT_M_S, elapsed_s) * (1 + 1.5 * shift)
             own_gains += novelty * (earlier - baseline)
             other_gains += novelty * (later - baseline)
     store_vector(scene.lag_gains, _get_gain_offset(member, other), own_gains)

@@ -37,6 +37,7 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("velocity_m2_s2", np.float32),  # variance per axis
         ("reported_age_s", np.float32),
         ("surface_m", np.float32),  # from the object's centre to its edge, towards the pole
+        ("length_m", np.float32),  # of its slot, or 0
         ("vehicle_probability", np.float32),
         ("existence", np.float32),  # of its slot, or 0
     ],
@@ -125,7 +126,7 @@ SECTOR_DTYPE: Final = np.dtype(
 
 _ROW_NAMES: Final = (
     *("x_m", "y_m", "xx_m2", "xy_m2", "yy_m2", "vx_m_s", "vy_m_s", "velocity_m2_s2"),
-    *("age_s", "vehicle_probability", "existence"),
+    *("age_s", "vehicle_probability", "existence", "length_m"),
 )
 _PADDED_ROWS: Final = MAX_SCENE_ROWS + LANE_COUNT
 
