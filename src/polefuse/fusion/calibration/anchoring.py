@@ -9,6 +9,7 @@ import cmath
 import math
 from typing import Final
 
+from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE
 from polefuse.fusion.calibration.health import is_confirmed
 from polefuse.fusion.calibration.least_squares import reset_estimate
 from polefuse.fusion.calibration.matching import (
@@ -38,10 +39,12 @@ from polefuse.jit import internal_kernel, kernel
 _MIN_OFFSET_M: Final = 0.45
 _MIN_COST: Final = 7.0
 # An anchor is adopted if it raises the log-probability by this much.
-_MIN_GAIN: Final = 2.0
+_MIN_GAIN: Final = 1.3
+# The prior takes poles as independent, but where one survey is wrong, others are likely to be too.
+_PRIOR_WEIGHT: Final = 0.55
 # A group is ambiguous while an anchor that moves its poles this far is less than this much behind.
 _AMBIGUOUS_SHIFT_M: Final = 1.0
-_DECISIVE_LOG_ODDS: Final = 4.0
+_DECISIVE_LOG_ODDS: Final = 3.0
 # A standing object adds evidence as if it had this speed.
 _REST_SPEED_M_S: Final = 1.0
 _EVIDENCE_RETENTION: Final = 0.98
@@ -125,7 +128,9 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     all_mask, moved = (1 << count) - 1, bridge.current.errors
     cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
     # Without a member at its surveyed position, the mean of the offsets is uncertain.
-    group.is_ambiguous = smallest_m > _AMBIGUOUS_SHIFT_M
+    all_moved_log_odds = group.movement_log_odds[:count].min()
+    has_all_moved = all_moved_log_odds > MOVED_EVIDENCE
+    group.is_ambiguous = (largest_m if has_all_moved else smallest_m) > _AMBIGUOUS_SHIFT_M
     if cost < _MIN_COST and not group.is_ambiguous:
         return
     _add_neighbours(bridge, state, group)
@@ -139,10 +144,11 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
         _fit_group_to_anchor(group, moved, anchor)
         group.anchor_evidence[anchor] *= _EVIDENCE_RETENTION
         group.anchor_evidence[anchor] += _score_neighbours(state, count, elapsed_s) - score
-        gain = group.anchor_evidence[anchor] + cost - compute_prior_cost(group, moved, all_mask)
+        gain = group.anchor_evidence[anchor]
+        gain += _PRIOR_WEIGHT * (cost - compute_prior_cost(group, moved, all_mask))
         gain += score_heading(sector, moved[COMMON, HEADING]) - heading_score
         # If every member was seen to move, the measured motions are better than the survey.
-        gain -= group.movement_log_odds[:count].min()
+        gain -= all_moved_log_odds
         shift_m = 0.0
         for member in range(count):
             shift_m += abs(get_origin(group, moved, member) - get_origin(group, errors, member))

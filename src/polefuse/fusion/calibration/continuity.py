@@ -11,12 +11,21 @@ import math
 from typing import Final
 
 from polefuse.fusion.calibration.least_squares import reset_estimate
+from polefuse.fusion.calibration.matching import (
+    get_sighting,
+    list_rows,
+    match_sightings,
+    project_sightings,
+    score_row,
+)
+from polefuse.fusion.calibration.pooling import compute_fault_log_odds
+from polefuse.fusion.calibration.priors import Errors
 from polefuse.fusion.calibration.registration import (
-    Motion,
     fit_motion,
     load_landmarks,
     score_motion,
 )
+from polefuse.fusion.calibration.search import copy_errors
 from polefuse.fusion.calibration.state import HEADING, CalibrationState, X, Y
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
@@ -25,13 +34,17 @@ from polefuse.jit import internal_kernel, kernel
 MOVED_EVIDENCE: Final = 4.0
 _CORRECTION_EVIDENCE: Final = 7.0
 _MAX_EVIDENCE: Final = 8.0
-_FIT_COST: Final = 2.0  # the best of many hypotheses gains this much by chance
+_FIT_COST: Final = 5.0  # the best of many hypotheses may gain this much by chance
+# A platoon can resemble a motion, so the other poles count too. They may have moved as well.
+_MAX_CONFIRMATION: Final = 4.0
+_MAX_REFUTATION: Final = 5.0
 _MEMORY_S: Final = 40.0
 _MIN_PERIOD_FRAMES: Final = 3
 _MAX_LANDMARK_AGE_FRAMES: Final = 20
 # Landmarks are held below this score per sighting, for at most this many comparisons.
 _HOLD_SCORE: Final = 1.0
 _MAX_HOLD_COUNT: Final = 3
+_HOLD_SCORE_PER_LOG_ODDS: Final = 0.12  # after other faults in the sector, more fits are worthwhile
 _MIN_DEFICIT: Final = 3.5  # below that level in total, from which a motion is fitted
 # A pole's first uploads may show different objects, so landmarks count only after this total score.
 _MIN_LANDMARK_SCORE: Final = 8.0
@@ -66,14 +79,16 @@ def _renew_landmarks(
 
 
 @internal_kernel
-def _apply_motion(group: Record, monitor: Record, member: int, motion: Motion) -> None:
-    """Move member, starting from its pose at monitor.landmark_frame."""
-    shift_m = motion.shift_m * cmath.rect(1.0, monitor.landmark_errors[HEADING])
-    for column, change in ((X, shift_m.real), (Y, shift_m.imag), (HEADING, motion.turn_rad)):
-        group.current.errors[member, column] = monitor.landmark_errors[column] + change
-    reset_estimate(group.current, group)
-    group.candidate_mask = 0
-    group.anchor_evidence[:] = 0.0
+def _score_agreement(state: CalibrationState, group: Record, member: int, errors: Errors) -> float:
+    """Return how well the member's recent sightings match those of the others under errors."""
+    scene, monitor, score = state.scene[0], state.monitors[group.pole_rows[member]], 0.0
+    list_rows(scene, group, state.monitors, scene.frame)
+    project_sightings(scene, group, state.sightings, errors, (1 << group.member_count) - 1)
+    match_sightings(scene, group, 1 << member)
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        if get_sighting(scene, group, state.sightings, row).frame > monitor.landmark_frame:
+            score += score_row(scene, group, row)
+    return score
 
 
 @internal_kernel
@@ -83,6 +98,34 @@ def _record_movement(monitor: Record, evidence: float) -> None:
         monitor.moved_excess = min(evidence, _MAX_EVIDENCE)
         monitor.movement_evidence = max(monitor.movement_evidence, monitor.moved_excess)
         monitor.search_count, monitor.is_corrected = 0.0, False
+
+
+@kernel
+def _correct_motion(state: CalibrationState, group: Record, member: int, score: float) -> bool:
+    """Fit a motion to the loaded landmarks, which have score without one. Return if it applies."""
+    bridge, monitor = state.bridge[0], state.monitors[group.pole_rows[member]]
+    _record_movement(monitor, -score)
+    motion = fit_motion(state.scene[0], bridge, state.landmarks, max(score, 0.0))
+    evidence = motion.score - max(score, 0.0) - _FIT_COST
+    if evidence + _MAX_CONFIRMATION <= MOVED_EVIDENCE:
+        return False
+    errors, moved = group.current.errors, bridge.current.errors
+    copy_errors(moved, errors, -1)
+    shift_m = motion.shift_m * cmath.rect(1.0, monitor.landmark_errors[HEADING])
+    for column, change in ((X, shift_m.real), (Y, shift_m.imag), (HEADING, motion.turn_rad)):
+        moved[member, column] = monitor.landmark_errors[column] + change
+    gain = _score_agreement(state, group, member, moved)
+    gain -= _score_agreement(state, group, member, errors)
+    gain = max(gain, -_MAX_REFUTATION) + compute_fault_log_odds(state.sector[0].pose_fault_count)
+    evidence += min(gain, _MAX_CONFIRMATION)
+    _record_movement(monitor, evidence)
+    if evidence < _CORRECTION_EVIDENCE:
+        return False
+    copy_errors(errors, moved, 1 << member)
+    reset_estimate(group.current, group)
+    group.candidate_mask = 0
+    group.anchor_evidence[:] = 0.0
+    return True
 
 
 @kernel
@@ -99,19 +142,16 @@ def track_motion(state: CalibrationState, group: Record, member: int, frame: int
     count = _copy_recent_sightings(monitor, sightings, landmarks[-1])
     load_landmarks(scene, bridge, landmarks, row, (count, monitor.landmark_count))
     score = score_motion(scene, bridge, landmarks, 0j, 0.0).score
-    deficit, is_corrected = _HOLD_SCORE * count - score, False
+    fault_log_odds = compute_fault_log_odds(state.sector[0].pose_fault_count)
+    deficit = (_HOLD_SCORE + _HOLD_SCORE_PER_LOG_ODDS * fault_log_odds) * count - score
+    is_corrected = False
     if monitor.landmark_score < _MIN_LANDMARK_SCORE:
         monitor.landmark_score = max(0.0, monitor.landmark_score + score)
     elif deficit > 0:
-        if deficit > _MIN_DEFICIT:
-            motion = fit_motion(scene, bridge, landmarks, max(score, 0.0))
-            evidence = motion.score - max(score, 0.0) - _FIT_COST
-            _record_movement(monitor, max(evidence, -score))
-            is_corrected = evidence > _CORRECTION_EVIDENCE
-            if is_corrected:
-                _apply_motion(group, monitor, member, motion)
-                monitor.sighting_count = _copy_recent_sightings(monitor, sightings, sightings)
-                monitor.landmark_count = 0
+        is_corrected = deficit > _MIN_DEFICIT and _correct_motion(state, group, member, score)
+        if is_corrected:
+            monitor.sighting_count = _copy_recent_sightings(monitor, sightings, sightings)
+            monitor.landmark_count = 0
         monitor.hold_count += 1
         if not is_corrected and monitor.hold_count < _MAX_HOLD_COUNT:
             return False

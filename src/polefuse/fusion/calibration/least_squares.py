@@ -23,6 +23,7 @@ from polefuse.fusion.calibration.priors import (
     USUAL_SIGMAS,
     Errors,
     evaluate_prior,
+    get_movement_log_odds,
     measure_deviation,
 )
 from polefuse.fusion.calibration.state import (
@@ -46,6 +47,7 @@ _DAMPING: Final = 0.2  # in units of the usual prior precision
 # The survey of a pole that is displaced by more than this means little, and damps its steps less.
 _REMOUNTED_M: Final = 1.8
 _MIN_DAMPING_SHARE: Final = 0.2
+_HALVING_LOG_ODDS: Final = 8.0  # the evidence of a movement that halves _REMOUNTED_M
 # After a longer step, the past pairs were probably mismatched, so the initial updates are repeated.
 _MAX_SETTLED_STEP_M: Final = 0.2
 _RESTART_UPDATE_COUNT: Final = 2
@@ -128,15 +130,19 @@ def _add_prior(system: Record, group: Record, errors: Errors, column: int) -> No
     """Add the prior of one column to system, eliminating and updating the COMMON row."""
     size = group.member_count * ERROR_COUNT
     deviation = measure_deviation(group, errors, COMMON, column)
-    total = evaluate_prior(group, deviation, COMMON, column)[1]
+    log_odds = get_movement_log_odds(group, COMMON, column)
+    total = evaluate_prior(deviation, COMMON, column, log_odds)[1]
     moment = -total * deviation
     for member in range(group.member_count):
         deviation = measure_deviation(group, errors, member, column)
-        precision = evaluate_prior(group, deviation, member, column)[1]
+        # A pole that has only turned keeps the prior of its position.
+        log_odds = get_movement_log_odds(group, member, column) * (column == HEADING)
+        precision = evaluate_prior(deviation, member, column, log_odds)[1]
         damping = _DAMPING / USUAL_SIGMAS[column] ** 2
         if column <= HEADING:
             offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
-            survey_weight = math.exp(-((abs(offset_m) / _REMOUNTED_M) ** 4))
+            tolerance_m = _REMOUNTED_M / (1 + group.movement_log_odds[member] / _HALVING_LOG_ODDS)
+            survey_weight = math.exp(-((abs(offset_m) / tolerance_m) ** 4))
             precision *= survey_weight
             damping *= max(survey_weight, _MIN_DAMPING_SHARE)
         total, moment = total + precision, moment + precision * deviation

@@ -79,7 +79,7 @@ def measure_deviation(group: Record, errors: Errors, member: int, column: int) -
 
 
 @internal_kernel
-def _get_movement_log_odds(group: Record, member: int, column: int) -> float:
+def get_movement_log_odds(group: Record, member: int, column: int) -> float:
     """Return how much more probable a gross error is because the views were seen to move."""
     if member == COMMON:
         return float(group.movement_log_odds.sum() / group.member_count * (column == HEADING))
@@ -88,11 +88,13 @@ def _get_movement_log_odds(group: Record, member: int, column: int) -> float:
 
 @kernel
 def evaluate_prior(
-    group: Record, deviation: float, member: int, column: int
+    deviation: float, member: int, column: int, log_odds: float
 ) -> tuple[float, float]:
-    """Return the mixture's density relative to its peak, and its expected precision."""
+    """Return the mixture's density relative to its peak, and its expected precision.
+
+    log_odds is added to the log-odds of a gross error.
+    """
     sigma = _COMMON_SIGMAS[column] if member == COMMON else USUAL_SIGMAS[column]
-    log_odds = _get_movement_log_odds(group, member, column)
     gross_peak = _GROSS_ODDS * sigma / _GROSS_SIGMAS[column]
     if log_odds:
         gross_peak = min(gross_peak * math.exp(log_odds), _MAX_GROSS_PEAK)
@@ -120,5 +122,6 @@ def compute_prior_cost(group: Record, errors: Errors, member_mask: int) -> float
                     deviation = math.hypot(deviation, measure_deviation(group, errors, member, Y))
                     deviation = min(deviation, _UNIFORM_DISPLACEMENT_M)
                 if column != Y:
-                    cost -= math.log(evaluate_prior(group, deviation, member, column)[0])
+                    log_odds = get_movement_log_odds(group, member, column)
+                    cost -= math.log(evaluate_prior(deviation, member, column, log_odds)[0])
     return cost
