@@ -120,7 +120,7 @@ PLANTED_FAULTS = {
         "return self._sealed_frame",
         "return None",
         "check_agreement",
-        build_split_during_change(isolation_s=2.5),
+        build_split_during_change(isolation_s=2.8),
         detects_losses=False,
     ),
     "former members do not contact each other": PlantedFault(

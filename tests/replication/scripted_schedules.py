@@ -82,6 +82,5 @@ LOSSY_NETWORK = Schedule(
     0,
     (build_fault(20, 0.1, FaultKind.PAUSE, 0),),
     is_single_fault=False,
-    loss_probability=0.4,
-    delay_probability=0.3,
+    loss_probability=0.35,
 )

@@ -4,11 +4,17 @@ import pytest
 
 from polefuse.replication import copy_detection, proposer
 from polefuse.replication.disk_losses import DiskLosses
+from polefuse.replication.proposer import Proposer
 from polefuse.replication.replica import Replica
 from polefuse.replication.replica_directory import ReplicaDirectory
 from polefuse.replication.storage import Storage
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import AccidentKind, generate_accident
+from polefuse.simulation.schedules.compound_accidents import (
+    PATTERNS,
+    draw_brief_replacement,
+    draw_slow_clocks,
+)
 from tests.replication.planted_faults import PlantedFault
 
 SEEDS_PER_KIND = 15
@@ -61,9 +67,8 @@ PLANTED_FAULTS = {
 
 
 def list_seeds(kind, count):
-    return [
-        seed for seed in range(count * len(AccidentKind)) if generate_accident(seed).kind is kind
-    ]
+    seeds = range(count * len(AccidentKind))
+    return [seed for seed in seeds if kind in generate_accident(seed).kinds.values()]
 
 
 @pytest.mark.parametrize("kind", AccidentKind)
@@ -89,6 +94,32 @@ def test_random_accidents_keep_the_promises(kind):
 )
 def test_regression_accident_keeps_the_promises(seed):
     assert check_seed(seed, ScheduleKind.ACCIDENT)[0] == {}
+
+
+@pytest.mark.parametrize("index", range(len(PATTERNS)), ids=[item.__name__ for item in PATTERNS])
+def test_random_compound_accidents_keep_the_promises(index):
+    for seed in range(index, 8 * len(PATTERNS), len(PATTERNS)):
+        assert check_seed(seed, ScheduleKind.COMPOUND)[0] == {}, f"seed {seed}"
+
+
+@pytest.mark.parametrize(
+    ("pattern", "function", "old_text", "new_text"),
+    [
+        (draw_slow_clocks, DiskLosses._list_witness_summaries, "summary.held_back_ns", "summary"),
+        (
+            draw_brief_replacement,
+            Proposer._count_vote,
+            ", vote.losses\n    self.losses.merge_confirmations(vote.losses)",
+            ", LossRecord([], [])",
+        ),
+    ],
+)
+def test_planted_fault_is_found_by_a_compound_accident(
+    pattern, function, old_text, new_text, monkeypatch
+):
+    PlantedFault(function, old_text, new_text, "check_agreement").apply(monkeypatch)
+    seeds = range(PATTERNS.index(pattern), 300 * len(PATTERNS), len(PATTERNS))
+    assert any("check_agreement" in check_seed(seed, ScheduleKind.COMPOUND)[0] for seed in seeds)
 
 
 @pytest.mark.parametrize("name", PLANTED_FAULTS)

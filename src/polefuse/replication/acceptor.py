@@ -107,7 +107,7 @@ class Acceptor:
                 if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
             ]
             weight = compute_vote_weight(start, self._fence.frame)
-            reply = Promise(message.ballot, start, weight, accepted)
+            reply = Promise(message.ballot, start, weight, accepted, self._losses.record)
             # This replica's own promise completes no quorum before a peer's arrives.
             self._cast_vote((node,), vote, reply, is_deferrable=node == self._membership.node)
 
@@ -122,7 +122,8 @@ class Acceptor:
         )
         if self._admit_vote(node, vote, message.revision):
             weight = compute_vote_weight(span.start, self._fence.frame)
-            reply = Accepted(ballot, span.start, weight, self._membership.identity.incarnation)
+            incarnation = self._membership.identity.incarnation
+            reply = Accepted(ballot, span.start, weight, incarnation, self._losses.record)
             nodes = (
                 tuple({*message.learners, self._membership.node}) if message.learners else (node,)
             )
@@ -207,7 +208,9 @@ class Acceptor:
     def _cast_vote(
         self, nodes: tuple[int, ...], vote: _Vote, reply: Message, is_deferrable: bool
     ) -> None:
-        start, _, _, record = vote
+        start, stop, ballot, record = vote
+        if self._learner.stored.overlaps(start, stop):
+            fail_invariant(f"{ballot} gets a vote on frame {start}, which could be decided twice")
         if start < self._vote_stop and vote in self._votes:
             self._writer.write_vote([], nodes, reply, is_deferrable)
         else:

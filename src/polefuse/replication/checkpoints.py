@@ -3,6 +3,8 @@
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.epochs import EpochList
+from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.learner import Learner
 from polefuse.replication.storage_requests import (
     EpochsRecord,
@@ -19,12 +21,11 @@ def build_checkpoint(
 ) -> list[LogRecord]:
     """Return the records that replace the vote log. The last one is the manifest."""
     acceptor.prune_votes()
-    return [
-        EpochsRecord(epochs.items),
-        losses.record,
-        *acceptor.list_records(),
-        learner.build_manifest(),
-    ]
+    manifest = learner.build_manifest()
+    previous = FrameSet(learner.durable_manifest.stored_bounds)
+    if omitted_bounds := previous.subtract(FrameSet(manifest.stored_bounds)).bounds:
+        fail_invariant(f"a checkpoint omits the frames {omitted_bounds}, whose votes are pruned")
+    return [EpochsRecord(epochs.items), losses.record, *acceptor.list_records(), manifest]
 
 
 def restore_records(

@@ -1,19 +1,19 @@
 """Tracks the disks that are known to have lost votes, and the frames that must not be redecided."""
 
 import itertools
+from collections.abc import Mapping
 from typing import Final
 
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
 from polefuse.replication.membership import Membership
-from polefuse.replication.storage_requests import LossRecord
+from polefuse.replication.messages import Summary
+from polefuse.replication.storage_requests import NO_LOSSES, LossRecord
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import Ballot
 from polefuse.replication.vote_writer import VoteWriter
 
 _MAX_CONFIRMATION_COUNT: Final = 16
-_NO_LOSSES: Final = LossRecord([], [])
 
 
 class DiskLosses:
@@ -26,10 +26,12 @@ class DiskLosses:
     An empty disk or a copy may have lost votes on any frame. A confirmed member or an administrator
     confirms it, which ends the loss at the replica's start. All replicas keep the confirmations, so
     a disk in whose place another one ran for a while finds that out, and from which frame.
+
+    A parameter voted holds the records in the votes of a round, which replace those of heartbeats.
     """
 
     def __init__(self, timeline: Timeline, membership: Membership, writer: VoteWriter) -> None:
-        self.record = _NO_LOSSES
+        self.record = NO_LOSSES
         self._timeline = timeline
         self._membership = membership
         self._writer = writer
@@ -41,13 +43,18 @@ class DiskLosses:
     def is_confirmed(self) -> bool:
         return self.record.is_confirmed
 
+    @property
+    def is_durable(self) -> bool:
+        return self.record == self._writer.durable_losses
+
     def declare_all_votes_lost(self) -> None:
         """Note that the loaded disk is empty or a copy. A checkpoint must follow."""
         self.record = LossRecord([0, MAX_FRAME], self.record.confirmations)
 
     def merge_confirmations(self, peer_record: LossRecord) -> None:
         """Adopt the confirmations that a peer of the same history knows."""
-        if self.add_confirmations(peer_record.confirmations):
+        confirmations = peer_record.confirmations
+        if confirmations != self.record.confirmations and self.add_confirmations(confirmations):
             self._save_record(self.record)
 
     def add_confirmations(self, confirmations: list[tuple[int, int]]) -> bool:
@@ -72,12 +79,24 @@ class DiskLosses:
         node, epochs = self._membership.node, self._membership.epochs
         if self.is_confirmed or not (epochs.items and self._timeline.clock.is_synchronized):
             return
+        summaries = [] if witness is None else self._list_witness_summaries(witness)
+        if summaries is None:
+            return
         stop = self.record.find_confirmed_frame(node)
         if stop != self._announced_stop:
-            self._announced_stop = stop = max(self._compute_vote_stop(self._start_ns), stop + 1)
+            stop = max(
+                self._compute_vote_stop(self._start_ns),
+                stop + 1,
+                # The clock of a group that has restarted may be behind the frames that it served.
+                *(item.highest_frame + 1 for item in summaries if len(summaries) > 1),
+            )
+            self._announced_stop = stop
             confirmations = _keep_newest([*self.record.confirmations, (stop, node)])
             self._save_record(LossRecord(self.record.lost_bounds, confirmations))
-        if witness is None or self._is_confirmation_held(witness, stop):
+        if all(
+            item.are_losses_durable and item.losses.find_confirmed_frame(node) == stop
+            for item in summaries
+        ):
             lost = FrameSet(self.record.lost_bounds)
             lost.remove_range(stop, MAX_FRAME)
             self._save_record(LossRecord(lost.bounds, self.record.confirmations))
@@ -95,28 +114,20 @@ class DiskLosses:
             [self._compute_vote_stop(self._timeline.now.monotonic_ns), *stops]
         )
 
-    def is_uncertain(self, frame: int) -> bool:
+    def is_uncertain(self, frame: int, voted: Mapping[int, LossRecord] = {}) -> bool:
         """Return whether two voters of frame may have lost their votes on it."""
         members = self._membership.epochs.get_members(frame)
-        return sum([self._may_have_lost(node, frame) for node in members]) > 1
+        return sum([self._may_have_lost(node, frame, voted) for node in members]) > 1
 
-    def may_decide(self, start: int, stop: int) -> bool:
+    def may_decide(
+        self, start: int, stop: int, voted: Mapping[int, LossRecord] = {}, may_restore: bool = True
+    ) -> bool:
         """Return whether one round may decide [start, stop), which lies within one epoch."""
-        is_uncertain = self.is_uncertain(start)
-        edges = self.list_edges() if stop > start + 1 else ()
-        if any(self.is_uncertain(edge) != is_uncertain for edge in edges if start < edge < stop):
-            return False
-        return not is_uncertain or stop <= self._accepted_stop
-
-    def is_known_to(self, ballot: Ballot) -> bool:
-        """Return whether the proposer of ballot has heard this run, and so can judge its losses.
-
-        Even a disk that records none may have been replaced for a while, as the proposer knows.
-        """
-        if ballot.node == self._membership.node:
-            return True
-        peer = self._membership.peers.get(ballot.node)
-        return peer is not None and peer.is_fresh and peer.summary.incarnation == ballot.incarnation
+        is_uncertain = self.is_uncertain(start, voted)
+        for edge in self.list_edges(voted) if stop > start + 1 else ():
+            if start < edge < stop and self.is_uncertain(edge, voted) != is_uncertain:
+                return False
+        return not is_uncertain or (may_restore and stop <= self._accepted_stop)
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
         """Return how many of frames are uncertain."""
@@ -126,33 +137,35 @@ class DiskLosses:
             stop - start for start, stop in ranges if start in frames and self.is_uncertain(start)
         )
 
-    def list_edges(self) -> list[int]:
+    def list_edges(self, voted: Mapping[int, LossRecord] = {}) -> list[int]:
         """Return the frames at which is_uncertain or may_decide can change within an epoch."""
         records = [self.record, *(peer.summary.losses for peer in self._membership.peers.values())]
-        edges = [edge for record in records for edge in record.lost_bounds]
+        edges = [edge for record in (*records, *voted.values()) for edge in record.lost_bounds]
         return [self._accepted_stop, *edges, *(stop for stop, _ in self.record.confirmations)]
 
-    def _is_confirmation_held(self, witness: int, stop: int) -> bool:
-        """A witness that is a replacement may leave with this disk, so all members must hold it."""
+    def _list_witness_summaries(self, witness: int) -> list[Summary] | None:
+        """Return the summaries of the members that must hold a confirmation, once all are fresh.
+
+        A witness that is a replacement may leave with this disk, and one without an anchored clock
+        cannot bound the loss by the time. Either of them needs all other members.
+        """
         membership, nodes = self._membership, {witness}
-        records = {node: peer.summary.losses for node, peer in membership.peers.items()}
-        if records[witness].find_confirmed_frame(witness):
+        peers, summary = membership.peers, membership.peers[witness].summary
+        if summary.losses.find_confirmed_frame(witness) or summary.held_back_ns is None:
             nodes.update(membership.epochs.get_members(MAX_FRAME))
             nodes.difference_update((membership.node, *membership.target.destroyed_nodes))
-        return all(
-            records.get(node, _NO_LOSSES).find_confirmed_frame(membership.node) == stop
-            for node in nodes
-        )
+        is_complete = all(node in peers and peers[node].is_fresh for node in nodes)
+        return [peers[node].summary for node in nodes] if is_complete else None
 
-    def _may_have_lost(self, node: int, frame: int) -> bool:
+    def _may_have_lost(self, node: int, frame: int, voted: Mapping[int, LossRecord]) -> bool:
         membership, record = self._membership, self.record
         if node in membership.target.destroyed_nodes:
             return True
         if node != membership.node:
             confirmed_frame = record.find_confirmed_frame(node)
-            if (peer := membership.peers.get(node)) is None:
+            if node not in voted and node not in membership.peers:
                 return frame < confirmed_frame
-            record = peer.summary.losses
+            record = voted.get(node) or membership.peers[node].summary.losses
             if record.find_confirmed_frame(node) < confirmed_frame:
                 return True  # It does not know yet that another disk ran in its place.
         return bool(record.lost_bounds) and frame in FrameSet(record.lost_bounds)

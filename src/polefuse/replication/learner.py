@@ -8,6 +8,7 @@ from polefuse.replication.interface import Decision
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     CACHED_FRAMES,
+    EPOCH_LEAD_FRAMES,
     HISTORY_FLUSH_INTERVAL_NS,
     LIVE_FRAMES,
     MAX_UNSTORED_SPANS,
@@ -103,8 +104,10 @@ class Learner:
             return
         if span.value.author is not None:
             self.service.frames.add_range(span.start, span.stop)
-        if span.value.next_epoch is not None:
-            self.learn_epochs([span.value.next_epoch])
+        if (epoch := span.value.next_epoch) is not None:
+            if epoch.first_frame < span.start + EPOCH_LEAD_FRAMES:
+                fail_invariant(f"no seal of frame {span.start} covers frame {epoch.first_frame}")
+            self.learn_epochs([epoch])
         self.cache[span.start] = span
         self.known.add_range(span.start, span.stop)
         if span.stop > self.newest_frame:
@@ -252,6 +255,8 @@ class Learner:
     def delete_expired_history(self) -> None:
         """Delete the segments below the watermark that is already in the vote log."""
         durable_expiry_frame = self.durable_manifest.expiry_frame
+        if durable_expiry_frame > self.expiry_frame:
+            fail_invariant(f"the expiry fell from {durable_expiry_frame} to {self.expiry_frame}")
         if durable_expiry_frame // SEGMENT_FRAMES > self._deleted_segment:
             self._deleted_segment = durable_expiry_frame // SEGMENT_FRAMES
             self._outbox.effects.storage_requests.append(DeleteHistory(durable_expiry_frame))

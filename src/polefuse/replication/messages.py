@@ -5,7 +5,7 @@ from typing import Final
 
 import msgspec
 
-from polefuse.replication.storage_requests import AcceptRecord, LossRecord
+from polefuse.replication.storage_requests import NO_LOSSES, AcceptRecord, LossRecord
 from polefuse.replication.values import NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
 
 
@@ -29,6 +29,7 @@ class Promise(_Message, frozen=True, tag=2):
     start: int
     weight: int
     accepted: list[AcceptRecord]
+    losses: LossRecord = NO_LOSSES  # of the disk that holds the promise
 
 
 class Accept(_Message, frozen=True, tag=20):
@@ -49,6 +50,7 @@ class Accepted(_Message, frozen=True, tag=21):
     start: int
     weight: int
     incarnation: int = 0  # of the voter
+    losses: LossRecord = NO_LOSSES  # of the disk that holds the vote
 
 
 class Reject(_Message, frozen=True, tag=5):
@@ -164,6 +166,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expiry_frame: int
     health: OwnerHealth
     losses: LossRecord
+    are_losses_durable: bool
     copy_share: float  # of its worker, which limits the rate at which history is copied from it
     held_back_ns: int | None  # wall_ns minus its anchored clock; None until it is anchored
     sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide

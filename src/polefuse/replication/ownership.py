@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 
 from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.interface import Decision, ProposalRequest
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import OwnerHealth
@@ -103,6 +104,8 @@ class Ownership:
 
     def observe_decision(self, decision: Decision) -> None:
         """Penalize an owner whose frame was taken over, and request a proposal if named."""
+        if decision.frame <= self._streamed_frame:  # It would grant the owner's ballot again.
+            fail_invariant(f"frame {decision.frame} is streamed after {self._streamed_frame}")
         if not self._is_streaming:
             self._warm_frame = self._timeline.get_current_frame() + self._warm_up_frame_count
         self._streamed_frame = decision.frame

@@ -29,7 +29,7 @@ from polefuse.replication.messages import (
     Reject,
 )
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.storage_requests import AcceptRecord
+from polefuse.replication.storage_requests import AcceptRecord, LossRecord
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import (
     LOST_OUTCOME,
@@ -57,6 +57,9 @@ class _Round(msgspec.Struct, gc=False):
     retransmit_count: int = 0
     weights: dict[int, int] = msgspec.field(default_factory=dict)
     accepted: list[AcceptRecord] = msgspec.field(default_factory=list)
+    # A voter's heartbeats may come from another disk than its vote.
+    losses: dict[int, LossRecord] = msgspec.field(default_factory=dict)
+    is_restoration: bool = False  # Phase 1 has treated the frames as uncertain.
 
 
 class Proposer:
@@ -157,20 +160,16 @@ class Proposer:
         """Count a promise, and start phase 2 on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
         if round_ and isinstance(round_.request, Prepare) and node not in round_.weights:
-            round_.weights[node] = message.weight
             round_.accepted += message.accepted
-            if round_.voters.is_quorum(round_.weights):
+            if self._count_vote(round_, node, message):
                 self._finish_prepare(round_)
 
     def receive_accepted(self, node: int, message: Accepted) -> None:
         """Count a vote, and announce the decision on a quorum."""
         round_ = self._find_round(message.ballot, message.start)
-        if round_ is not None and isinstance(round_.request, Accept):
-            round_.weights[node] = message.weight
-            if round_.voters.is_quorum(round_.weights) and self.losses.may_decide(
-                round_.start, round_.stop
-            ):
-                self._announce_decision(round_, round_.request)
+        request = round_ and round_.request
+        if round_ and isinstance(request, Accept) and self._count_vote(round_, node, message):
+            self._announce_decision(round_, request)
 
     def receive_reject(self, _node: int, message: Reject) -> None:
         """End a preempted round shortly: the other two votes may still complete it."""
@@ -191,6 +190,15 @@ class Proposer:
             deadline_ns = min(deadline_ns, round_.expiry_ns, round_.retransmit_ns)
         return deadline_ns
 
+    def _count_vote(self, round_: _Round, node: int, vote: Promise | Accepted) -> bool:
+        """Return whether vote completes a quorum that cannot have lost a delivered value."""
+        round_.weights[node], round_.losses[node] = vote.weight, vote.losses
+        self.losses.merge_confirmations(vote.losses)
+        if not round_.voters.is_quorum(round_.weights):
+            return False
+        may_restore = round_.is_restoration or isinstance(vote, Promise)
+        return self.losses.may_decide(round_.start, round_.stop, round_.losses, may_restore)
+
     def _is_writable(self, frame: int) -> bool:
         """Return whether frame may get a new value, because none can have been lost."""
         return frame not in self._damaged and not self.losses.is_uncertain(frame)
@@ -206,10 +214,13 @@ class Proposer:
         Peers may count its votes even after this replica has restarted. Its own promise must then
         be on disk, or its next report would let a peer that lost a promise vote without a fence.
         """
+        if not prepared.voters.is_quorum(prepared.weights):
+            fail_invariant(f"{prepared.ballot} proposes with only the promises {prepared.weights}")
         nodes = prepared.voters.nodes
         learners = nodes if self._membership.node in prepared.weights else ()
         request = self._build_accept(prepared.ballot, span, learners)
-        round_ = replace(prepared, start=span.start, stop=span.stop, request=request, weights={})
+        round_ = replace(prepared, start=span.start, stop=span.stop, request=request)
+        round_.weights, round_.losses = {}, {}
         self._start_round(round_, nodes)
 
     def _build_accept(self, ballot: Ballot, span: Span, learners: tuple[int, ...]) -> Accept:
@@ -230,7 +241,8 @@ class Proposer:
             nodes = nodes.difference(round_.request.learners) or nodes
             weight = round_.weights.get(self._membership.node)
             if weight and round_.request.learners:  # With this vote, they can learn the value.
-                vote = Accepted(round_.ballot, round_.start, weight, round_.ballot.incarnation)
+                ballot, losses = round_.ballot, round_.losses[self._membership.node]
+                vote = Accepted(ballot, round_.start, weight, ballot.incarnation, losses)
                 self._outbox.send_message(nodes, vote)
         round_.retransmit_count += 1
         self._send_request(round_, sorted(nodes))
@@ -243,11 +255,9 @@ class Proposer:
 
     def _finish_prepare(self, round_: _Round) -> None:
         round_.request, round_.retransmit_ns = None, NEVER_NS
-        # The promises may lack a value that was delivered.
-        if not self.losses.may_decide(round_.start, round_.stop):
-            return
-        is_uncertain, is_waiting = self.losses.is_uncertain(round_.start), False
-        for start, stop, value in _select_values(round_, is_uncertain):
+        round_.is_restoration = self.losses.is_uncertain(round_.start, round_.losses)
+        is_waiting = False
+        for start, stop, value in _select_values(round_):
             if value is None and self._damaged.overlaps(start, stop):
                 continue  # The frames were decided, and no vote tells their value.
             next_owner = None
@@ -293,7 +303,7 @@ def _count_unfenced_votes(record: AcceptRecord | None, accepted: list[AcceptReco
     return max(map(ballots.count, ballots), default=0)
 
 
-def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, Value | None]]:
+def _select_values(round_: _Round) -> list[tuple[int, int, Value | None]]:
     """Split the frames of round_ by the value each must get."""
     start, stop, accepted = round_.start, round_.stop, round_.accepted
     edges = {edge for record in accepted for edge in (record.span.start, record.span.stop)}
@@ -304,7 +314,7 @@ def _select_values(round_: _Round, is_uncertain: bool) -> list[tuple[int, int, V
         highest = max(records, key=lambda record: record.ballot, default=None)
         value = highest.span.value if highest else None
         # Lost votes may have overruled any value short of a majority.
-        if is_uncertain and _count_unfenced_votes(highest, accepted) <= REPLICA_COUNT // 2:
+        if round_.is_restoration and _count_unfenced_votes(highest, accepted) <= REPLICA_COUNT // 2:
             value = Value(LOST_OUTCOME)
         parts.append((part_start, part_stop, value))
     return parts

@@ -432,15 +432,13 @@ class Replica:
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
         if node != self.identity.node:
             self._observe_request(message.start, message.ballot, phase=1)
-        if self._losses.is_known_to(message.ballot):
-            self._acceptor.receive_prepare(node, message)
+        self._acceptor.receive_prepare(node, message)
 
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
         is_own = node == self.identity.node
         # A near peer loses little if the proposer's vote waits for the wake-up by that peer's.
         is_deferrable = is_own and self._timing.nearest_round_trip_ns < MARGIN_NS // 4
-        if message.span.start > self._fence.frame or self._losses.is_known_to(message.ballot):
-            self._acceptor.receive_accept(node, message, is_deferrable)
+        self._acceptor.receive_accept(node, message, is_deferrable)
         if not is_own:
             self._observe_request(message.span.start, message.ballot, phase=2)
             self._commits.observe_accept(message)

@@ -5,7 +5,7 @@ until just before the first input that follows the request, but must not hold it
 """
 
 from enum import IntEnum
-from typing import ClassVar
+from typing import ClassVar, Final
 
 import msgspec
 
@@ -72,6 +72,9 @@ class LossRecord(_Record, frozen=True, tag=6):
             if confirmed_node == node:
                 return frame
         return 0
+
+
+NO_LOSSES: Final = LossRecord([], [])
 
 
 class FingerprintRecord(_Record, frozen=True, tag=7):

@@ -4,6 +4,7 @@ from collections import deque
 
 import msgspec
 
+from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     CHECKPOINT_INTERVAL_NS,
     DISK_RETRY_INTERVAL_NS,
@@ -13,11 +14,12 @@ from polefuse.replication.limits import (
 )
 from polefuse.replication.messages import Message
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.storage_requests import LogRecord, ManifestRecord, WriteVotes
+from polefuse.replication.storage_requests import LogRecord, LossRecord, ManifestRecord, WriteVotes
 from polefuse.replication.timeline import Timeline
 
 
 class _PendingWrite(msgspec.Struct, gc=False):
+    request: WriteVotes
     submitted_ns: int
     nodes: tuple[int, ...]
     reply: Message | None
@@ -29,6 +31,7 @@ class VoteWriter:
     def __init__(self, timeline: Timeline, outbox: Outbox) -> None:
         self.error: str | None = None
         self.durable_manifest = ManifestRecord([], 0)
+        self.durable_losses: LossRecord | None = None
         self.checkpoint_ns = timeline.now.monotonic_ns
         self._timeline = timeline
         self._outbox = outbox
@@ -55,8 +58,9 @@ class VoteWriter:
         if records and self._deferred_manifest is not None:
             records.append(self._deferred_manifest)
             self._deferred_manifest = None
-        self._pending.append(_PendingWrite(self._timeline.now.monotonic_ns, nodes, reply))
-        self._outbox.effects.storage_requests.append(WriteVotes(records, False, is_deferrable))
+        request = WriteVotes(records, False, is_deferrable)
+        self._pending.append(_PendingWrite(request, self._timeline.now.monotonic_ns, nodes, reply))
+        self._outbox.effects.storage_requests.append(request)
 
     def write_record(self, record: LogRecord) -> None:
         """Append a record for which no reply waits."""
@@ -76,13 +80,15 @@ class VoteWriter:
         """Replace the vote log with records, of which the last is the manifest."""
         self.checkpoint_ns = NEVER_NS
         self._deferred_manifest = None
-        self._pending.append(_PendingWrite(self._timeline.now.monotonic_ns, (), None))
         request = WriteVotes(records, is_checkpoint=True, is_deferrable=self.error is None)
+        self._pending.append(_PendingWrite(request, self._timeline.now.monotonic_ns, (), None))
         self._outbox.effects.storage_requests.append(request)
 
     def complete_write(self, request: WriteVotes, error: str | None) -> None:
         """Release the reply of the oldest pending write."""
         pending = self._pending.popleft()
+        if pending.request is not request:
+            fail_invariant("a vote write completed out of order, so a reply could precede its sync")
         now_ns = self._timeline.now.monotonic_ns
         self.error = error
         if request.is_checkpoint:
@@ -90,7 +96,10 @@ class VoteWriter:
         if error is not None:
             self.checkpoint_ns = min(self.checkpoint_ns, now_ns + DISK_RETRY_INTERVAL_NS)
             return
-        if request.records and isinstance(request.records[-1], ManifestRecord):
-            self.durable_manifest = request.records[-1]
+        for record in request.records:
+            if isinstance(record, ManifestRecord):
+                self.durable_manifest = record
+            elif isinstance(record, LossRecord):
+                self.durable_losses = record
         if pending.reply is not None:
             self._outbox.send_message(pending.nodes, pending.reply)

@@ -104,7 +104,8 @@ class HistoryOperator:
 
     def _send_permits(self, permits: Mapping[int, Permit]) -> None:
         sectors = [sector for sector in self._sectors if sector.id in permits]
-        for replica in {replica for sector in sectors for replica in sector.replicas}:
+        # Only the former members can decide the frames of their epochs.
+        for replica in {replica for item in sectors for replica in item.replicas + item.retiring}:
             self._client.send_permits(self._site.get_node(replica.node), replica.worker, permits)
 
     def _wait_for_replicas(self, list_pending: Callable[[_Statuses], Iterator[str]]) -> _Statuses:

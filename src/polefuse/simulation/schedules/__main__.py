@@ -13,9 +13,10 @@ from typing import Annotated
 
 import typer
 
-from polefuse.simulation.schedules.accidents import AccidentCluster, generate_accident
+from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, generate_accident
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
+from polefuse.simulation.schedules.compound_accidents import generate_compound_accident
 from polefuse.simulation.schedules.schedule import generate_schedule
 
 application = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -26,6 +27,7 @@ class ScheduleKind(Enum):
 
     REGISTER = "register"  # the replicated registers, within the fault model
     ACCIDENT = "accident"  # the same, with wrong disks or clocks on several nodes at once
+    COMPOUND = "compound"  # accidents that coincide with others, or that leave no trace
     SECTOR = "sector"  # whole sector replicas with poles, grants and site changes
 
 
@@ -37,14 +39,15 @@ def check_seed(
     seed: int, kind: ScheduleKind = ScheduleKind.REGISTER, log: _Log = None
 ) -> tuple[dict[str, str], Counter[str]]:
     """Run the schedule of seed. Return its violations and what it covered."""
-    check_schedule = {
+    checks: dict[ScheduleKind, Callable[[int, Counter[str], _Log], dict[str, str]]] = {
         ScheduleKind.REGISTER: _check_register,
-        ScheduleKind.ACCIDENT: _check_accident,
+        ScheduleKind.ACCIDENT: partial(_check_accident, generate_accident),
+        ScheduleKind.COMPOUND: partial(_check_accident, generate_compound_accident),
         ScheduleKind.SECTOR: _check_sector,
-    }[kind]
+    }
     counts = Counter(schedules=1)
     try:
-        return check_schedule(seed, counts, log), counts
+        return checks[kind](seed, counts, log), counts
     except Exception:
         return {"exception": traceback.format_exc()}, counts
 
@@ -60,11 +63,15 @@ def _check_register(seed: int, counts: Counter[str], log: _Log) -> dict[str, str
     return find_violations(trace)
 
 
-def _check_accident(seed: int, counts: Counter[str], log: _Log) -> dict[str, str]:
-    accident = generate_accident(seed)
+def _check_accident(
+    generate: Callable[[int], Accident], seed: int, counts: Counter[str], log: _Log
+) -> dict[str, str]:
+    accident = generate(seed)
     if log:
         log(str(accident))
-    counts.update([accident.kind.value], faults=len(accident.schedule.faults))
+    counts.update(
+        {kind.value for kind in accident.kinds.values()}, faults=len(accident.schedule.faults)
+    )
     return AccidentCluster(accident, log).find_violations()
 
 

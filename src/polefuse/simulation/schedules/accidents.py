@@ -2,7 +2,7 @@
 
 import functools
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum
 from random import Random
 from typing import Final
@@ -31,9 +31,10 @@ from polefuse.simulation.schedules.schedule import (
     Schedule,
     draw_duration_ns,
 )
-from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME
+from polefuse.simulation.schedules.trace import FIRST_FRAME, OUTAGE_OUTCOME, Trace
 
 _FOREIGN_FRAME_COUNT: Final = 300
+_STORAGE_DELAY_NS: Final = 2 * SECOND_NS
 _PERMIT_INTERVAL_NS: Final = SECOND_NS // 2
 _BACKGROUND_KINDS: Final = (
     FaultKind.PAUSE,
@@ -63,12 +64,14 @@ class Accident:
     """The crashes in starts end with the wrong disk, and those in ends with the original."""
 
     schedule: Schedule
-    kind: AccidentKind
+    kinds: dict[int, AccidentKind]  # by node
     starts: tuple[Fault, ...]
     ends: tuple[Fault, ...]
     # By node. No result that was delivered before all of them may be lost.
     copy_times_ns: dict[int, int]
     keeps_host_records: bool  # otherwise, each replaced disk comes with a new machine
+    # Nothing reveals it, so the results that only the replaced disks held may get another outcome.
+    is_traceless: bool = False
 
 
 def generate_accident(seed: int) -> Accident:
@@ -78,13 +81,25 @@ def generate_accident(seed: int) -> Accident:
     # Two members of another history would be a working sector of their own.
     count = 1 if kind is AccidentKind.FOREIGN_HISTORY else rng.choice((1, 2, 2, 3, 3))
     nodes = rng.sample(INITIAL_MEMBERS, count)
+    # If service moves to three empty disks, only the host records can tell the originals.
+    keeps_host_records = seed // len(AccidentKind) % 2 == 0 and kind is AccidentKind.SNAPSHOT
+    keeps_host_records |= kind is AccidentKind.UNMOUNTED and count == len(INITIAL_MEMBERS)
+    return draw_accident(rng, seed, dict.fromkeys(nodes, kind), keeps_host_records)
+
+
+def draw_accident(
+    rng: Random, seed: int, kinds: dict[int, AccidentKind], keeps_host_records: bool
+) -> Accident:
+    """Return an accident of kinds, which is by node, with random times and background faults."""
+    nodes = list(kinds)
     start_ns = rng.randrange(6 * SECOND_NS, 9 * SECOND_NS)
     faults = _draw_restarts(rng, start_ns, nodes)
-    starts, ends = faults[:count], []
-    if not kind.is_permanent:
+    starts, ends = faults[: len(nodes)], []
+    if returning_nodes := [node for node in nodes if not kinds[node].is_permanent]:
         restarted_ns = max(fault.at_ns + fault.duration_ns for fault in faults)
-        restarts = _draw_restarts(rng, restarted_ns + draw_duration_ns(rng, 100, 8000), nodes)
-        faults, ends = faults + restarts, restarts[:count]
+        return_ns = restarted_ns + draw_duration_ns(rng, 100, 8000)
+        restarts = _draw_restarts(rng, return_ns, returning_nodes)
+        faults, ends = faults + restarts, restarts[: len(returning_nodes)]
     for _ in range(rng.randrange(4)):
         at_ns = rng.choice(faults).at_ns - rng.randrange(SECOND_NS)
         duration_ns, node = draw_duration_ns(rng, 200, 5000), rng.choice(INITIAL_MEMBERS)
@@ -96,15 +111,12 @@ def generate_accident(seed: int) -> Accident:
             Fault(3 * SECOND_NS, start_ns - 3 * SECOND_NS, FaultKind.SKEW_CLOCK, node, step_ns)
             for node in rng.sample(INITIAL_MEMBERS, rng.choice((2, 3)))
         ]
-    max_age_ns = 3 * SECOND_NS if kind.is_permanent else 1
+    max_age_ns = 1 if returning_nodes == nodes else 3 * SECOND_NS
     copy_times_ns = {node: start_ns - rng.randrange(max_age_ns) for node in nodes}
     schedule = Schedule(
         seed, tuple(faults), is_single_fault=False, loss_probability=rng.choice((0, 0, 0.1))
     )
-    # If service moves to three empty disks, only the host records can tell the originals.
-    keeps_host_records = seed // len(AccidentKind) % 2 == 0 and kind is AccidentKind.SNAPSHOT
-    keeps_host_records |= kind is AccidentKind.UNMOUNTED and count == len(INITIAL_MEMBERS)
-    return Accident(schedule, kind, tuple(starts), tuple(ends), copy_times_ns, keeps_host_records)
+    return Accident(schedule, kinds, tuple(starts), tuple(ends), copy_times_ns, keeps_host_records)
 
 
 def _draw_restarts(rng: Random, at_ns: int, nodes: list[int]) -> list[Fault]:
@@ -140,7 +152,7 @@ class AccidentCluster(Cluster):
         self._accident = accident
         self._original_disks = list(self.disks)
         self._copies: dict[int, DiskSnapshot] = {}
-        self._foreign_files: DiskSnapshot = {}
+        self._foreign_files: dict[int, DiskSnapshot] = {}  # by node
         self._changed_foreign_files: list[str] = []
         for node, time_ns in accident.copy_times_ns.items():
             self.environment.call_at(time_ns, self._take_copy, node)
@@ -148,7 +160,7 @@ class AccidentCluster(Cluster):
 
     def find_violations(self) -> dict[str, str]:
         """Play the accident, and return the first violation of each checker that fails."""
-        violations = find_violations(self.run_schedule())
+        violations = find_violations(self._omit_erased_results(self.run_schedule()))
         for checker in (self.check_losses, self.check_foreign_files):
             if (text := next(checker(), None)) is not None:
                 violations[checker.__name__] = text
@@ -157,7 +169,14 @@ class AccidentCluster(Cluster):
     def check_losses(self) -> Iterator[str]:
         """A result that was delivered before the copies were taken never reads as lost."""
         trace, copy_ns = self.environment.trace, min(self._accident.copy_times_ns.values())
-        frames = {item.decision.frame for item in trace.deliveries if item.time_ns < copy_ns}
+        if self._destroyed_node is not None:
+            # One vote proves nothing, so a survivor must have moved the result to its history.
+            copy_ns -= _STORAGE_DELAY_NS
+        frames = {
+            item.decision.frame
+            for item in trace.deliveries
+            if item.time_ns < copy_ns and item.node != self._destroyed_node
+        }
         for reread in trace.rereads:
             if reread.answer.status is ReadStatus.LOST and reread.answer.first_frame in frames:
                 yield f"a saved result is lost in {reread}"
@@ -166,6 +185,27 @@ class AccidentCluster(Cluster):
         """A misplaced file is neither changed nor deleted."""
         for name in self._changed_foreign_files:
             yield f"the misplaced file {name} was changed or deleted"
+
+    def _omit_erased_results(self, trace: Trace) -> Trace:
+        """Return trace without the results of which a traceless accident left no stored copy."""
+        accident = self._accident
+        if not accident.is_traceless:
+            return trace
+        copy_ns = min(accident.copy_times_ns.values())
+        loss_ns = max(fault.at_ns for fault in (*accident.starts, *accident.ends))
+        restarted_nodes = {f.node for f in accident.schedule.faults if f.kind is FaultKind.CRASH}
+        kept_frames = {
+            item.decision.frame
+            for item in trace.deliveries
+            if item.time_ns < (copy_ns if item.node in restarted_nodes else loss_ns)
+        }
+        deliveries = [
+            item
+            for item in trace.deliveries
+            if item.time_ns > loss_ns or item.decision.frame in kept_frames
+        ]
+        rereads = [item for item in trace.rereads if not copy_ns <= item.time_ns <= loss_ns]
+        return replace(trace, deliveries=deliveries, rereads=rereads)
 
     def _take_copy(self, node: int) -> None:
         self._copies[node] = self.disks[node].take_snapshot()
@@ -181,40 +221,41 @@ class AccidentCluster(Cluster):
         super()._damage_disk(fault)
         host_record = self.disks[fault.node].read_host_record()
         if fault in self._accident.starts:
-            self._log_event(f"the disk of node {fault.node} becomes {self._accident.kind.value}")
             self._replace_disk(fault.node)
         elif fault in self._accident.ends:
-            disk = self.disks[fault.node]
+            disk, foreign_files = self.disks[fault.node], self._foreign_files.get(fault.node, {})
             self._changed_foreign_files += [
                 name
-                for name, content in self._foreign_files.items()
+                for name, content in foreign_files.items()
                 if disk.read(name, 0, disk.get_size(name)) != content
             ]
             self.disks[fault.node] = self._original_disks[fault.node]
-            if self._accident.kind is AccidentKind.FOREIGN_FILES:
-                own_files = {name: self._copies[fault.node][name] for name in self._foreign_files}
+            if self._accident.kinds[fault.node] is AccidentKind.FOREIGN_FILES:
+                own_files = {name: self._copies[fault.node][name] for name in foreign_files}
                 disk.roll_back_volume(disk.take_snapshot() | own_files)
         self.disks[fault.node].write_host_record(
             host_record if self._accident.keeps_host_records else b""
         )
 
     def _replace_disk(self, node: int) -> None:
-        disk, kind = self.disks[node], self._accident.kind
+        disk, kind = self.disks[node], self._accident.kinds[node]
+        self._log_event(f"the disk of node {node} becomes {kind.value}")
         foreign = _build_foreign_disk(ReplicaLocation(sector=1), HISTORY_ID)
         if kind is AccidentKind.FILE_COPY:
             disk.restore_snapshot(self._copies[node])
         elif kind is AccidentKind.SNAPSHOT:
-            marker = {} if self._accident.keeps_host_records else {RESTORED_MARKER_NAME: b"\n"}
+            is_unmarked = self._accident.keeps_host_records or self._accident.is_traceless
+            marker = {} if is_unmarked else {RESTORED_MARKER_NAME: b"\n"}
             disk.roll_back_volume(self._copies[node] | marker)
         elif kind is AccidentKind.FOREIGN_FILES:
             self._take_copy(node)
-            self._foreign_files = {name: foreign[name] for name in foreign if "history" in name}
-            disk.roll_back_volume(self._copies[node] | self._foreign_files)
+            self._foreign_files[node] = {key: foreign[key] for key in foreign if "history" in key}
+            disk.roll_back_volume(self._copies[node] | self._foreign_files[node])
         else:
             disk = self.disks[node] = ObservedDisk(self.environment, node)
             disk.restore_snapshot({})  # Its fingerprint differs from the original's.
             if kind is AccidentKind.FOREIGN_DIRECTORY:
-                self._foreign_files = foreign
+                self._foreign_files[node] = foreign
                 disk.roll_back_volume(foreign)
             elif kind is AccidentKind.FOREIGN_HISTORY:
                 disk.roll_back_volume(_build_foreign_disk(ReplicaLocation(), HISTORY_ID + 1))
