@@ -123,9 +123,7 @@ survey was within 0.4 m and 0.4°, and further calls, at once and after 10 s, ad
 
 ## Open
 
-- With all four poles displaced, or three from the first frame, an intersection can stay shifted as
-  a whole. Remembering standing objects as landmarks could settle the first case, and was not tried.
-- Movement is detected only in complete uploads, so offsets cost 5 points of mAP or more at 0.25 Mbit/s.
+- Moved poles and ambiguous surveys are continued in [pole-motion.md](pole-motion.md).
 - A latency causes false alarms during the second or so in which the first fast vehicle reveals it.
 - With only pedestrians, latencies of 0.2 to 0.35 s on PETS were not found. This was not measured
   again after pedestrians began to count.
