@@ -129,15 +129,16 @@ def test_unusual_manoeuvre_keeps_one_id_and_its_velocity(tmp_path, create_track)
     assert np.percentile(run.match_objects(track[0][0], 5).error_m_s, 90) < 1
 
 
-def test_long_truck_has_its_measured_length_and_gives_an_early_warning(tmp_path):
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_long_truck_has_its_measured_length_and_gives_an_early_warning(tmp_path, seed):
     speeds_m_s = np.interp(TIMES_S, [6, 7], [8, 0])
     tracks = [
         (("truck", 21, 2.55), 10 - 2j, 0),
         (CAR, integrate_velocity(-55.4 - 2j, speeds_m_s), 0),
     ]
-    run = Run(tmp_path, tracks, 5, sensors={"profile": "field"})
+    run = Run(tmp_path, tracks, 5, sensors={"profile": "field"}, seed=seed)
     assert np.nanmedian(run.match_objects("truck").length_m) == pytest.approx(21, abs=1.2)
-    assert np.median(run.list_warning_times()) > 1.3
+    assert np.median(run.list_warning_times()) >= 1.4
 
 
 @pytest.mark.parametrize("seed", [1, 2])

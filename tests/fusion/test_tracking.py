@@ -143,10 +143,10 @@ def test_collision_course_raises_an_alarm_until_impact(other, kind, expected_tim
 
 
 def test_alarm_outlasts_one_low_score_also_across_a_takeover():
-    pair = np.rec.array([(0.05, 0.05, 1.0)], names="score,imminence,time_to_collision_s")
-    run_rule = numba.njit(lambda pairs, score, is_set: decide_alarm(pairs[0], score, is_set))
-    assert [run_rule(pair, 0.9, True), run_rule(pair, 0.05, True)] == [True, False]
-    assert not run_rule(pair, 0.9, False)
+    rows = [(0.05, 0.05, 0.05, *past) for past in ((0.9, True), (0.05, True), (0.9, False))]
+    pairs = np.rec.array(rows, names="score,imminence,conflict,previous_score,is_alarm")
+    run_rule = numba.njit(lambda pairs, row: decide_alarm(pairs[row]))
+    assert [run_rule(pairs, row) for row in range(len(pairs))] == [True, False, False]
 
     # The boxes miss each other narrowly, so the score can hold an alarm but not start one.
     outcomes = set()

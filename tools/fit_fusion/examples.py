@@ -7,24 +7,27 @@ import numpy as np
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.evaluation.matching import UNMATCHED, match_predictions
-from polefuse.fusion.pair_features import FORECAST_FRAMES, IMMINENT_FRAMES
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.fusion.slots import ERROR_COUNT, HEADING, VX, VY, X, Y
 from tools.fit_fusion.episodes import Episode
+from tools.fit_fusion.pair_examples import (
+    MATCH_DISTANCE_M,
+    label_pairs,
+    sample_pairs,
+    tabulate_pairs,
+)
 from tools.fit_fusion.rare_motion import Columns
 
 # Truth ends at 44 m, so a slot further out than this may have an unrecorded object.
 LABELLED_RADIUS_M = 42.0
-MATCH_DISTANCE_M = 2.0
 # A confirmed slot still counts as existing at this error, so that its variance can grow.
 DRIFT_DISTANCE_M = 4.0
 CONFIRMED_EXISTENCE = 0.3
 OWNER_CHANGE_PROBABILITY = 0.003
 HAZARD_MOTION_WEIGHT = 30.0
 MIN_TRACK_PROBABILITY = 0.08
-# Without these limits, the few episodes with crowds would supply most examples.
+# Without this limit, the few episodes with crowds would supply most examples.
 MAX_SLOT_ROWS_PER_EPISODE = 70_000
-MAX_PAIRS_PER_EPISODE = 16_000
 
 LABEL_DTYPE = np.dtype(
     [
@@ -131,38 +134,6 @@ def label_slots(fusion: SectorFusion, episode: Episode, frame: int) -> LabelledS
     return LabelledSlots(indices, slots, _build_labels(slots, truth, matches), truth_ids)
 
 
-def _get_member_indices(fusion: SectorFusion) -> np.ndarray:
-    """Return [pair, 2]: the slots of each scored pair."""
-    return np.column_stack([fusion.pairs["vehicle_index"], fusion.pairs["other_index"]])
-
-
-def _label_forecasts(
-    member_ids: np.ndarray, episode: Episode, frame: int, offsets: range
-) -> np.ndarray:
-    """Return whether each pair of true IDs is a hazard at frame plus one of offsets."""
-    later = episode.truth_hazards[frame + offsets.start : frame + offsets.stop]
-    pairs = {
-        frozenset(pair)
-        for table in later
-        for pair in zip(table["a_id"], table["b_id"], strict=True)
-    }
-    return np.array([frozenset(pair) in pairs for pair in member_ids.tolist()], np.bool_)
-
-
-def label_pairs(fusion: SectorFusion, episode: Episode, frame: int) -> np.ndarray:
-    """Return whether each pair would match a true hazard."""
-    rows, truth = fusion.pairs["intersection_row"], episode.truth_hazards[frame]
-    pairs = {"intersection": rows, "frame": 0 * rows}
-    pairs["score"] = np.where(
-        fusion.pairs["is_kept"], fusion.pair_features["baseline_log_odds"][: len(rows)], -np.inf
-    )
-    for prefix, slot_indices in zip("ab", _get_member_indices(fusion).T, strict=True):
-        xy_m = fusion.slots.states[slot_indices, :2] - episode.layout.intersection_xy_m[rows]
-        pairs[f"{prefix}_x_m"], pairs[f"{prefix}_y_m"] = xy_m.T
-    truth = truth | {"frame": 0 * truth["intersection"]}
-    return match_predictions(pairs, truth, (MATCH_DISTANCE_M,))[0].truth_rows != UNMATCHED
-
-
 def _sample_tracks(
     track_keys: np.ndarray, labels: np.ndarray, generator: np.random.Generator
 ) -> np.ndarray:
@@ -182,32 +153,31 @@ def extract_examples(episode: Episode, bundle: ModelBundle, seed: int) -> Exampl
     """Fuse episode with bundle's current networks, changing the sector's owner at random."""
     generator = np.random.default_rng(seed)
     create_fusion = partial(SectorFusion, episode.layout, bundle, is_recorded=True)
-    fusion, owner_count, parts = create_fusion(), 0, []
+    fusion, owner_count, parts, pair_tables = create_fusion(), 0, [], []
     for frame, batch in enumerate(episode.batches):
         objects = fusion.fuse_frame(*batch).objects
-        *columns, truth_ids = label_slots(fusion, episode, frame)
+        *columns, _ = label_slots(fusion, episode, frame)
         indices, slots, labels = (column.compress(~columns[1]["is_deferred"]) for column in columns)
-        member_ids = truth_ids[_get_member_indices(fusion)]
-        forecasts = [
-            _label_forecasts(member_ids, episode, frame, offsets)
-            for offsets in (FORECAST_FRAMES, IMMINENT_FRAMES)
-        ]
-        pair_rows = np.flatnonzero(fusion.pairs["is_kept"])
-        examples = Examples(
-            view_as_matrix(fusion.recording.features)[indices].astype(np.float16),
-            fusion.recording.baselines.take(indices),
-            labels,
-            fusion.pair_features.take(pair_rows),
-            np.column_stack([label_pairs(fusion, episode, frame), *forecasts])[pair_rows],
+        pair_tables.append(tabulate_pairs(fusion, episode))
+        parts.append(
+            (
+                slots["object_id"].astype(np.int64) + (owner_count << 32),
+                fusion.pairs["is_kept"].copy(),
+                fusion.pair_features.take(np.arange(len(fusion.pairs))),
+                view_as_matrix(fusion.recording.features)[indices].astype(np.float16),
+                fusion.recording.baselines.take(indices),
+                labels,
+            )
         )
-        parts.append((slots["object_id"].astype(np.int64) + (owner_count << 32), *examples))
         if generator.random() < OWNER_CHANGE_PROBABILITY:
             fusion, owner_count = create_fusion(), owner_count + 1
             fusion.seed_slots(frame, objects)
-    track_keys, *columns = map(np.concatenate, zip(*parts, strict=True))
-    rows = _sample_tracks(track_keys, Examples(*columns).labels, generator)
-    pair_rows = generator.permutation(len(columns[-1]))[:MAX_PAIRS_PER_EPISODE]
+    track_keys, is_kept, pair_features, *columns = map(np.concatenate, zip(*parts, strict=True))
+    rows = _sample_tracks(track_keys, columns[-1], generator)
+    pair_labels = label_pairs(pair_tables, episode)
+    pair_rows = sample_pairs(pair_labels, is_kept, generator)
     return Examples(
-        *(column.take(rows[:MAX_SLOT_ROWS_PER_EPISODE], axis=0) for column in columns[:3]),
-        *(column.take(pair_rows, axis=0) for column in columns[3:]),
+        *(column.take(rows[:MAX_SLOT_ROWS_PER_EPISODE], axis=0) for column in columns),
+        pair_features.take(pair_rows),
+        pair_labels[pair_rows],
     )

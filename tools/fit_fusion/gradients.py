@@ -172,7 +172,8 @@ def differentiate_pair_loss(
     inputs["pair_hidden"] = _apply_layer(networks.pair_input, inputs["pair_input"], True)
     inputs["pair_output"] = _apply_layer(networks.pair_hidden, inputs["pair_hidden"], True)
     log_odds = _apply_layer(networks.pair_output, inputs["pair_output"], False)
-    log_odds += features["baseline_log_odds"][:, None]
+    log_odds[:, 0] += features["baseline_log_odds"]
+    log_odds[:, 1:] += features["imminent_log_odds"][:, None]
     loss, gradient = _compute_cross_entropy(log_odds, labels, 1 / len(labels))
     gradients = {}
     for name, layer_inputs in reversed(inputs.items()):

@@ -18,7 +18,7 @@ WINDOW_FRAMES = 16
 PAIRS_PER_SHARD = 512
 PEAK_LEARNING_RATE = 4e-3
 WARM_UP_FRACTION = 0.03
-WEIGHT_DECAY = 0.02
+WEIGHT_DECAYS = {"slot": 0.02, "pair": 0.05}  # by the prefix of the layer name
 PROGRESS_PERIOD_STEPS = 2000
 FORK_CONTEXT = multiprocessing.get_context("fork")
 
@@ -76,7 +76,9 @@ def _descend_gradient(
             means[name] += 0.1 * (gradient / norm - means[name])
             squares[name] += max(0.002, 1 / step) * ((gradient / norm) ** 2 - squares[name])
             layer = getattr(networks, name)
-            direction = means[name] / (np.sqrt(squares[name]) + 1e-8) + WEIGHT_DECAY * layer
+            direction = (
+                means[name] / (np.sqrt(squares[name]) + 1e-8) + WEIGHT_DECAYS[name[:4]] * layer
+            )
             layer -= PEAK_LEARNING_RATE * rate * direction
         history.append(losses)
         if step % PROGRESS_PERIOD_STEPS == 0 and shard == 0:

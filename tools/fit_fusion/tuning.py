@@ -6,13 +6,15 @@ from functools import partial
 import numpy as np
 from scipy.special import expit, logit
 
+from polefuse.evaluation.matching import UNMATCHED
 from polefuse.fusion.networks import decode_networks, encode_networks
 from polefuse.fusion.parameters import PARAMETER_DTYPE, read_filter_parameters
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.fusion.slots import OUTPUT_DTYPE
 from polefuse.simulation.scenario import WARM_UP_FRAMES
 from tools.fit_fusion.episodes import Episode
-from tools.fit_fusion.examples import LABELLED_RADIUS_M, label_pairs, label_slots
+from tools.fit_fusion.examples import LABELLED_RADIUS_M, label_slots
+from tools.fit_fusion.pair_examples import match_pairs, tabulate_pairs
 from tools.fit_fusion.workspace import Workspace
 
 POPULATION_SIZE = 32
@@ -81,8 +83,9 @@ def _compute_object_cost(fusion: SectorFusion, episode: Episode, frame: int) -> 
 
 def _compute_hazard_cost(fusion: SectorFusion, episode: Episode, frame: int) -> tuple[float, int]:
     """Return the Brier score of the hazards, and their true count."""
-    scores, count = fusion.pairs["score"], len(episode.truth_hazards[frame]["a_id"])
-    return count + scores @ (scores - 2 * label_pairs(fusion, episode, frame)), count
+    scores, truth = fusion.pairs["score"], episode.truth_hazards[frame]
+    is_matched = match_pairs([tabulate_pairs(fusion, episode)], [truth]) != UNMATCHED
+    return len(truth["a_id"]) + scores @ (scores - 2 * is_matched), len(truth["a_id"])
 
 
 def compute_cost(workspace: Workspace, episode_index: int, point: np.ndarray) -> float:

@@ -18,7 +18,7 @@ class AlarmStatistics(NamedTuple):
     alarm_count: int
 
 
-def _label_events(hazards: Columns) -> Integers:
+def label_events(hazards: Columns) -> Integers:
     """Give one label to each run of consecutive frames of one pair at one intersection."""
     lower_ids = np.minimum(hazards["a_id"], hazards["b_id"])
     higher_ids = np.maximum(hazards["a_id"], hazards["b_id"])
@@ -46,13 +46,13 @@ def _measure_events(
 ) -> AlarmStatistics:
     """An alarm is a pair's run of frames with is_alarm. It is false if none of them matches."""
     truth_rows = matches.truth_rows[is_alarm]
-    alarm_labels = _label_events(select_rows(hazards, is_alarm))
+    alarm_labels = label_events(select_rows(hazards, is_alarm))
     alarms = np.unique(alarm_labels[matches.is_prediction_scored[is_alarm]])
     false_alarms = np.setdiff1d(alarms, alarm_labels[truth_rows != UNMATCHED])
 
     scored_rows = np.flatnonzero(matches.is_truth_scored)
     scored_rows = scored_rows[np.argsort(truth["frame"][scored_rows])]
-    event_labels = _label_events(select_rows(truth, scored_rows))
+    event_labels = label_events(select_rows(truth, scored_rows))
     is_long = np.bincount(event_labels)[event_labels] >= min_frame_count
     scored_rows, event_labels = scored_rows[is_long], event_labels[is_long]
     is_alarmed = np.isin(scored_rows, truth_rows)

@@ -1,46 +1,25 @@
-"""Decides which hazards are alarms.
-
-The rule's whole memory is the previous frame's published hazards, so a node that takes a sector
-over continues it exactly.
-"""
+"""Decides which hazards are alarms."""
 
 from typing import Final
 
+from polefuse.fusion.publication import MIN_HAZARD_SCORE
 from polefuse.fusion.slots import Record
 from polefuse.jit import internal_kernel
-from polefuse.results.tables import HazardTable
 
-# An alarm starts at once if a hazard is this certain to exist now or within two frames.
-_START_IMMINENCE: Final = 0.8
-_START_SCORE: Final = 0.4
-# It also starts if the score reaches this in two consecutive frames.
-_REPEATED_SCORE: Final = 0.6
-# Boxes that overlap without an earlier alarm are usually one object in two slots, and need more.
-_OVERLAP_SCORE: Final = 0.9
-# It ends when the score is below this in two consecutive frames.
-_HOLD_SCORE: Final = 0.1
-# Older published hazards are forgotten.
-MAX_ALARM_GAP_FRAMES: Final = 5
+# Relative to the value of starting an alarm for a conflict in this frame. A false alarm costs more
+# than that, because an uncertain conflict can still get its alarm in a later frame.
+_FALSE_ALARM_COST: Final = 3.0
+_BRIEF_HAZARD_VALUE: Final = 0.05
+_MIN_START_SCORE: Final = 0.3
+# An alarm ends when the imminence and the last two scores are all below this.
+_HOLD_PROBABILITY: Final = 0.1
 
 
 @internal_kernel
-def find_previous_hazard(
-    previous: HazardTable, intersection_row: int, first_id: int, second_id: int
-) -> tuple[float, bool]:
-    """Return the score and is_alarm of a pair in previous, or 0 and False."""
-    for row in range(previous.offsets[intersection_row], previous.offsets[intersection_row + 1]):
-        ids = previous.object_ids[row, 0], previous.object_ids[row, 1]
-        if min(ids) == min(first_id, second_id) and max(ids) == max(first_id, second_id):
-            return float(previous.scores[row]), bool(previous.is_alarm[row])
-    return 0.0, False
-
-
-@internal_kernel
-def decide_alarm(pair: Record, previous_score: float, was_alarm: bool) -> bool:
-    """Return whether a scored pair is an alarm."""
-    if was_alarm:
-        return bool(max(pair.score, previous_score) >= _HOLD_SCORE)
-    if pair.time_to_collision_s == 0:
-        return bool(min(pair.score, previous_score) >= _OVERLAP_SCORE)
-    is_imminent = pair.imminence >= _START_IMMINENCE and pair.score >= _START_SCORE
-    return bool(is_imminent or min(pair.score, previous_score) >= _REPEATED_SCORE)
+def decide_alarm(pair: Record) -> bool:
+    """Return whether a scored pair is an alarm. Its is_alarm is that of the previous frame."""
+    if pair.is_alarm:
+        probability = max(pair.imminence, pair.score, pair.previous_score)
+        return bool(probability >= _HOLD_PROBABILITY and pair.score >= MIN_HAZARD_SCORE)
+    value = pair.conflict + _BRIEF_HAZARD_VALUE * pair.imminence
+    return bool(value > _FALSE_ALARM_COST * (1 - pair.imminence) and pair.score > _MIN_START_SCORE)

@@ -10,19 +10,23 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.fusion.collision import HAZARD_HORIZON_S, Box, compute_gap
+from polefuse.fusion.alarms import decide_alarm
+from polefuse.fusion.collision import HAZARD_HORIZON_S, compute_gap
 from polefuse.fusion.delayed_copies import may_be_delayed_copy
-from polefuse.fusion.geometry import compress_value, compute_probability, rotate_vector
+from polefuse.fusion.geometry import compress_value, compute_probability
 from polefuse.fusion.networks import Networks, apply_pair_network
-from polefuse.fusion.overlap import build_box, estimate_overlap
+from polefuse.fusion.overlap import build_box
 from polefuse.fusion.pair_features import (
     PAIR_FEATURE_DTYPE,
+    PAIR_OUTPUT_DTYPE,
     describe_pairs,
     get_motor_probability,
     get_speed,
+    predict_box,
 )
+from polefuse.fusion.pair_history import inherit_history
 from polefuse.fusion.publication import MIN_HAZARD_SCORE
-from polefuse.fusion.slots import YAW_RATE, Record, RecordArray, SlotTable
+from polefuse.fusion.slots import Record, RecordArray, SlotTable
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows
 from polefuse.simd.blocks import (
@@ -48,7 +52,7 @@ _MIN_VEHICLE_PROBABILITY: Final = 0.05
 _GATE_M: Final = 0.4
 _GATE_SIGMAS: Final = 2.0
 _MAX_GAP_M: Final = 5.0
-_MIN_OVERLAP_PROBABILITY: Final = 0.002
+_MIN_BASELINE: Final = 0.001
 _PROXIMITY_PREVIEW_S: Final = 0.7
 _PROXIMITY_SCALE_M: Final = 0.7
 _MAX_FORECAST_GAP: Final = 0.4
@@ -56,15 +60,6 @@ _MAX_FORECAST_GAP: Final = 0.4
 _MIN_CORRECTION: Final = -3.0
 # That a possible delayed copy is a second vehicle. Such a score holds an alarm but starts none.
 _DISTINCT_PROBABILITY: Final = 0.3
-
-PAIR_DTYPE: Final = np.dtype(
-    [
-        *((name, np.int32) for name in ("intersection_row", "vehicle_index", "other_index")),
-        ("is_kept", np.int32),
-        ("proximity", np.float32),  # in [0, 1], closeness to being a hazard
-        *((name, np.float32) for name in ("time_to_collision_s", "score", "forecast", "imminence")),
-    ]
-)
 
 
 @internal_kernel
@@ -110,21 +105,6 @@ def _list_reachable_pairs(
 
 
 @internal_kernel
-def _steer_box(slot: Block) -> Box:
-    """Return the box after _PROXIMITY_PREVIEW_S at the current yaw rate."""
-    estimate = slot.estimate
-    tangent = slot.state[YAW_RATE] * _PROXIMITY_PREVIEW_S / 2
-    cosine = 1 / math.sqrt(1 + tangent * tangent)
-    half_turn = cosine, cosine * tangent
-    vx, vy = rotate_vector(estimate.vx_m_s, estimate.vy_m_s, *half_turn)
-    x_m, y_m = estimate.x_m + _PROXIMITY_PREVIEW_S * vx, estimate.y_m + _PROXIMITY_PREVIEW_S * vy
-    vx, vy = rotate_vector(vx, vy, *half_turn)
-    cosine, sine = rotate_vector(estimate.cosine, estimate.sine, *half_turn)
-    cosine, sine = rotate_vector(cosine, sine, *half_turn)
-    return Box(x_m, y_m, vx, vy, cosine, sine, estimate.length_m / 2, estimate.width_m / 2)
-
-
-@internal_kernel
 def _is_converging(features: Block) -> Mask:
     return min(features.later_gap, features.steered_gap) < _MAX_FORECAST_GAP
 
@@ -136,7 +116,9 @@ def _preview_gaps(features: Block, first: Block, second: Block) -> Vector:
     later = build_box(vehicle, _PROXIMITY_PREVIEW_S), build_box(other, _PROXIMITY_PREVIEW_S)
     later_gap_m = compute_gap(*later)
     features.later_gap = compress_value(later_gap_m)
-    features.steered_gap = compress_value(compute_gap(_steer_box(first), _steer_box(second)))
+    steered = predict_box(first, _PROXIMITY_PREVIEW_S, False)
+    steered_gap_m = compute_gap(steered, predict_box(second, _PROXIMITY_PREVIEW_S, False))
+    features.steered_gap = compress_value(steered_gap_m)
     return later_gap_m
 
 
@@ -187,34 +169,41 @@ def list_pairs(
     return kept_count
 
 
+@internal_kernel
+def _apply_network(pair: Block, features: Block, networks: Networks) -> None:
+    output = allocate_records(PAIR_OUTPUT_DTYPE)
+    apply_pair_network(networks, view_columns(features), view_columns(output))
+    baseline, imminent = features.baseline_log_odds, features.imminent_log_odds
+    pair.score = pair.is_kept * compute_probability(baseline + max(output.hazard, _MIN_CORRECTION))
+    pair.forecast = pair.is_kept * compute_probability(imminent + output.forecast)
+    pair.imminence = pair.is_kept * compute_probability(imminent + output.imminence)
+    pair.conflict = pair.is_kept * compute_probability(imminent + output.conflict)
+
+
 @kernel
 def score_pairs(
     table: SlotTable,
+    previous: RecordArray,
     pairs: RecordArray,
     samples: RecordArray,
     networks: Networks,
     recorded_features: RecordArray,
 ) -> int:
-    """Set each pair's score and its members' hazard_forecast. Return the number of hazards.
+    """Score the pairs that follow previous, and set hazard_forecast. Return the hazard count.
 
     is_kept is cleared for pairs that the network is not fitted on. Their scores are 0.
     """
     slots, hazard_count = table.slots, 0
+    inherit_history(slots, previous, pairs)
     for start in range(0, len(pairs), LANE_COUNT):
         rows = get_block_rows(start, len(pairs))
         block, features = load_records(pairs, rows), allocate_records(PAIR_FEATURE_DTYPE)
         first = load_fields(slots, block.vehicle_index, "birth_frame", "state")
         second = load_fields(slots, block.other_index, "birth_frame", "state")
         _preview_gaps(features, first, second)
-        overlap = estimate_overlap(features, first.estimate, second.estimate, samples)
-        describe_pairs(features, first, second, overlap, table.counters[0].frame)
-        hazard, forecast, imminence = apply_pair_network(networks, view_columns(features))
-        hazard, imminence = max(hazard, _MIN_CORRECTION), max(imminence, _MIN_CORRECTION)
-        block.is_kept = (overlap > _MIN_OVERLAP_PROBABILITY) | _is_converging(features)
-        block.score = block.is_kept * compute_probability(features.baseline_log_odds + hazard)
-        block.forecast = block.is_kept * compute_probability(features.baseline_log_odds + forecast)
-        imminence = compute_probability(features.baseline_log_odds + imminence)
-        block.imminence = block.is_kept * imminence
+        describe_pairs(features, block, first, second, samples, table.counters[0].frame)
+        block.is_kept = (block.baseline > _MIN_BASELINE) | _is_converging(features)
+        _apply_network(block, features, networks)
         block.time_to_collision_s = features.time_to_collision
         store_block(pairs, rows, block)
         if len(recorded_features):
@@ -223,6 +212,7 @@ def score_pairs(
         members = pair.vehicle_index, pair.other_index
         if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
             pair.score *= _DISTINCT_PROBABILITY
+        pair.is_alarm = decide_alarm(pair)
         hazard_count += pair.score >= MIN_HAZARD_SCORE
         for slot in (slots[pair.vehicle_index], slots[pair.other_index]):
             slot.hazard_forecast = max(slot.hazard_forecast, pair.forecast)

@@ -12,17 +12,11 @@ from numpy.typing import NDArray
 
 from polefuse.errors import InputError
 from polefuse.fusion.geometry import saturate_value
-from polefuse.fusion.pair_features import (
-    FORECAST_OUTPUT,
-    HAZARD_OUTPUT,
-    IMMINENT_OUTPUT,
-    PAIR_FEATURE_DTYPE,
-    PAIR_OUTPUT_COUNT,
-)
+from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE, PAIR_OUTPUT_COUNT
 from polefuse.fusion.slots import FEATURE_DTYPE, OUTPUT_DTYPE
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block, allocate_rows, view_columns
-from polefuse.simd.vectors import IS_VECTOR_ONE_REGISTER, Vector
+from polefuse.simd.vectors import IS_VECTOR_ONE_REGISTER
 
 Matrix = NDArray[np.float32]
 
@@ -129,11 +123,12 @@ def apply_slot_network(networks: Networks, features: Block, memory: Block, outpu
 
 
 @internal_kernel
-def apply_pair_network(networks: Networks, features: Block) -> tuple[Vector, Vector, Vector]:
-    """Return the corrections to the baseline log-odds in the order of the output columns."""
+def apply_pair_network(networks: Networks, features: Block, outputs: Block) -> None:
+    """Fill outputs with corrections to the baseline log-odds. Blocks are from view_columns."""
     first = view_columns(allocate_rows(HIDDEN_WIDTH))
     second = view_columns(allocate_rows(HIDDEN_WIDTH))
     _apply_layer(networks.pair_input, features, 0.0, first)
     _apply_layer(networks.pair_hidden, first, 0.0, second)
     _apply_layer(networks.pair_output, second, -math.inf, first)
-    return first[HAZARD_OUTPUT], first[FORECAST_OUTPUT], first[IMMINENT_OUTPUT]
+    for column in range(PAIR_OUTPUT_COUNT):
+        outputs[column] = first[column]

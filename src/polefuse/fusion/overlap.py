@@ -73,8 +73,10 @@ def _perturb_box(estimate: Block, sample: Record) -> Box:
 
 
 @internal_kernel
-def estimate_overlap(features: Block, vehicle: Block, other: Block, samples: RecordArray) -> Vector:
-    """Return the probability that the boxes overlap within the horizon, and describe the gap."""
+def estimate_overlap(
+    features: Block, vehicle: Block, other: Block, samples: RecordArray
+) -> tuple[Vector, Vector]:
+    """Describe the gap. Return the probability of an overlap, and the gap's standard deviation."""
     probability = gap_sum = squared_sum = convert_to_floats(0.0)
     for index in range(_SAMPLE_COUNT):
         first = _perturb_box(vehicle, samples[index, 0])
@@ -89,4 +91,4 @@ def estimate_overlap(features: Block, vehicle: Block, other: Block, samples: Rec
     features.overlap_log_odds = compute_log_odds(probability) / 3
     features.gap_mean, features.gap_sigma = compress_value(2 * mean_m), compute_log(sigma_m) + 1
     features.gap_ratio = compress_value(mean_m / sigma_m)
-    return probability
+    return probability, sigma_m

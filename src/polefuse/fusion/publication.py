@@ -7,7 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CYCLIST, PEDESTRIAN
-from polefuse.fusion.alarms import decide_alarm, find_previous_hazard
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
 from polefuse.jit import internal_kernel, kernel
@@ -127,9 +126,7 @@ def _classify_hazard(vehicle: Record, other: Record) -> int:
 
 
 @kernel
-def _fill_hazards(
-    slots: RecordArray, pairs: RecordArray, previous: HazardTable, hazards: HazardTable
-) -> None:
+def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) -> None:
     row = 0
     for pair in pairs:
         if pair.score >= MIN_HAZARD_SCORE:
@@ -138,8 +135,7 @@ def _fill_hazards(
             hazards.object_ids[row, 1] = other.object_id
             hazards.kinds[row] = _classify_hazard(vehicle.estimate, other.estimate)
             hazards.scores[row] = pair.score
-            key = pair.intersection_row, vehicle.object_id, other.object_id
-            hazards.is_alarm[row] = decide_alarm(pair, *find_previous_hazard(previous, *key))
+            hazards.is_alarm[row] = pair.is_alarm
             hazards.time_to_collision_s[row] = pair.time_to_collision_s
             hazards.offsets[pair.intersection_row + 1] += 1
             row += 1
@@ -147,9 +143,11 @@ def _fill_hazards(
         hazards.offsets[row] += hazards.offsets[row - 1]
 
 
-def allocate_hazard_table(count: int, intersection_count: int) -> HazardTable:
-    """Return count undefined hazards, with zero offsets."""
-    return HazardTable(
+def build_hazard_table(
+    slots: RecordArray, pairs: RecordArray, count: int, intersection_count: int
+) -> HazardTable:
+    """Return the count pairs whose score is at least MIN_HAZARD_SCORE."""
+    hazards = HazardTable(
         offsets=np.zeros(intersection_count + 1, np.int64),
         object_ids=np.empty((count, 2), np.uint32),
         kinds=np.empty(count, np.uint8),
@@ -157,14 +155,7 @@ def allocate_hazard_table(count: int, intersection_count: int) -> HazardTable:
         time_to_collision_s=np.empty(count, np.float32),
         is_alarm=np.empty(count, np.bool_),
     )
-
-
-def build_hazard_table(
-    slots: RecordArray, pairs: RecordArray, count: int, previous: HazardTable
-) -> HazardTable:
-    """Return the count pairs whose score is at least MIN_HAZARD_SCORE, after previous."""
-    hazards = allocate_hazard_table(count, len(previous.offsets) - 1)
-    _fill_hazards(slots, pairs, previous, hazards)
+    _fill_hazards(slots, pairs, hazards)
     return hazards
 
 

@@ -10,7 +10,6 @@ from polefuse.codec.decoding import require_array
 from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
-from polefuse.fusion.alarms import MAX_ALARM_GAP_FRAMES
 from polefuse.fusion.assignment import CANDIDATE_DTYPE
 from polefuse.fusion.association import associate_tokens
 from polefuse.fusion.calibration.sector_calibration import SectorCalibration
@@ -18,7 +17,7 @@ from polefuse.fusion.crowds import mark_crowds
 from polefuse.fusion.estimates import SlotRecording, estimate_slots
 from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.grid import MAX_NEIGHBOURS, allocate_grid
-from polefuse.fusion.hazards import PAIR_DTYPE, list_pairs, score_pairs
+from polefuse.fusion.hazards import list_pairs, score_pairs
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
 from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES, advance_slots
 from polefuse.fusion.misses import NO_POLE, describe_misses
@@ -26,10 +25,10 @@ from polefuse.fusion.neighbours import relate_slots
 from polefuse.fusion.networks import MEMORY_WIDTH, decode_networks, tile_networks
 from polefuse.fusion.overlap import ERROR_SAMPLES
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
+from polefuse.fusion.pair_history import MAX_HISTORY_GAP_FRAMES, PAIR_DTYPE, convert_to_pairs
 from polefuse.fusion.parameters import read_filter_parameters, select_fusion_parameters
 from polefuse.fusion.poles import create_poles
 from polefuse.fusion.publication import (
-    allocate_hazard_table,
     build_hazard_table,
     build_object_table,
     list_result_tokens,
@@ -116,7 +115,8 @@ class SectorFusion:
         self.calibration = SectorCalibration(layout, priors, self._poles, self.origin_xy_m)
         self._pole_order = np.argsort(layout.pole_ids)
         self._own_pole_rows = _tabulate_own_poles(layout)
-        self._hazards, self._hazard_frame = allocate_hazard_table(0, intersection_count), -1
+        self.pairs: RecordArray = np.zeros(0, PAIR_DTYPE)
+        self._pair_frame = -1
 
         # Scratch space, which each frame overwrites.
         self._grid = allocate_grid(self._centres_xy_m, self.slot_count)
@@ -211,10 +211,7 @@ class SectorFusion:
         if not len(objects.object_ids):
             return
         if hazards is not None:
-            self._hazards = allocate_hazard_table(len(hazards.scores), len(self._centres_xy_m))
-            for name in HazardTable._fields:
-                getattr(self._hazards, name)[:] = getattr(hazards, name)
-            self._hazard_frame = frame
+            self.pairs, self._pair_frame = convert_to_pairs(hazards), frame
         slots = self.table.slots
         is_recent = 0 < frame - self.newest_frame <= _MAX_RETAINED_AGE_FRAMES
         used_slots = slots[: self._counters["slot_limit"]]
@@ -274,20 +271,22 @@ class SectorFusion:
         estimate_slots(self.table, self._contexts, indices, frame_count, *network_state)
 
     def _allocate_pairs(self, count: int) -> None:
-        self._pair_buffer = np.zeros(count, PAIR_DTYPE)
-        self.pairs = self._pair_buffer[:0]
+        # Consecutive frames alternate between the two, because each reads its predecessor's pairs.
+        self._pair_buffers = [np.zeros(count, PAIR_DTYPE) for _ in range(2)]
         self.pair_features = np.zeros(count * self._is_recorded, PAIR_FEATURE_DTYPE)
 
     def _find_hazards(self, offsets: NDArray[np.int64], members: NDArray[np.int32]) -> HazardTable:
         table, slots = self.table, self.table.slots
-        count = list_pairs(slots, offsets, members, self._pair_buffer)
-        if count == len(self._pair_buffer):
+        buffer = self._pair_buffers[0]
+        count = list_pairs(slots, offsets, members, buffer)
+        if count == len(buffer):
             self._allocate_pairs(2 * count)
             return self._find_hazards(offsets, members)
-        pairs = self.pairs = self._pair_buffer[:count]
-        count = score_pairs(table, pairs, ERROR_SAMPLES, self._networks, self.pair_features)
-        if self.newest_frame - self._hazard_frame > MAX_ALARM_GAP_FRAMES:
-            self._hazards = allocate_hazard_table(0, len(self._centres_xy_m))
-        self._hazards = build_hazard_table(slots, pairs, count, self._hazards)
-        self._hazard_frame = self.newest_frame
-        return self._hazards
+        self._pair_buffers.reverse()
+        is_recent = self.newest_frame - self._pair_frame <= MAX_HISTORY_GAP_FRAMES
+        previous, pairs = self.pairs if is_recent else buffer[:0], buffer[:count]
+        self.pairs, self._pair_frame = pairs, self.newest_frame
+        count = score_pairs(
+            table, previous, pairs, ERROR_SAMPLES, self._networks, self.pair_features
+        )
+        return build_hazard_table(slots, pairs, count, len(self._centres_xy_m))
