@@ -58,3 +58,10 @@ each other for ever. An uncertain frame gets no new value from any proposer, so 
 An epoch needs [three seals](epochs.md). Bundles and poses need no agreement, because the register decides one proposal
 whatever produced it, so replicas now use them at once while a member is down. Added poles still wait, because grants
 name poles by row. So do centres, because a takeover continues from the positions in decided results.
+
+## A change that stalled for 120 s
+
+We ran about 120 schedules of three changes with slow disks and up to 6 ms of CPU time per input. In 18 the last change had
+not applied after 60 s, and in each of those no replica was ready, because the whole group had stopped deciding frames.
+Seven had no slow disk: a saturated core carried three replicas, and stopped when the fourth joined. The epoch that would
+have retired one needs decided frames. That fits a test on a busy machine, but is no proof, and it is not fixed.

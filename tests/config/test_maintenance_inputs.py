@@ -29,8 +29,11 @@ def test_removed_ids_never_return():
         validate_change(current, pole_edits.record_removals(current, SITE))
     with pytest.raises(InputError, match="removed_pole_ids must keep 5"):
         validate_change(SITE, pole_edits.remove_poles(SITE, {5}))
+    empty = pole_edits.remove_intersections(
+        SITE, {item.id for item in SITE.iterate_intersections()}
+    )
     with pytest.raises(InputError, match="must keep an intersection"):
-        pole_edits.remove_intersections(SITE, {0, 1})
+        validate_change(SITE, pole_edits.record_removals(SITE, empty))
 
 
 def test_adopted_correction_moves_the_pole_by_its_offsets():

@@ -7,10 +7,13 @@ import socket
 import pytest
 
 from polefuse.codec.bundle import load_bundle
+from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.certificates import format_peer_name
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.pole_file import load_pole_file
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.server.admin.administrator import Administrator
+from polefuse.server.admin.rollout import roll_out_bundle
 from tests.server.cluster import Cluster, find_free_port, load_tls_contexts
 
 pytestmark = pytest.mark.processes
@@ -83,6 +86,39 @@ def test_survey_moves_and_adds_poles_and_a_removed_intersection_stays_readable(c
     assert load_pole_file(cluster.directory.get_pole_path(16)).name == "New"
     refusal = cluster.run_command("site", "move-pole", "New", "--latitude", "38", expected_status=2)
     assert "above the limit of 200 m" in refusal.stderr
+
+
+def test_sector_without_intersections_keeps_its_history_and_takes_new_ones(tmp_path):
+    with Cluster(tmp_path, 2, 1) as cluster:
+        results = cluster.receive_results(cluster.get_urls()[0], 1, 3)
+        cluster.run_command("site", "remove-intersections", "id:0", "id:1")
+        restart_node(cluster, "n0")
+        cluster.run_command("site", "rebalance", "--measure-s", 2)
+        for url in cluster.get_urls():
+            assert cluster.fetch(url, "/v1/intersections/1/results")[0] == 410
+            for frame, expected in results.items():
+                assert cluster.fetch_saved(url, f"/v1/intersections/1/results/{frame}") == expected
+        summary = json.loads(cluster.run_command("status", "--json", expected_status=1).stdout)
+        assert [item["abstaining_count"] for item in summary["sectors"]] == [0, 2]
+        path, name = tmp_path / "poles.csv", cluster.site.sectors[0].name
+        path.write_text(f"name,intersection,sector,lat,lon,heading\nA,B,{name},37,-122,0\n")
+        cluster.run_command("site", "add-intersections", path)
+        assert len(cluster.receive_results(cluster.get_urls()[0], 4, 3)) == 3
+
+
+def test_rollout_completes_although_a_node_dies_during_the_command(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+
+        def kill_node_after_decision(message):
+            if message.startswith("Revision"):
+                cluster.kill_node("n2")
+
+        administrator = Administrator(cluster.directory, kill_node_after_decision)
+        roll_out_bundle(administrator, pack_bundle("dense"), cluster.site.sectors, force=False)
+        expected_hash, url = load_bundle("dense").hash, cluster.site.get_node("n0").get_api_url()
+        assert cluster.directory.load_site().sectors[0].bundle_hashes[0] == expected_hash
+        [result] = cluster.receive_results(url, 0, 1).values()
+        assert json.loads(result)["model_hash"] == expected_hash
 
 
 def test_node_that_was_down_fetches_the_bundle(cluster):

@@ -44,7 +44,7 @@ class _Placement(NamedTuple):
 
 def compute_sector_load(sector: Sector) -> float:
     """Return the load of sector's primary, in units of an average pole."""
-    return sector.load_factor * sum(len(item.poles) for item in sector.intersections)
+    return sector.load_factor * max(sum(len(item.poles) for item in sector.intersections), 1)
 
 
 def place_sectors(

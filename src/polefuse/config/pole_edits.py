@@ -5,7 +5,7 @@ from collections.abc import Callable, Container, Iterable
 from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
-from polefuse.config.site import Intersection, Pole, Site
+from polefuse.config.site import Intersection, Pole, Sector, Site
 from polefuse.errors import InputError
 
 
@@ -13,10 +13,6 @@ def _edit_intersections(site: Site, edit: Callable[[Intersection], Intersection 
     sectors = []
     for sector in site.sectors:
         intersections = tuple(filter(None, map(edit, sector.intersections)))
-        if not intersections:
-            raise InputError(
-                f"sector {sector.name} must keep an intersection, since it holds history"
-            )
         for item in intersections:
             if not item.poles:
                 raise InputError(
@@ -55,6 +51,19 @@ def remove_poles(site: Site, pole_ids: Container[int]) -> Site:
 def remove_intersections(site: Site, intersection_ids: Container[int]) -> Site:
     """Return site without the intersections with intersection_ids, and without their poles."""
     return _edit_intersections(site, lambda item: None if item.id in intersection_ids else item)
+
+
+def fill_empty_sector(sector: Sector) -> Sector:
+    """Return sector as its replicas run it, which is never without an intersection.
+
+    History expires only as frames are saved, so an empty sector saves abstains for the intersection
+    that it lost last. The pole has no key, and so its position has no effect.
+    """
+    if sector.intersections:
+        return sector
+    pole = Pole(sector.removed_pole_ids[-1], "removed", 0.0001, 0.0, 0.0)
+    intersection = Intersection(sector.removed_intersection_ids[-1], "removed", 0.0, 0.0, (pole,))
+    return replace(sector, intersections=(intersection,))
 
 
 def correct_pose(pole: Pole, east_m: float, north_m: float, heading_deg: float) -> Pole:

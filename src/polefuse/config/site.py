@@ -150,7 +150,7 @@ class Sector(Record, frozen=True):
 
     id: Id
     name: Name
-    intersections: Annotated[tuple[Intersection, ...], Meta(min_length=1)]
+    intersections: tuple[Intersection, ...] = ()  # empty once all have been removed
     budget_mbit_s: Annotated[float, Meta(gt=0, le=10_000)] = 20.0
     # Traffic per intersection relative to the site's average; placement balances by it.
     load_factor: Annotated[float, Meta(gt=0, le=1000)] = 1.0
@@ -311,6 +311,8 @@ def validate_site(site: Site) -> None:
             raise InputError(f"sector {sector.id}: replicas names destroyed node {min(destroyed)}")
         _validate_replicas(sector, nodes)
         _validate_poles(sector)
+    if not any(sector.intersections for sector in site.sectors):
+        raise InputError("the site must keep an intersection")
     _validate_ports(site, nodes)
 
 
@@ -338,6 +340,8 @@ def _validate_host(node: Node) -> None:
 
 def _validate_poles(sector: Sector) -> None:
     poles = sector.poles
+    if not (sector.used_intersection_ids and sector.used_pole_ids):
+        raise InputError(f"sector {sector.id} has no intersections")
     if len(poles) > MAX_POLES_PER_SECTOR:
         raise InputError(
             f"sector {sector.id} has {len(poles)} poles; the limit is {MAX_POLES_PER_SECTOR}"

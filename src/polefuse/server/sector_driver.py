@@ -8,6 +8,9 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Final
 
+from msgspec.structs import replace
+
+from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.file_system import FileSystem
@@ -76,7 +79,7 @@ class SectorDriver:
         self._pole_socket = pole_socket
         self._sector = sector
         self._loop = asyncio.get_running_loop()
-        self._settings = build_sector_settings(site, sector)
+        self._settings = build_sector_settings(site, fill_empty_sector(sector))
         self._location = location = ReplicaLocation(
             site.compute_identity(), sector.id, context.node.id
         )
@@ -124,7 +127,7 @@ class SectorDriver:
         self._peers.update((peer.node, peer) for peer in sector.replicas + sector.retiring)
         if site.revision != self._revision:
             self._revision = site.revision
-            self._replica.set_target(build_sector_settings(site, sector))
+            self._replica.set_target(build_sector_settings(site, fill_empty_sector(sector)))
         frame_bytes = max(
             _BUFFER_MARGIN * sector.budget_bytes, _MIN_BUFFER_BYTES_PER_POLE * len(sector.poles)
         )
@@ -205,6 +208,8 @@ class SectorDriver:
             outcome_bytes=self._outcome_bytes,
         )
         status = self._replica.get_status(self._read_clocks())
+        if not self._sector.intersections:
+            status = replace(status, intersections=(), silent_poles=())
         return HostedSectorStatus(self._sector.id, self._links.local.worker, status, serving)
 
     async def close(self) -> None:

@@ -15,8 +15,9 @@ def measure_load_factors(administrator: Administrator, duration_s: float) -> dic
     site, start = administrator.site, administrator.fetch_view()
     time.sleep(max(duration_s, _MIN_MEASUREMENT_S))
     end = administrator.fetch_view()
-    loads = dict.fromkeys((sector.id for sector in site.sectors), 0.0)
-    for sector in site.sectors:
+    sectors = [sector for sector in site.sectors if sector.intersections]
+    loads = dict.fromkeys((sector.id for sector in sectors), 0.0)
+    for sector in sectors:
         for replica in sector.replicas:
             before = start.get_sector_status(replica.node, sector.id)
             after = end.get_sector_status(replica.node, sector.id)

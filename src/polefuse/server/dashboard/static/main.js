@@ -36,7 +36,7 @@ let ranking = [];
 function selectIntersection(id) {
   const isUnknown = id !== null && !site.intersections.has(id);
   setText("selection-error", isUnknown ? `This site has no intersection ${id}. Its first one is shown.` : "");
-  view.showIntersection(site, site.intersections.get(id) ?? site.sectors[0].intersections[0]);
+  view.showIntersection(site, site.intersections.get(id) ?? site.intersections.values().next().value);
   requestRender();
 }
 

@@ -13,7 +13,7 @@ export function projectPosition(position, origin) {
 
 /** Return topology with the maps intersections and poles, both by ID. */
 export function indexSite(topology) {
-  const origin = topology.sectors[0].intersections[0];
+  const origin = topology.sectors.find((sector) => sector.intersections.length).intersections[0];
   const intersections = new Map();
   const poles = new Map();
   for (const sector of topology.sectors) {
