@@ -3,8 +3,11 @@
 import numpy as np
 import pytest
 
+from benchmarks.pole_calibration import record_health
 from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.evaluation.report import build_report
+from polefuse.simulation.event_targets import select_poles
+from polefuse.simulation.scenario import WARM_UP_FRAMES
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 from tests.fusion.scenes import FIRST_FRAME, Actor, Scene
@@ -76,6 +79,21 @@ def test_latency_is_found_from_pedestrians_alone_and_so_is_its_end(delay_s, spee
         np.testing.assert_allclose(health.latency_s, expected_s, rtol=0.05, atol=0.08)
         np.testing.assert_equal(health.is_stale, expected_s > 0)
         assert not health.is_misaligned.any()
+
+
+@pytest.mark.parametrize("delay_ms", [300, 600, 1500])
+def test_poles_that_are_late_together_are_reported_and_recover(delay_ms):
+    event = {"kind": "degrade_poles", "mode": "stale", "delay_ms": delay_ms, "fraction": 0.5}
+    events = [event | {"at_s": 0, "duration_s": 8}]
+    scenario = parse_scenario(
+        {"seed": 21, "duration_s": 18, "site": {"intersections": 4}, "events": events}
+    )
+    expected = select_poles(scenario, scenario.events[0])
+    assert 2 in expected.reshape(4, 4).sum(axis=1)
+    is_stale = np.array([health.is_stale for health in record_health(scenario)])
+    np.testing.assert_equal(is_stale[WARM_UP_FRAMES + 50], expected)
+    np.testing.assert_equal(is_stale.any(axis=0), expected)
+    assert not is_stale[-1].any()
 
 
 @pytest.mark.parametrize("latency_ms", [[0, 0], [100, 150]])
