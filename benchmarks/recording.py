@@ -71,6 +71,9 @@ def measure_recording(
             report = json.loads((output / "report.json").read_text())
             coverage = report["tracks"]["ellipse_coverage"]
             print(f"| polefuse, {label} | {format_scores(report)} | {coverage:.1%} |", flush=True)
+            if model == "detections":
+                scores = report["baselines"]["plain_tracker"]
+                print(f"| Plain tracker, not tuned | {format_scores(scores)} | |")
         for label, scores in report["baselines"].items():
             print(f"| {label.replace('_', ' ').capitalize()} | {format_scores(scores)} | |")
 

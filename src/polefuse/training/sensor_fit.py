@@ -3,6 +3,7 @@
 The two steps alternate: a better calibration gives a narrower gate, and so better labels.
 """
 
+import functools
 import math
 from typing import Final, NamedTuple
 
@@ -44,7 +45,8 @@ _ERROR_DURATION_S: Final = 1.0
 _POSE_SIGMA_M: Final = 3.0
 _LATENCY_SIGMA_S: Final = 0.2
 _CLASS_SIGMA_M: Final = 0.3
-_GRID_SIGMAS_M: Final = (0.001, 0.03, 0.1, 0.3, 1.0)
+_GRID_SIGMAS_M: Final = (0.1, 0.2, 0.4, 1.0)
+_POSE_ONLY_GRID_SIGMAS_M: Final = (0.001,)
 _FOLD_COUNT: Final = 4
 _NOISE_FOLD_COUNT: Final = 2
 _QUALITY_PENALTY: Final = 1.0
@@ -169,7 +171,8 @@ def _fit_bias(
 ) -> SensorCalibration:
     """Fit the bias field and the latency by robust ridge regression.
 
-    Cross-validation over blocks of time chooses how much the grid may vary.
+    Cross-validation over blocks of time chooses how much the grid may vary. The narrowest choice of
+    any block applies, because a field that only some blocks support extrapolates badly.
     """
     detections = samples.detections[rows]
     features, positions_m = compute_bias_features(calibration, detections), detections["position_m"]
@@ -201,14 +204,15 @@ def _fit_bias(
         prior = np.diag(np.r_[sigmas, sigmas, _LATENCY_SIGMA_S] ** -2.0)
         return np.linalg.solve(grams[is_used].sum(axis=0) + prior, moments[is_used].sum(axis=0))
 
-    def compute_validation_loss(grid_sigma_m: float) -> float:
-        loss = 0.0
-        for fold, (part, values) in enumerate(parts):
-            weights = solve_weights(grid_sigma_m, np.arange(_FOLD_COUNT) != fold)
-            loss += np.square(part @ weights - values).sum()
-        return loss
+    def compute_validation_loss(grid_sigma_m: float, fold: int) -> float:
+        part, values = parts[fold]
+        weights = solve_weights(grid_sigma_m, np.arange(_FOLD_COUNT) != fold)
+        return float(np.square(part @ weights - values).sum())
 
-    grid_sigma_m = min(grid_sigmas_m, key=compute_validation_loss)
+    grid_sigma_m = min(
+        min(grid_sigmas_m, key=functools.partial(compute_validation_loss, fold=fold))
+        for fold in range(_FOLD_COUNT)
+    )
     *weights, latency_s = solve_weights(grid_sigma_m, np.ones(_FOLD_COUNT, np.bool_)).tolist()
     return replace(
         calibration,
@@ -302,7 +306,7 @@ def fit_sensor(calibration: SensorCalibration, samples: SensorSamples) -> Sensor
         if len(rows) < MIN_MATCH_COUNT or len(samples.image_times_s) < _FOLD_COUNT:
             return None
         # The labels of a wide gate are good enough for the pose only.
-        grid_sigmas_m = _GRID_SIGMAS_M[:1] if margin_m >= 1 else _GRID_SIGMAS_M
+        grid_sigmas_m = _POSE_ONLY_GRID_SIGMAS_M if margin_m >= 1 else _GRID_SIGMAS_M
         calibration = _fit_extent(calibration, samples, rows) if margin_m > 0.5 else calibration
         calibration = _fit_bias(calibration, samples, rows, matches[rows], grid_sigmas_m)
         errors_m = _compute_errors(calibration, samples, rows, matches[rows])

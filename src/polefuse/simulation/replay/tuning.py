@@ -66,8 +66,7 @@ _START: Final[Values] = {
     "clock_drift_s": 0.0,
 }
 _MAX_PARAMETER_VALUE: Final = 1e6
-# Of the 95% ellipse. The margin is for errors that grow as a calibration ages.
-_ELLIPSE_COVERAGE: Final = 0.965
+_ELLIPSE_COVERAGE: Final = 0.95
 _COMMON_ERROR_M: Final = 0.1  # that all poles share, and that fusion cannot average out
 _MIN_GAIN: Final = 0.08  # points of accuracy; a smaller gain leaves the shipped value in place
 # One object can decide a short recording's score. A gain therefore counts only beyond this many
