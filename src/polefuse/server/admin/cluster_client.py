@@ -1,6 +1,5 @@
 """Concurrent requests to all nodes of a site."""
 
-import contextlib
 import urllib.error
 import urllib.request
 from collections.abc import Mapping, Sequence
@@ -48,6 +47,15 @@ class Failure(NamedTuple):
     message: str
 
 
+def build_proof_header(directory: SiteDirectory) -> dict[str, str]:
+    """Return the header that proves possession of the root keys, if directory has them."""
+    try:
+        tokens = map(derive_node_token, directory.load_root_keys()[-_MAX_PROOF_COUNT:])
+    except InputError:
+        return {}
+    return {KEY_PROOF_HEADER: " ".join(map(derive_key_proof, tokens))}
+
+
 class ClusterClient:
     """Authenticates with the token of role from directory.
 
@@ -58,10 +66,8 @@ class ClusterClient:
         self._headers = {
             "Authorization": f"Bearer {directory.load_token(role)}",
             "Content-Type": "application/json",
+            **build_proof_header(directory),
         }
-        with contextlib.suppress(InputError):
-            tokens = map(derive_node_token, directory.load_root_keys()[-_MAX_PROOF_COUNT:])
-            self._headers[KEY_PROOF_HEADER] = " ".join(map(derive_key_proof, tokens))
         tls = load_client_tls(directory.ca_path)
         # Nodes are addressed directly, so that the token never passes through a proxy.
         self._opener = urllib.request.build_opener(

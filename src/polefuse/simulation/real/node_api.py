@@ -14,6 +14,7 @@ import msgspec
 
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
+from polefuse.server.admin.cluster_client import build_proof_header
 from polefuse.server.status import NodeStatus
 
 _TIMEOUT_S = 0.5
@@ -26,13 +27,14 @@ class NodeApi:
 
     def __init__(self, directory: SiteDirectory) -> None:
         self.headers = {"Authorization": f"Bearer {directory.load_token('subscriber')}"}
+        self._status_headers = self.headers | build_proof_header(directory)
         self.tls_context = ssl.create_default_context(cafile=directory.ca_path)
         self._connections: dict[str, http.client.HTTPConnection] = {}
 
     def fetch_status(self, base_url: str) -> NodeStatus | None:
         """Return the status of the node at base_url, or None if it does not answer."""
         with self._connect(base_url) as connection:
-            connection.request("GET", "/v1/status", headers=self.headers)
+            connection.request("GET", "/v1/status", headers=self._status_headers)
             response = connection.getresponse()
             body = response.read()
             if response.status == HTTPStatus.OK:
