@@ -9,6 +9,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.constants import CLASS_COUNT
+from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.slots import Record
 from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
@@ -25,6 +26,9 @@ _LOG_CLASS_SIZES: Final = np.log(CLASS_SIZES_M)
 _CONSTANT_ERROR_SHARE: Final = 0.5
 # A measured size beyond this many standard deviations from the typical one is believed.
 _UNUSUAL_SIGMAS: Final = 2.0
+# Within a class, the width grows as this power of the length, by at most this log ratio.
+_WIDTH_EXPONENT: Final = 0.5
+_MAX_WIDTH_SHIFT: Final = 0.08
 # A published size within this ratio of the typical size was not measured.
 _UNMEASURED_LOG_RATIO: Final = 0.005
 _SEEDED_PRECISION: Final = 1 / 0.06**2
@@ -33,12 +37,12 @@ _SEEDED_PRECISION: Final = 1 / 0.06**2
 @internal_kernel
 def add_size_measurement(sums: Block, track: Block, token: Block) -> None:
     """Update the sensor's mean size, and write the change of its contribution to sums."""
-    has_size = token.log_size_variances[0] < MAX_VARIANCE
-    novelty = has_size * sums.features.novelty
-    track.size_count += novelty
-    gain = novelty / max(track.size_count, 1e-6)
-    error_share = _CONSTANT_ERROR_SHARE + (1 - _CONSTANT_ERROR_SHARE) / max(track.size_count, 1.0)
     for axis in range(2):
+        # A coarse code may resolve the length but not the width.
+        novelty = (token.log_size_variances[axis] < MAX_VARIANCE) * sums.features.novelty
+        count = track.size_counts[axis] = track.size_counts[axis] + novelty
+        gain = novelty / max(count, 1e-6)
+        error_share = _CONSTANT_ERROR_SHARE + (1 - _CONSTANT_ERROR_SHARE) / max(count, 1.0)
         previous_mean, previous_precision = track.log_sizes[axis], track.size_precisions[axis]
         mean = previous_mean + gain * (token.log_sizes[axis] - previous_mean)
         precision = 1 / (error_share * token.log_size_variances[axis])
@@ -58,11 +62,12 @@ def get_measured_size(slot: Block, axis: int) -> tuple[Vector, Vector]:
 @internal_kernel
 def estimate_size(slot: Block) -> None:
     """Set the estimate's size from its class and the measurements."""
-    estimate = slot.estimate
+    estimate, width_shift = slot.estimate, 0.0
     for axis in range(2):
         mean, variance = get_measured_size(slot, axis)
         entries = axis * CLASS_COUNT + estimate.class_index
         prior_mean = gather_vector(_LOG_CLASS_SIZES, entries)
+        prior_mean += axis * width_shift
         prior_variance = gather_vector(_CLASS_SIGMAS, entries) ** 2
         excess = (mean - prior_mean) ** 2 - _UNUSUAL_SIGMAS**2 * (prior_variance + variance)
         prior_variance += max(0.0, excess)
@@ -70,6 +75,8 @@ def estimate_size(slot: Block) -> None:
         size_m = compute_exp(prior_mean + gain * (mean - prior_mean))
         if axis == 0:
             estimate.length_m = size_m
+            width_shift = _WIDTH_EXPONENT * gain * (mean - prior_mean)
+            width_shift = clip_magnitude(width_shift, _MAX_WIDTH_SHIFT)
             estimate.length_sigma = select_lanes(gain > 0.1, math.sqrt(gain * variance), 0.08)
         else:
             estimate.width_m = size_m

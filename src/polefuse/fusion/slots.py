@@ -77,10 +77,9 @@ SENSOR_TRACK_DTYPE: Final = np.dtype(
         ("position_variance_m2", np.float32),  # trace
         *((name, np.float32) for name in ("heading_rad", "radial_speed_m_s")),
         *((name, np.float32) for name in ("range_bias_m", "bearing_bias_m")),
-        ("size_count", np.float32),  # independent measurements
+        ("size_counts", np.float32, 2),  # independent measurements
         ("log_sizes", np.float32, 2),  # their mean: length, width
         ("size_precisions", np.float32, 2),
-        ("padding", np.int32),
     ]
 )
 

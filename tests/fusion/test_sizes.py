@@ -1,0 +1,18 @@
+"""Measured sizes in scripted scenes."""
+
+import numpy as np
+import pytest
+
+from tests.fusion.scenes import FIRST_FRAME, Actor, Scene
+
+
+@pytest.mark.parametrize("absent_axis", [0, 1])
+def test_token_with_one_dimension_leaves_the_other_unchanged(absent_axis):
+    scene, size_m = Scene([Actor(-20 + 3j, 5 + 0j)]), np.array([5.2, 2.0])
+    for scene.step in range(60):
+        *batch, measurements = scene.measure_actors(range(4))
+        measurements.size_m[:], measurements.size_variance_m2[:] = size_m, (0.1 * size_m) ** 2
+        if scene.step % 2:
+            measurements.size_variance_m2[:, absent_axis] = np.inf
+        fused = scene.fusion.fuse_frame(FIRST_FRAME + scene.step, *batch, measurements)
+    assert fused.objects.size_m[0] == pytest.approx(size_m, rel=0.03)
