@@ -85,9 +85,19 @@ def test_single_takeover_moves_a_single_frame_to_the_standby():
     assert 1 <= sum(node != 0 for node in list_authors(trace, 2, 8)) <= 2
 
 
-def test_lagging_standby_reads_its_messages_before_it_takes_over():
+def test_lagging_standby_neither_fuses_nor_preempts_a_frame():
     pauses = [build_fault(4 + 0.51 * index, 0.09, FaultKind.PAUSE, 1) for index in range(20)]
-    assert count_prepares(pauses, 16) == 0
+    log = []
+    cluster = Cluster(Schedule(1, tuple(pauses), is_single_fault=False), log.append)
+    cluster.environment.run_until(4 * SECOND_NS)
+    trace = cluster.environment.trace
+    log.clear()
+    trace.proposed_frames.clear()
+    cluster.environment.run_until(16 * SECOND_NS)
+    assert count_late_frames(trace, 4, 15) == 0
+    assert all(outcome.startswith(b"<result") for outcome in trace.proposed_frames)
+    assert not any(" Reject(" in line for line in log)
+    assert set(list_authors(trace, 4, 15)) == {0}
 
 
 def test_late_owner_is_not_taken_over_while_the_third_member_is_down():

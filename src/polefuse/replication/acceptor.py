@@ -108,8 +108,7 @@ class Acceptor:
             ]
             weight = compute_vote_weight(start, self._fence.frame)
             reply = Promise(message.ballot, start, weight, accepted, self._losses.record)
-            # This replica's own promise completes no quorum before a peer's arrives.
-            self._cast_vote((node,), vote, reply, is_deferrable=node == self._membership.node)
+            self._cast_vote((node,), vote, reply, is_deferrable=False)
 
     def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> None:
         """Accept a value. With is_deferrable, the vote may wait for this replica's next input."""

@@ -15,7 +15,7 @@ from polefuse.replication.voters import UNFENCED_WEIGHT
 
 
 class _Tally(msgspec.Struct, gc=False):
-    """The latest Accept for a frame, and each node's latest unfenced vote."""
+    """The highest Accept for a frame, and each node's latest unfenced vote."""
 
     accept: Accept | None = None
     votes: dict[int, Accepted] = msgspec.field(default_factory=dict)
@@ -43,8 +43,9 @@ class CommitReceiver:
     def observe_accept(self, message: Accept) -> None:
         """Keep a peer's Accept until its votes have arrived."""
         tally = self._get_tally(message.span.start)
-        tally.accept = message
-        self._count_votes(tally)
+        if tally.accept is None or message.ballot >= tally.accept.ballot:
+            tally.accept = message
+            self._count_votes(tally)
 
     def receive_accepted(self, node: int, message: Accepted) -> None:
         """Count a vote in a peer's round."""

@@ -1,6 +1,5 @@
 """One replica's view of its group: the epochs, the target, and what its peers last reported."""
 
-from statistics import median_low
 from typing import Final
 
 import msgspec
@@ -18,7 +17,7 @@ from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import Configuration, Epoch, Owner
 from polefuse.replication.voters import Voters, find_voters
 
-_ROUND_TRIP_SAMPLE_COUNT: Final = 6
+_ROUND_TRIP_SAMPLE_COUNT: Final = 24
 
 
 class Peer(msgspec.Struct, frozen=True, gc=False):
@@ -87,8 +86,7 @@ class Membership:
         if echo is not None and is_fresh:
             newest_ns, alive_ns = echo.compute_round_trip_ns(now_ns), echo.monotonic_ns
             samples_ns = (*samples_ns, newest_ns)[-_ROUND_TRIP_SAMPLE_COUNT:]
-            # The wider the samples are spread, the more of even the least was spent in queues.
-            round_trip_ns = max(2 * min(samples_ns) - median_low(samples_ns), 0)
+            round_trip_ns = min(samples_ns)
         peer = Peer(summary, now_ns, is_fresh, samples_ns, round_trip_ns, alive_ns, replaced_ns)
         self.peers[node] = peer
         return peer

@@ -136,8 +136,7 @@ class OwnerHealth(msgspec.Struct, frozen=True, array_like=True, gc=False):
     starved_frame: int  # when it received no uploads as the owner; NO_FRAME after the back-off
     is_slow: bool  # in the back-off after takeovers or an overload
     is_busy: bool  # its worker has no time for more sectors
-    round_trip_ns: int  # to the nearest member
-    latest_close_offset_ns: int  # that leaves it the time for a takeover
+    round_trips_ns: list[int]  # to the reachable members
 
 
 class WitnessReport(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -12,7 +12,7 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.messages import OwnerHealth
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.timing import MARGIN_NS, FrameTiming
+from polefuse.replication.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
 from polefuse.replication.values import NO_FRAME, Owner
 from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 
@@ -81,7 +81,8 @@ class Ownership:
         self._outbox = outbox
         self._timing = timing
         self._load = load
-        self.distant_nodes: set[int] = set()
+        self.avoided_nodes: list[int] = []
+        self._distant_nodes: set[int] = set()
         self._owners: dict[int, Owner] = {}  # of the frames that the stream has not reached
         self._unproposed_frames: set[int] = set()
         self._starvation = _Penalty()
@@ -130,16 +131,6 @@ class Ownership:
                     ProposalRequest(frame, is_takeover=False)
                 )
 
-    def has_failing_owner(self, frame: int) -> bool:
-        """Return whether the owner of frame had one of the frames since its naming taken over."""
-        owner = self._owners.get(frame)
-        missed_frame = self._missed_frames.get(owner.node, NO_FRAME) if owner else NO_FRAME
-        return missed_frame > frame - PLAN_LEAD_FRAMES
-
-    def awaits_proposal(self, frame: int) -> bool:
-        """Return whether this replica owns frame and has not proposed it yet."""
-        return frame in self._unproposed_frames
-
     def claim_owner_ballot(self, frame: int) -> bool:
         """Only the named incarnation skips phase 1, and only once."""
         is_owner = frame in self._unproposed_frames
@@ -162,16 +153,19 @@ class Ownership:
         penalty.add_failure(frame)
         return is_new
 
-    def update_distant_nodes(self) -> None:
-        """Find the member, if any, that is much further from both others than they are apart."""
-        round_trips_ns = {
-            node: summary.health.round_trip_ns
-            for node, summary in self._membership.get_current_summaries().items()
-            if summary.health.is_ready and summary.health.are_peers_ready
-        }
-        round_trips_ns[self._membership.node] = self._timing.nearest_round_trip_ns
-        limit_ns = min(round_trips_ns.values()) + MARGIN_NS
-        self.distant_nodes = {node for node, item in round_trips_ns.items() if item > limit_ns}
+    def assess_members(self) -> None:
+        """Find the members that are warming up, or much further away than the others are apart."""
+        frame = self._timeline.get_current_frame()
+        warm_frames = {self._membership.node: self._warm_frame}
+        round_trips_ns = {self._membership.node: self._timing.nearest_round_trip_ns}
+        for node, summary in self._membership.get_current_summaries().items():
+            warm_frames[node] = summary.health.warm_frame
+            if summary.health.is_ready and summary.health.are_peers_ready:
+                round_trips_ns[node] = min(summary.health.round_trips_ns, default=0)
+        limit_ns = min(round_trips_ns.values()) + DISTANT_ROUND_TRIP_NS
+        self._distant_nodes = {node for node, item in round_trips_ns.items() if item > limit_ns}
+        cold_nodes = [node for node, warm_frame in warm_frames.items() if frame < warm_frame]
+        self.avoided_nodes = [*self._distant_nodes, *cold_nodes, *cold_nodes]
 
     def are_peers_ready(self, frame: int) -> bool:
         """Return whether every other member of frame is reachable and votes on current frames."""
@@ -192,8 +186,7 @@ class Ownership:
             starved_frame=starvation.start_frame if starvation.is_active(frame) else NO_FRAME,
             is_slow=self._slowness[self._membership.node].is_active(frame),
             is_busy=self._load.level >= LoadLevel.ECONOMY,
-            round_trip_ns=self._timing.nearest_round_trip_ns,
-            latest_close_offset_ns=self._timing.compute_latest_close_offset_ns(self.owner_node),
+            round_trips_ns=[*self._timing.round_trips_ns.values()],
         )
 
     def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
@@ -217,7 +210,7 @@ class Ownership:
                 is_slow = health.is_slow or self._slowness[node].is_active(frame)
             else:
                 continue
-            is_slow |= node in self.distant_nodes
+            is_slow |= node in self._distant_nodes
             is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
             is_unready, is_cold = not health.is_ready, frame < health.warm_frame
             if not (is_unready or is_cold) and failure_frame == NO_FRAME:

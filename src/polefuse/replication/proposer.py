@@ -96,12 +96,16 @@ class Proposer:
         """Return whether a round for any frame of [start, stop) is in progress."""
         return any(item.start < stop and start < item.stop for item in self.rounds.values())
 
-    def has_quorum(self, frame: int) -> bool:
-        """Return whether the reachable replicas could decide frame."""
+    def has_quorum(self, frame: int, skipped_node: int | None = None) -> bool:
+        """Return whether the reachable replicas other than skipped_node could decide frame."""
         epoch, fence_frames = self._membership.epochs.get_epoch(frame), self.collect_fence_frames()
         if epoch is None or not self.losses.may_decide(frame, frame + 1):
             return False
-        weights = {node: compute_vote_weight(frame, item) for node, item in fence_frames.items()}
+        weights = {
+            node: compute_vote_weight(frame, item)
+            for node, item in fence_frames.items()
+            if node != skipped_node
+        }
         return self._find_voters(epoch).is_quorum(weights)
 
     def collect_fence_frames(self) -> dict[int, int]:
@@ -142,15 +146,18 @@ class Proposer:
         """Drop the proposals of the frames before first_frame."""
         self.proposals = {key: item for key, item in self.proposals.items() if key >= first_frame}
 
-    def start_prepare(self, start: int, stop: int, epoch: Epoch) -> None:
-        """Start phase 1 for [start, stop) with a new ballot."""
+    def start_prepare(
+        self, start: int, stop: int, epoch: Epoch, skipped_nodes: Collection[int] = ()
+    ) -> Prepare:
+        """Start phase 1 for [start, stop). skipped_nodes get only the request's retransmissions."""
         self._ballot_number += 1
         ballot = Ballot(self._ballot_number, *self._membership.identity)
         expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
         request = Prepare(self._membership.epochs.get_plan_revision(stop - 1), ballot, start, stop)
         voters = self._find_voters(epoch)
         round_ = _Round(start, stop, ballot, epoch, voters, expiry_ns, request)
-        self._start_round(round_, voters.nodes)
+        self._start_round(round_, [node for node in voters.nodes if node not in skipped_nodes])
+        return request
 
     def observe_ballot(self, ballot_number: int) -> None:
         """Make later ballots higher than ballot_number."""

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from polefuse.constants import LATEST_CLOSE_NS, PLAN_LEAD_FRAMES
+from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication import messages
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.checkpoints import build_checkpoint, restore_records
@@ -47,7 +47,7 @@ from polefuse.replication.storage_requests import (
 )
 from polefuse.replication.takeover import TakeoverScheduler
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.timing import MARGIN_NS, FrameTiming
+from polefuse.replication.timing import DISTANT_ROUND_TRIP_NS, FrameTiming
 from polefuse.replication.values import (
     LOST_OUTCOME,
     NO_HISTORY,
@@ -105,12 +105,10 @@ class Replica:
             self._learn_span,
             acceptor.find_voters,
         )
-        self._timing = timing = FrameTiming(membership)
+        self._timing = timing = FrameTiming(membership, worker_load)
         self._outages = OutageFiller(timeline, membership, learner, proposer)
         self._ownership = ownership = Ownership(timeline, membership, outbox, timing, worker_load)
-        self._takeovers = TakeoverScheduler(
-            timeline, membership, outbox, learner, proposer, ownership, timing
-        )
+        self._takeovers = TakeoverScheduler(timeline, membership, outbox, learner, proposer, timing)
         self._reconfigurer = reconfigurer = Reconfigurer(
             membership, outbox, fence, learner, losses, site_first_frame
         )
@@ -145,10 +143,10 @@ class Replica:
         self._early_tick_ns = self._tick_ns = self._deadline_ns = NEVER_NS
         self._handlers: dict[type, Callable[[int, Any], None]] = {
             messages.Prepare: self._receive_prepare,
-            messages.Promise: self._proposer.receive_promise,
+            messages.Promise: self._receive_promise,
             messages.Accept: self._receive_accept,
             messages.Accepted: self._receive_accepted,
-            messages.Reject: self._proposer.receive_reject,
+            messages.Reject: self._receive_reject,
             messages.Decided: self._commits.receive_decided,
             messages.DecisionRequest: learner.receive_decision_request,
             messages.Seal: self._acceptor.receive_seal,
@@ -248,16 +246,11 @@ class Replica:
 
     def compute_latest_close_offset_ns(self, receivers: tuple[int, ...]) -> int:
         """Return the last close, from capture, that leaves receivers the time to take over."""
-        offset_ns = LATEST_CLOSE_NS
-        for node in receivers:
-            if node != self.identity.node and self._membership.is_reachable(node):
-                health = self._membership.peers[node].summary.health
-                offset_ns = min(offset_ns, health.latest_close_offset_ns)
-        return offset_ns
+        return self._timing.latest_close_offset_ns if len(receivers) > 1 else NEVER_NS
 
     def get_round_trip_ns(self, node: int) -> int:
         """Return the measured round trip to node; 0 unless it is a reachable peer."""
-        return self._timing.get_round_trip_ns(node)
+        return self._timing.round_trips_ns.get(node, 0)
 
     def propose_outcome(
         self, now: Instant, frame: int, outcome: bytes, plan: bytes, next_owner: Owner
@@ -269,7 +262,7 @@ class Replica:
             next_epoch = self._reconfigurer.get_next_epoch(frame)
             plan_revision = self._membership.epochs.get_plan_revision(frame)
             value = Value(outcome, plan, next_owner, self.identity, plan_revision, next_epoch)
-            hedge_ns = self._takeovers.compute_hedge_ns(frame)
+            hedge_ns = now.monotonic_ns + self._timing.compute_hedge_delay_ns()
             self._proposer.submit_proposal(frame, value, is_owner, hedge_ns)
             self._finish_input()
 
@@ -318,9 +311,9 @@ class Replica:
         return self._ownership.owner_node
 
     @property
-    def distant_nodes(self) -> set[int]:
-        """The member, if any, that is much further from both others than they are apart."""
-        return self._ownership.distant_nodes
+    def avoided_nodes(self) -> list[int]:
+        """The members that would be poor standbys. The more often one is listed, the poorer."""
+        return self._ownership.avoided_nodes
 
     @property
     def is_ready(self) -> bool:
@@ -405,7 +398,7 @@ class Replica:
         self._stream_decisions()
         self._sources.expire_fetches()
         self._timing.update_round_trips()
-        self._ownership.update_distant_nodes()
+        self._ownership.assess_members()
         self._takeovers.discard_past_frames()
         self._witnesses.discard_decided_frames()
         self._takeovers.reset_deadline()
@@ -434,14 +427,24 @@ class Replica:
             self._observe_request(message.start, message.ballot, phase=1)
         self._acceptor.receive_prepare(node, message)
 
+    def _receive_promise(self, node: int, message: messages.Promise) -> None:
+        self._proposer.receive_promise(node, message)
+        self._takeovers.observe_promise(message)
+
+    def _receive_reject(self, node: int, message: messages.Reject) -> None:
+        self._proposer.receive_reject(node, message)
+        self._takeovers.observe_reject(message.start)
+
     def _receive_accept(self, node: int, message: messages.Accept) -> None:
         is_own = node == self.identity.node
         # A near peer loses little if the proposer's vote waits for the wake-up by that peer's.
-        is_deferrable = is_own and self._timing.nearest_round_trip_ns < MARGIN_NS // 4
+        is_deferrable = is_own and self._timing.nearest_round_trip_ns < DISTANT_ROUND_TRIP_NS // 4
         self._acceptor.receive_accept(node, message, is_deferrable)
         if not is_own:
             self._observe_request(message.span.start, message.ballot, phase=2)
             self._commits.observe_accept(message)
+            if self._proposer.rounds:
+                self._takeovers.adopt_proposal(message)
 
     def _receive_accepted(self, node: int, message: messages.Accepted) -> None:
         if message.ballot.node == self.identity.node:
@@ -459,7 +462,7 @@ class Replica:
     def _learn_span(self, span: Span) -> None:
         is_newest = span.start > self._learner.newest_frame
         self._learner.learn_span(span)
-        self._takeovers.observe_decision(span.start)
+        self._takeovers.observe_decision(span)
         self._stream_decisions()
         if is_newest:
             self._learner.request_missed_decisions()

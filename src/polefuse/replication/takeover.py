@@ -1,54 +1,53 @@
-"""Decides when this replica asks whom about a live frame. Any round is safe at any time."""
+"""Decides when this replica starts a round for a live frame. Any round is safe at any time.
+
+Only a single fault has a deadline, so each frame has one standby with a short timeout, and the
+other members wait until the frame is late. The standby takes over in two steps:
+
+1. It asks only the third member for a promise. The owner can still commit with the standby's vote.
+2. Once that promise has arrived, it adds its own, and fuses the frame.
+
+The owner thus keeps the frame until a standby has shown that it can do better.
+"""
 
 from typing import Final
 
 import msgspec
 
-from polefuse.constants import (
-    DEADLINE_NS,
-    FRAME_PERIOD_NS,
-    LATEST_CLOSE_NS,
-    MILLISECOND_NS,
-    PLAN_LEAD_FRAMES,
-)
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, LATEST_CLOSE_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import (
-    LATEST_PROPOSAL_NS,
-    NEVER_NS,
-    STARTUP_HEARTBEAT_INTERVAL_NS,
-)
+from polefuse.replication.limits import LATEST_PROPOSAL_NS, NEVER_NS, STARTUP_HEARTBEAT_INTERVAL_NS
 from polefuse.replication.membership import Membership
+from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.timing import MARGIN_NS, FrameTiming
-from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner
+from polefuse.replication.timing import FrameTiming
+from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, Owner, Span
 
 # Members learn of a founding up to two heartbeats apart. The primary must choose the first frame,
 # since a standby's round would start too late.
 _STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
+_NO_OWNER: Final = Owner(-1, 0)
 
 
 class _OpenFrame(msgspec.Struct, gc=False):
-    """What this replica knows about an undecided live frame."""
+    """What this replica knows about an undecided live frame. Offsets count from its capture."""
 
+    owner: Owner = _NO_OWNER
+    receivers: tuple[int, ...] = ()  # of its uploads; empty if its plan is unknown
     close_offset_ns: int = LATEST_CLOSE_NS
-    receivers: tuple[int, ...] | None = None  # of its uploads; None if its plan is unknown
+    due_offset_ns: int = LATEST_CLOSE_NS  # this replica starts no round before it
+    is_owner_suspect: bool = False  # the owner's previous frame was taken over
     progress: tuple[Ballot, int] = (NO_BALLOT, 0)  # the newest ballot and phase that a peer sent
-    proposal_age_ns: int = NEVER_NS  # of the frame, when its owner's Accept arrived
-    hold_ns: int = 0  # a round is in progress until this time
+    hold_ns: int = 0  # a takeover is in progress until this time
     attempt_count: int = 0
-    fusion_ns: int | None = None  # when to request the proposal for this replica's phase 1
-    is_input_read: bool = False  # since the takeover became due
+    is_decision_requested: bool = False
+    prepare: Prepare | None = None  # of step 1, until a peer has promised
 
 
 class TakeoverScheduler:
-    """Starts phase 1 for a frame whose decision is overdue, or whose owner has failed.
-
-    No takeover is due before deadline_ns, which is 0 if it must be computed again.
-    """
+    """No round is due before deadline_ns, which is 0 if it must be computed again."""
 
     def __init__(
         self,
@@ -57,7 +56,6 @@ class TakeoverScheduler:
         outbox: Outbox,
         learner: Learner,
         proposer: Proposer,
-        ownership: Ownership,
         timing: FrameTiming,
     ) -> None:
         self.deadline_ns = 0
@@ -66,10 +64,9 @@ class TakeoverScheduler:
         self._outbox = outbox
         self._learner = learner
         self._proposer = proposer
-        self._ownership = ownership
         self._timing = timing
         self._frames: dict[int, _OpenFrame] = {}
-        self._decision_ns = -NEVER_NS  # when the latest frame was learned
+        self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
 
     def reset_deadline(self) -> None:
         """Compute deadline_ns again, because a clock, a peer or the known frames have changed."""
@@ -79,114 +76,157 @@ class TakeoverScheduler:
         """Record when the undecided frame closes, and which nodes receive its uploads."""
         state = self._get_state(frame)
         state.close_offset_ns, state.receivers = close_offset_ns, receivers
+        state.due_offset_ns = self._compute_due_offset_ns(frame, state)
 
     def observe_request(self, frame: int, ballot: Ballot, phase: int) -> None:
-        """Give a peer's round the time to finish. Retransmissions do not count."""
-        state, timing = self._get_state(frame), self._timing
+        """Give a peer's takeover the time to finish. Retransmissions do not count."""
+        state = self._get_state(frame)
         if (ballot, phase) > state.progress:
-            timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns // 2
-            if ballot.number == OWNER_BALLOT_NUMBER:
-                state.proposal_age_ns = self._timeline.get_age_ns(frame)
-            elif self._get_owner(frame) == self._membership.identity:
-                # An Accept follows a whole round trip after its Prepare.
-                timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns
-            else:
-                timeout_ns = 2 * (timeout_ns + timing.median_ns)
             state.progress = ballot, phase
-            state.hold_ns = max(state.hold_ns, self._timeline.now.monotonic_ns + timeout_ns)
+            if ballot.number != OWNER_BALLOT_NUMBER:
+                state.hold_ns = self._timeline.now.monotonic_ns + self._timing.timeout_ns
 
-    def observe_decision(self, frame: int) -> None:
-        """Measure the duration of frame, which this replica has just learned."""
-        state, self.deadline_ns = self._frames.pop(frame, None), 0
-        if state is not None and state.receivers is not None:
-            self._decision_ns = self._timeline.now.monotonic_ns
-            age_ns = self._timeline.get_age_ns(frame)
-            if state.attempt_count and self._timing.is_distant:
-                # Its own promise made it wait for a distant vote, which the owner did not need.
-                age_ns = min(age_ns, state.proposal_age_ns)
-            self._timing.add_duration(age_ns - state.close_offset_ns)
+    def observe_reject(self, frame: int) -> None:
+        """Retry frame as soon as this replica's preempted round has ended."""
+        if state := self._frames.get(frame):
+            state.due_offset_ns = 0
 
-    def compute_hedge_ns(self, frame: int) -> int:
-        """Return the time until which the owner of frame asks only one peer for its vote."""
-        offset_ns = self._timing.compute_hedge_offset_ns(self._get_state(frame).close_offset_ns)
-        if self._ownership.is_overloaded:  # Every frame is slow, and a third vote adds to the load.
-            offset_ns = max(
-                offset_ns,
-                self._timeline.get_age_ns(frame) + FRAME_PERIOD_NS + self._timing.median_ns,
-            )
-        return self._timeline.get_capture_ns(frame) + offset_ns
+    def observe_promise(self, promise: Promise) -> None:
+        """Do step 2 of a takeover if promise answers its step 1."""
+        frame = promise.start
+        state = self._frames.get(frame)
+        if state and state.prepare and state.prepare.ballot == promise.ballot:
+            self._outbox.send_message((self._membership.node,), state.prepare)
+            state.prepare = None
+            has_value = promise.accepted or state.progress[0] != NO_BALLOT
+            if not has_value and self._timeline.get_age_ns(frame) < DEADLINE_NS:
+                # Fusion overlaps the write of this replica's promise.
+                request = ProposalRequest(frame, is_takeover=True)
+                self._outbox.effects.proposal_requests.append(request)
+
+    def adopt_proposal(self, accept: Accept) -> None:
+        """Give a takeover that has no value yet that of the late owner, which saves a fusion."""
+        state = self._frames.get(accept.span.start)
+        if state and state.attempt_count and accept.ballot.number == OWNER_BALLOT_NUMBER:
+            self._proposer.submit_proposal(accept.span.start, accept.span.value, False, 0)
+
+    def observe_decision(self, span: Span) -> None:
+        """Measure the duration of a frame that was just learned, or suspect its owner."""
+        frames, self.deadline_ns = self._frames, 0
+        state = frames.pop(span.start, None)
+        if state is None or not state.receivers:
+            return
+        close_ns = self._timeline.get_capture_ns(span.start) + state.close_offset_ns
+        if not (is_taken_over := span.value.author != state.owner):
+            self._owner_decision = span.start, self._timeline.now.monotonic_ns
+        if not is_taken_over or self._membership.has_sent_since(state.owner.node, close_ns):
+            if not state.is_decision_requested:  # That would measure this replica's own timeout.
+                self._timing.add_duration(self._timeline.now.monotonic_ns - close_ns)
+        elif (following := frames.get(span.stop)) and following.owner == state.owner:
+            following.is_owner_suspect, following.due_offset_ns = True, 0
 
     def take_over_frames(self) -> None:
-        """Start the takeovers that are due, and set deadline_ns."""
-        timeline, known = self._timeline, self._learner.known
-        frame = known.find_absent(timeline.get_first_live_frame())
-        deadline_ns = timeline.now.monotonic_ns + LATEST_PROPOSAL_NS
-        while (capture_ns := timeline.get_capture_ns(frame)) < deadline_ns:
-            deadline_ns = min(deadline_ns, self._take_over_frame(frame, capture_ns))
-            frame = known.find_absent(frame + 1)
+        """Start the rounds that are due, and set deadline_ns."""
+        timeline, now_ns = self._timeline, self._timeline.now.monotonic_ns
+        frame = self._learner.known.find_absent(timeline.get_first_live_frame())
+        capture_ns, deadline_ns = timeline.get_capture_ns(frame), now_ns + LATEST_PROPOSAL_NS
+        while capture_ns < deadline_ns:
+            state = self._frames.get(frame)
+            due_ns = capture_ns + (state.due_offset_ns if state else LATEST_CLOSE_NS)
+            if due_ns <= now_ns:
+                due_ns = self._take_over_frame(frame, capture_ns)
+            if due_ns < deadline_ns:
+                deadline_ns = due_ns
+            frame, capture_ns = frame + 1, capture_ns + FRAME_PERIOD_NS
         self.deadline_ns = deadline_ns
 
     def discard_past_frames(self) -> None:
-        """Drop the state of the frames that are decided or no longer live."""
-        first_live_frame, known = self._timeline.get_first_live_frame(), self._learner.known
-        self._frames = {
-            frame: state
-            for frame, state in self._frames.items()
-            if frame >= first_live_frame and frame not in known
-        }
-        self._proposer.discard_proposals(first_live_frame)
+        """Drop the state of the frames that are no longer live."""
+        first_frame = self._timeline.get_first_live_frame()
+        self._frames = {key: item for key, item in self._frames.items() if key >= first_frame}
+        self._proposer.discard_proposals(first_frame)
 
     def _get_state(self, frame: int) -> _OpenFrame:
-        return self._frames.get(frame) or self._frames.setdefault(frame, _OpenFrame())
+        state = self._frames.get(frame) or self._frames.setdefault(frame, _OpenFrame())
+        if state.owner is _NO_OWNER and (span := self._learner.cache.get(frame - PLAN_LEAD_FRAMES)):
+            state.owner = span.value.next_owner or _NO_OWNER
+        return state
 
     def _take_over_frame(self, frame: int, capture_ns: int) -> int:
         """Start a round for frame, or return the time at which to start it."""
-        now_ns, state = self._timeline.now.monotonic_ns, self._get_state(frame)
-        timing = self._timing
-        if state.fusion_ns is not None:
-            return self._request_proposal(frame, state)
-        if frame > self._learner.newest_frame and state.receivers:
-            # Most frames are decided before any takeover could be due.
-            usual_ns = capture_ns + state.close_offset_ns + timing.median_ns + MARGIN_NS // 2
-            earliest_ns = usual_ns - timing.farthest_round_trip_ns // 2
-            if now_ns < earliest_ns and not self._ownership.has_failing_owner(frame):
-                return earliest_ns
-        epoch = self._membership.epochs.get_epoch(frame)
-        if epoch is None or self._membership.node not in epoch.configuration.members:
+        now_ns, epoch = self._timeline.now.monotonic_ns, self._membership.epochs.get_epoch(frame)
+        members = epoch.configuration.members if epoch else ()
+        if epoch is None or self._membership.node not in members or frame in self._learner.known:
             return NEVER_NS
-        offset_ns = self._compute_offset_ns(frame, state, epoch.configuration.members)
-        due_ns = max(capture_ns + offset_ns, state.hold_ns)
-        is_too_late = max(due_ns, now_ns) + timing.median_ns > capture_ns + DEADLINE_NS
-        if self._ownership.is_overloaded and self._is_owner_working(frame):
-            return max(due_ns, now_ns + FRAME_PERIOD_NS)
-        if is_too_late and self._has_active_proposer(frame, state):
-            due_ns += DEADLINE_NS  # The cause is load, to which another round would add.
+        state = self._get_state(frame)
+        due_ns = max(capture_ns + self._compute_due_offset_ns(frame, state), state.hold_ns)
         if now_ns < due_ns:
             return due_ns
-        if not self._is_round_useful(frame, capture_ns):
-            return NEVER_NS
-        if not state.is_input_read and offset_ns > state.close_offset_ns:
-            # A replica that was busy runs its timer before it reads the waiting decision.
-            state.is_input_read, state.hold_ns = True, now_ns + MILLISECOND_NS
-            return state.hold_ns
-        self._proposer.start_prepare(frame, frame + 1, epoch)
-        timeout_ns = MARGIN_NS + timing.farthest_round_trip_ns
-        state.hold_ns = now_ns + (timeout_ns << state.attempt_count)
-        state.attempt_count += 1
-        if state.attempt_count > 1 or now_ns > capture_ns + DEADLINE_NS:
-            return NEVER_NS
-        # A distant owner's proposal may still be on its way, and would make fusion unnecessary.
-        state.fusion_ns = now_ns + timing.is_distant * timing.nearest_round_trip_ns // 2
-        return self._request_proposal(frame, state)
+        if self._is_congested(frame):
+            return now_ns + FRAME_PERIOD_NS
+        is_first_step = not self._is_retry(frame, state)
+        if is_first_step and not (
+            self._is_standby(frame, state) and self._proposer.has_quorum(frame, state.owner.node)
+        ):
+            if not state.is_decision_requested:
+                state.is_decision_requested = True
+                self._outbox.send_message(
+                    {*members} - {self._membership.node}, DecisionRequest([frame])
+                )
+            if now_ns < due_ns + DEADLINE_NS:
+                return due_ns + DEADLINE_NS
+            is_first_step = False
+        if self._is_round_useful(frame, capture_ns):
+            skipped_nodes = (self._membership.node, state.owner.node) if is_first_step else ()
+            prepare = self._proposer.start_prepare(frame, frame + 1, epoch, skipped_nodes)
+            state.prepare = prepare if is_first_step else None
+            state.hold_ns = now_ns + (self._timing.timeout_ns << state.attempt_count)
+            state.attempt_count += 1
+        return NEVER_NS
 
-    def _request_proposal(self, frame: int, state: _OpenFrame) -> int:
-        """Let collection and fusion overlap a phase 1 that is unlikely to find a value."""
-        if state.fusion_ns is not None and self._timeline.now.monotonic_ns < state.fusion_ns:
-            return state.fusion_ns
-        state.fusion_ns = None
-        if state.progress[0] == NO_BALLOT:
-            self._outbox.effects.proposal_requests.append(ProposalRequest(frame, is_takeover=True))
-        return max(state.hold_ns, self._timeline.now.monotonic_ns + MILLISECOND_NS)
+    def _compute_due_offset_ns(self, frame: int, state: _OpenFrame) -> int:
+        """Return the offset from capture at which it is this replica's turn to start a round."""
+        membership, timing = self._membership, self._timing
+        close_ns, owner_node = state.close_offset_ns, state.owner.node
+        if self._is_retry(frame, state):
+            return 0
+        if not self._is_standby(frame, state):
+            return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
+        if state.is_owner_suspect:
+            previous_ns = self._timeline.get_capture_ns(frame) - FRAME_PERIOD_NS // 2
+            if not membership.has_sent_since(owner_node, previous_ns):
+                return max(close_ns - timing.farthest_round_trip_ns, 0)
+        # A result without uploads is the last resort.
+        has_uploads = membership.node in state.receivers or not state.receivers
+        timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
+        return timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
+
+    def _is_congested(self, frame: int) -> bool:
+        """Return whether frame is late although its owner is working through earlier ones."""
+        now_ns = self._timeline.now.monotonic_ns
+        is_late = self._timeline.get_age_ns(frame) + self._timing.work_ns > DEADLINE_NS
+        owned_frame, decision_ns = self._owner_decision
+        return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS
+
+    def _is_retry(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether this replica has already started a round for frame."""
+        is_owner = state.owner == self._membership.identity
+        return state.attempt_count > 0 or (is_owner and frame in self._proposer.proposals)
+
+    def _is_standby(self, frame: int, state: _OpenFrame) -> bool:
+        """The standby is the first receiver, or else reachable member, that is not the owner."""
+        membership = self._membership
+        for node in state.receivers:
+            if node != state.owner.node:
+                return node == membership.node
+        summaries = membership.get_current_summaries().values()
+        is_named = frame - PLAN_LEAD_FRAMES in self._learner.cache
+        if not is_named and any(summary.health.warm_frame <= frame for summary in summaries):
+            return False  # The frame has an owner, or soon will, of which this replica is unaware.
+        for node in membership.epochs.get_members(frame):
+            if node != state.owner.node and membership.is_reachable(node):
+                return node == membership.node
+        return False
 
     def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
         is_standby = self._membership.node != self._membership.target.members[0]
@@ -201,86 +241,3 @@ class TakeoverScheduler:
             # A round that cannot finish could only preempt others.
             and self._proposer.has_quorum(frame)
         )
-
-    def _compute_offset_ns(self, frame: int, state: _OpenFrame, members: tuple[int, ...]) -> int:
-        """Return the offset from capture at which it is this replica's turn to take frame over."""
-        membership, timing, close_ns = self._membership, self._timing, state.close_offset_ns
-        owner = self._get_owner(frame)
-        owner_node, receivers = owner.node if owner else None, state.receivers or members
-        nodes = [node for node in members if self._is_responsive(node)]
-        nodes.sort(key=lambda node: (node == owner_node, node not in receivers))
-        round_trip_ns = timing.farthest_round_trip_ns
-        stagger_ns = nodes.index(membership.node) * (
-            MARGIN_NS + max(round_trip_ns, timing.median_ns) + timing.backlog_ns
-        )
-        if owner is not None and self._has_failed(owner, frame):
-            return max(close_ns - round_trip_ns, 0) + 2 * stagger_ns
-        if frame < self._learner.newest_frame:  # A peer probably knows the decision.
-            return close_ns + timing.median_ns + stagger_ns
-        if owner is None:
-            # If a round is about to name the owner, a takeover would only add to the backlog.
-            is_named_soon = self._is_in_progress(frame - PLAN_LEAD_FRAMES)
-            return NEVER_NS if is_named_soon else close_ns + 3 * MARGIN_NS // 2 + stagger_ns
-        # An owner closes a frame only after the previous decision.
-        close_ns = max(close_ns, self._decision_ns - self._timeline.get_capture_ns(frame))
-        if owner_node in nodes and owner_node != membership.node and len(nodes) < len(members):
-            # A takeover would need the late owner's vote, and so would save no time.
-            return close_ns + DEADLINE_NS
-        overdue_ns = timing.compute_takeover_offset_ns(close_ns, owner_node)
-        if frame in self._proposer.proposals:  # Its retry needs no fusion, and so goes first.
-            return overdue_ns
-        if (
-            membership.node not in receivers
-            or self._ownership.awaits_proposal(frame)
-            or self._is_in_progress(frame - 1)
-        ):
-            return timing.compute_last_resort_offset_ns(close_ns, owner_node) + stagger_ns
-        return overdue_ns + stagger_ns
-
-    def _is_responsive(self, node: int) -> bool:
-        """Return whether node is reachable and, if all members vote on every frame, does so."""
-        # Two members that are near each other do not send their votes to a distant third.
-        is_left_out = self._membership.node in self._ownership.distant_nodes
-        if node == self._membership.node or is_left_out or not self._timing.is_distant:
-            return self._membership.is_reachable(node)
-        oldest_ns = self._decision_ns - 3 * FRAME_PERIOD_NS // 2
-        return self._membership.is_reachable(node) and self._membership.has_sent_since(
-            node, oldest_ns
-        )
-
-    def _is_in_progress(self, frame: int) -> bool:
-        """Return whether the undecided frame has an owner or a round."""
-        state = self._frames.get(frame)
-        return state is not None and bool(state.receivers or state.hold_ns)
-
-    def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
-        """Return whether a round for frame, or its owner, still shows progress."""
-        owner, (_, phase) = self._get_owner(frame), state.progress
-        if phase == 1:  # Its sender may be unable to receive the promises.
-            return self._timing.backlog_ns > MARGIN_NS
-        if phase or state.attempt_count or owner == self._membership.identity:
-            return True
-        close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
-        return owner is not None and self._membership.has_sent_since(owner.node, close_ns)
-
-    def _is_owner_working(self, frame: int) -> bool:
-        """Return whether the owner of frame still sends messages, and frames are being decided."""
-        owner, oldest_ns = (
-            self._get_owner(frame),
-            self._timeline.now.monotonic_ns - LATEST_PROPOSAL_NS,
-        )
-        if owner is None or self._decision_ns < oldest_ns:
-            return False
-        is_own = owner == self._membership.identity
-        return is_own or self._membership.has_sent_since(owner.node, oldest_ns + DEADLINE_NS // 2)
-
-    def _get_owner(self, frame: int) -> Owner | None:
-        naming_span = self._learner.cache.get(frame - PLAN_LEAD_FRAMES)
-        return naming_span.value.next_owner if naming_span else None
-
-    def _has_failed(self, owner: Owner, frame: int) -> bool:
-        """Return whether owner has just missed a frame, and has been silent since."""
-        if owner.node == self._membership.node or not self._ownership.has_failing_owner(frame):
-            return False
-        oldest_ns = self._timeline.get_capture_ns(frame) - FRAME_PERIOD_NS // 2
-        return not self._membership.has_sent_since(owner.node, oldest_ns)

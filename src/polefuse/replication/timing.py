@@ -1,112 +1,111 @@
 """Derives the timeouts of the frame path from measured durations and round trips.
 
-Nothing here affects safety. journal/frame-timing.md gives the measurements.
+Nothing here affects safety. journal/two-step-takeover.md gives the measurements.
 """
 
 from collections import deque
 from typing import Final
 
-from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, LATEST_CLOSE_NS, MILLISECOND_NS
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.membership import Membership
+from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 
-# A peer is late once it has taken this much longer than it recently did.
-MARGIN_NS: Final = 24 * MILLISECOND_NS
-# A decision by this offset from capture leaves time to reach the subscribers.
-_LATEST_DECISION_NS: Final = DEADLINE_NS - MARGIN_NS
-_SAMPLE_COUNT: Final = 16
 # Between members that are further apart, a takeover can miss the deadline.
 MAX_ROUND_TRIP_NS: Final = 65 * MILLISECOND_NS
+# Above this round trip, a request that waits for a timeout would be answered too late.
+DISTANT_ROUND_TRIP_NS: Final = 24 * MILLISECOND_NS
+# A peer is late once it has taken this much longer than it recently did.
+_MARGIN_NS: Final = 16 * MILLISECOND_NS
+# A decision by this offset from capture leaves time to reach the subscribers.
+_LATEST_DECISION_NS: Final = DEADLINE_NS - 20 * MILLISECOND_NS
+# One fusion and one vote on an idle worker.
+_MIN_WORK_NS: Final = 12 * MILLISECOND_NS
+_SAMPLE_COUNT: Final = 16
 
 
 class FrameTiming:
     """A frame's duration runs from the batch that closes it until this replica learns its value.
 
-    Results that end in _offset_ns count from the frame's capture.
+    Names that end in _offset_ns count from the frame's capture.
+
+    Attributes:
+        round_trips_ns: By reachable member, and at most MAX_ROUND_TRIP_NS.
+        latest_close_offset_ns: The last close that leaves any member the time for a takeover.
     """
 
-    def __init__(self, membership: Membership) -> None:
-        self._membership = membership
-        self.median_ns = self._high_ns = MARGIN_NS // 2
-        self._durations_ns = deque([self.median_ns] * _SAMPLE_COUNT, _SAMPLE_COUNT)
-        self._round_trips_ns: dict[int, int] = {}  # by reachable member
+    def __init__(self, membership: Membership, load: WorkerLoad) -> None:
+        self.round_trips_ns: dict[int, int] = {}
         self.nearest_round_trip_ns = self.farthest_round_trip_ns = 0
-        self.backlog_ns = 0  # that the newest heartbeats of all peers spent in queues
+        self.latest_close_offset_ns = LATEST_CLOSE_NS
+        self._membership, self._load = membership, load
+        self._queue_ns = 0  # that the newest heartbeats of all peers spent in queues
+        self._circuit_ns = 0  # the one-way delays of all three links
+        self._median_ns = self._high_ns = _MIN_WORK_NS
+        self._durations_ns = deque([_MIN_WORK_NS] * _SAMPLE_COUNT, _SAMPLE_COUNT)
 
     @property
-    def is_distant(self) -> bool:
-        """Whether asking a third member later would cost so much that all vote on every frame."""
-        return self.nearest_round_trip_ns > MARGIN_NS
+    def timeout_ns(self) -> int:
+        """The time after a close, or after a round's latest request, that makes a frame overdue."""
+        return self._high_ns + self.farthest_round_trip_ns + _MARGIN_NS + self._backlog_ns
+
+    @property
+    def work_ns(self) -> int:
+        """The part of a usual frame's duration that the network does not explain."""
+        return self._median_ns - self.farthest_round_trip_ns
+
+    @property
+    def _backlog_ns(self) -> int:
+        """The time that a request would wait, which also postpones it: it would only add load."""
+        return DEADLINE_NS if self._load.level is LoadLevel.OVERLOADED else self._queue_ns
 
     def add_duration(self, duration_ns: int) -> None:
-        """Record the duration of a frame."""
+        """Record the duration of a frame that its owner decided."""
         self._durations_ns.append(duration_ns)
         ordered = sorted(self._durations_ns)
-        # A single pause or takeover is not a trend.
-        self.median_ns, self._high_ns = ordered[_SAMPLE_COUNT // 2], ordered[-2]
+        # A single pause is not a trend.
+        self._median_ns, self._high_ns = ordered[_SAMPLE_COUNT // 2], ordered[-2]
 
     def update_round_trips(self) -> None:
         """Adopt the round trips that the heartbeats have measured."""
         membership = self._membership
-        self._round_trips_ns = {
-            node: membership.peers[node].round_trip_ns
+        peers = {
+            node: membership.peers[node]
             for node in membership.list_reachable_peers()
             if membership.peers[node].is_fresh and node in membership.epochs.get_members(MAX_FRAME)
         }
-        self.backlog_ns = min(
-            [membership.peers[node].queue_ns for node in self._round_trips_ns], default=0
-        )
-        self.nearest_round_trip_ns = min(self._round_trips_ns.values(), default=0)
-        self.farthest_round_trip_ns = max(self._round_trips_ns.values(), default=0)
+        self.round_trips_ns = {
+            node: min(peer.round_trip_ns, MAX_ROUND_TRIP_NS) for node, peer in peers.items()
+        }
+        queue_ns = min([peer.queue_ns for peer in peers.values()], default=0)
+        self._queue_ns = queue_ns if queue_ns > _MARGIN_NS else 0
+        links_ns = [*self.round_trips_ns.values()]
+        self.nearest_round_trip_ns = min(links_ns, default=0)
+        self.farthest_round_trip_ns = max(links_ns, default=0)
+        for peer in peers.values():  # Each link is then listed by both of its ends.
+            links_ns += peer.summary.health.round_trips_ns
+        self._circuit_ns = sum(links_ns) // 4
+        # A relay, the owner's Accept and a Promise form a circuit, and the last Accept goes back.
+        transit_ns = self._circuit_ns + max(links_ns, default=0) // 2
+        self.latest_close_offset_ns = _LATEST_DECISION_NS - transit_ns - 3 * _MIN_WORK_NS
 
-    def get_round_trip_ns(self, node: int | None) -> int:
-        """Return the round trip to node; 0 if it is not a reachable peer."""
-        return 0 if node is None else self._round_trips_ns.get(node, 0)
+    def compute_takeover_offset_ns(
+        self, close_offset_ns: int, owner_node: int, timeout_ns: int
+    ) -> int:
+        """Return the start of a takeover: timeout_ns after the close, or when the deadline demands.
 
-    def compute_takeover_offset_ns(self, close_offset_ns: int, owner_node: int | None) -> int:
-        """Return when a decision is overdue: by a full margin, or less if the deadline is near."""
-        timeout_ns = self._high_ns + MARGIN_NS + self.get_round_trip_ns(owner_node)
-        latest_ns = self.compute_last_resort_offset_ns(close_offset_ns, owner_node)
-        return min(close_offset_ns + timeout_ns, latest_ns)
-
-    def compute_last_resort_offset_ns(self, close_offset_ns: int, owner_node: int | None) -> int:
-        """Return the last start of a takeover that is on time, or else the first harmless one.
-
-        Where even the usual decision is that late, takeovers would only add to the load.
+        Even then, the Accept of a usual frame reaches the third member before the Prepare.
         """
-        usual_ns = close_offset_ns + self._estimate_head_start_ns(owner_node) + self.backlog_ns
-        # A Prepare reaches a near owner, and preempts it, before it reaches a distant standby.
-        usual_ns += (self._get_standby_round_trip_ns(owner_node) - self.nearest_round_trip_ns) // 2
-        return max(_LATEST_DECISION_NS - self._estimate_takeover_ns(owner_node), usual_ns)
+        owner_ns = self.round_trips_ns.get(owner_node, 0)
+        third_ns = sum(self.round_trips_ns.values()) - owner_ns
+        work_ns = max(self._median_ns - owner_ns, _MIN_WORK_NS)
+        # Phase 1, a fusion, and half of phase 2, at the end of which the third member publishes.
+        latest_ns = _LATEST_DECISION_NS - 3 * (third_ns + work_ns) // 2
+        earliest_ns = close_offset_ns + self._circuit_ns - third_ns + 3 * work_ns // 2
+        return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self._backlog_ns)
 
-    def compute_hedge_offset_ns(self, close_offset_ns: int) -> int:
-        """Return when an owner also asks the third member; at once if the others are distant."""
-        if self.is_distant:
-            return 0
-        spare_ns = _LATEST_DECISION_NS - close_offset_ns - self.median_ns - MARGIN_NS
-        timeout_ns = min(self._high_ns, max(spare_ns, 2 * self.median_ns))
-        return close_offset_ns + timeout_ns + max(MARGIN_NS // 2, self.backlog_ns)
-
-    def compute_latest_close_offset_ns(self, owner_node: int | None) -> int:
-        """Return the last close that leaves this replica the time for a takeover."""
-        latest_takeover_ns = _LATEST_DECISION_NS - self._estimate_takeover_ns(owner_node)
-        return latest_takeover_ns - self._estimate_head_start_ns(owner_node)
-
-    def _estimate_takeover_ns(self, owner_node: int | None) -> int:
-        """Fusion overlaps phase 1, and the other voter learns the value after half a round trip."""
-        work_ns = max(self.median_ns - self.get_round_trip_ns(owner_node), 0)
-        round_trip_ns = self._get_standby_round_trip_ns(owner_node)
-        return max(work_ns, round_trip_ns) + (work_ns + round_trip_ns) // 2
-
-    def _estimate_head_start_ns(self, owner_node: int | None) -> int:
-        """Return the time after a close from which a takeover does not preempt a healthy owner.
-
-        It is enough that the owner's proposal reaches the other standby first.
-        """
-        # A replica that has just started has measured round trips, but no frames yet.
-        duration_ns = max(self.median_ns, self.nearest_round_trip_ns + MARGIN_NS // 3)
-        return duration_ns + MARGIN_NS // 2 - self._get_standby_round_trip_ns(owner_node) // 2
-
-    def _get_standby_round_trip_ns(self, owner_node: int | None) -> int:
-        others_ns = [item for node, item in self._round_trips_ns.items() if node != owner_node]
-        return max(others_ns, default=self.farthest_round_trip_ns)
+    def compute_hedge_delay_ns(self) -> int:
+        """Return the time after its proposal at which an owner also asks the third member."""
+        if self.farthest_round_trip_ns > DISTANT_ROUND_TRIP_NS:
+            return self._backlog_ns
+        return max(self._high_ns, self.farthest_round_trip_ns + _MIN_WORK_NS) + self._backlog_ns

@@ -106,6 +106,12 @@ class FrameProposer:
     def handle_deadline(self, now: Instant, time_ns: int) -> dict[int, RelayMessage]:
         """Propose the oldest requested frame, or return requests for another batch, by node."""
         self._ingest.process_datagrams(time_ns, time_ns - now.monotonic_ns)
+        for earlier in self._ingest.open_collections:
+            if earlier.frame >= min(self._is_takeover):
+                break
+            # Fusion cannot go back, so a takeover of this frame would otherwise have to abstain.
+            if earlier.direct_logs and not earlier.is_closed:
+                self._is_takeover[earlier.frame] = True
         closing, requests = self._get_close_timer(), {}
         collection, node = closing.collection, self._replica.identity.node
         if collection.is_closed or closing.check_close(time_ns, self.pipeline):
@@ -168,7 +174,7 @@ class FrameProposer:
             plans.receivers.observe_frame(collection)
         frame = collection.frame + PLAN_LEAD_FRAMES
         plans.receivers.observe_members(
-            self._replica.is_member_down(frame), self._replica.distant_nodes
+            self._replica.is_member_down(frame), self._replica.avoided_nodes
         )
         load = self._load
         if is_takeover:

@@ -1,7 +1,7 @@
 """Chooses the replicas to which a plan sends uploads."""
 
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Sequence
 from itertools import chain
 from typing import Final
 
@@ -32,7 +32,7 @@ class ReceiverMonitor:
 
     def __init__(self, node: int) -> None:
         self._is_member_down = False
-        self._distant_nodes: Container[int] = ()
+        self._avoided_nodes: Sequence[int] = ()
         self._node = node
         self._loss_counts: dict[int, dict[int, int]] = {}  # by node, then frame
         self._starved_count = 0
@@ -70,9 +70,9 @@ class ReceiverMonitor:
             if self.is_starved:
                 self._excluded_frames.clear()
 
-    def observe_members(self, is_member_down: bool, distant_nodes: Container[int]) -> None:
-        """Record what the replicas' heartbeats show."""
-        self._is_member_down, self._distant_nodes = is_member_down, distant_nodes
+    def observe_members(self, is_member_down: bool, avoided_nodes: Sequence[int]) -> None:
+        """Record what the replicas' heartbeats show. Replica describes avoided_nodes."""
+        self._is_member_down, self._avoided_nodes = is_member_down, avoided_nodes
 
     def observe_uploads(self, node: int) -> None:
         """Record that node has relayed uploads, on time or not."""
@@ -87,6 +87,8 @@ class ReceiverMonitor:
     def adopt_exclusions(self, frame: int, excluded_nodes: tuple[int, ...]) -> None:
         """Continue from the choice of the replica that planned frame."""
         self._excluded_frames = dict.fromkeys(excluded_nodes, frame)
+        # A peer may have excluded this replica as late, which it cannot be for its own frames.
+        self._excluded_frames.pop(self._node, None)
         self._starved_count = 0
 
     def choose_receivers(
@@ -100,7 +102,7 @@ class ReceiverMonitor:
         is_redundant = granted_count >= _PAIR_GRANTED_FRACTION * len(settings.pole_ids)
         if settings.routing == "pair" and is_redundant and len(nodes) == REPLICA_COUNT:
             standbys = [node for node in nodes if node != owner_node]
-            standby = min(standbys, key=self._distant_nodes.__contains__)
+            standby = min(standbys, key=self._avoided_nodes.count)
             return tuple([node for node in nodes if node in (owner_node, standby)])
         return nodes or settings.members
 
@@ -112,8 +114,6 @@ class ReceiverMonitor:
         frame_count = _LAST_STANDBY_FRAME_COUNT if is_last_standby else _FAILURE_FRAME_COUNT
         is_lasting = is_taken_over or len(counts) >= frame_count
         if is_lasting and sum(counts.values()) >= _FAILURE_LOSS_COUNT:
-            # A peer may have excluded this replica as late, which it cannot be for its own frames.
-            self._excluded_frames.pop(self._node, None)
             if node not in self._excluded_frames:
                 self._loss_counts = {node: counts}  # the others' may be of late uploads
             self._excluded_frames[node] = collection.frame

@@ -193,8 +193,9 @@ class NodeProcess:
         revision = epoch.configuration.revision if epoch else 0
         delivery = Delivery(environment.now_ns, *self.replica.identity, decision, revision)
         environment.trace.deliveries.append(delivery)
-        if epoch is not None and decision.next_owner is not None:
-            frame, members = decision.frame + PLAN_LEAD_FRAMES, epoch.configuration.members
+        frame = decision.frame + PLAN_LEAD_FRAMES
+        if (epoch := self.replica.get_epoch(frame)) and decision.next_owner is not None:
+            members = epoch.configuration.members
             self.replica.expect_close(frame, self._draw_close_offset_ns(frame), members)
         if decision.author is not None:
             self._report_ungranted_ranges(decision.frame)
