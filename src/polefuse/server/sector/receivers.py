@@ -87,8 +87,6 @@ class ReceiverMonitor:
     def adopt_exclusions(self, frame: int, excluded_nodes: tuple[int, ...]) -> None:
         """Continue from the choice of the replica that planned frame."""
         self._excluded_frames = dict.fromkeys(excluded_nodes, frame)
-        # A peer may have excluded this replica as late, which it cannot be for its own frames.
-        self._excluded_frames.pop(self._node, None)
         self._starved_count = 0
 
     def choose_receivers(
@@ -98,6 +96,8 @@ class ReceiverMonitor:
         # With a member down, every quorum needs the owner, so a standby has no use for uploads.
         if settings.routing == "owner" or self._is_member_down:
             return (owner_node,)
+        if owner_node != self._node:  # It may have been late, but not for frames that it owns.
+            self._readmit_node(owner_node)
         nodes = tuple([node for node in settings.members if node not in self._excluded_frames])
         is_redundant = granted_count >= _PAIR_GRANTED_FRACTION * len(settings.pole_ids)
         if settings.routing == "pair" and is_redundant and len(nodes) == REPLICA_COUNT:
