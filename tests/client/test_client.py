@@ -4,6 +4,7 @@ import asyncio
 import json
 import subprocess
 import sys
+import time
 from contextlib import AsyncExitStack, aclosing
 
 import pyarrow.parquet as pq
@@ -26,6 +27,10 @@ from tests.results.outcomes import build_outcome
 
 def render_line(frame):
     return render_result(pack_outcome(build_outcome(frame, 1)), frame, 0)
+
+
+def render_record(frame):
+    return split_outcome(pack_outcome(build_outcome(frame, 1)), frame).extract_contents()[0]
 
 
 class ScriptedReplica:
@@ -57,8 +62,7 @@ class ScriptedReplica:
         await response.prepare(request)
         for frame in self.frames:
             if request.headers["Accept"] == ROW_STREAM_TYPE:
-                packed = pack_outcome(build_outcome(frame, 1))
-                await response.write(split_outcome(packed, frame).extract_contents()[0])
+                await response.write(render_record(frame))
             elif (
                 int(request.headers.get("Last-Event-ID", 0))
                 < frame
@@ -81,6 +85,7 @@ def run_against_replicas(frames_by_replica, action, token="secret"):
             return await action(await stack.enter_async_context(Client(urls[0], token)), urls)
 
     render_line(1)  # compiles the kernels before any timeout runs
+    render_record(1)
     return asyncio.run(run_action())
 
 
@@ -121,13 +126,20 @@ def test_route_is_requested_again_only_without_two_live_replicas(monkeypatch, li
         async with await asyncio.start_server(
             lambda _, writer: attempts.put_nowait(writer.close()), "127.0.0.1"
         ) as failed:
-            urls.append(f"http://127.0.0.1:{failed.sockets[0].getsockname()[1]}")
+            urls.insert(1, f"http://127.0.0.1:{failed.sockets[0].getsockname()[1]}")
             async with aclosing(client.subscribe(0)) as stream, asyncio.timeout(30):
                 await anext(stream)
-                for _ in range(5):
+                for _ in range(18):
                     await attempts.get()
 
+    async def stream_without_end(replica, request):
+        await (response := web.StreamResponse()).prepare(request)
+        while True:
+            await response.write(render_record(int(time.monotonic() * 10)))
+            await asyncio.sleep(0.05)
+
     monkeypatch.setattr(ScriptedReplica, "get_route", record_request)
+    monkeypatch.setattr(ScriptedReplica, "stream_results", stream_without_end)
     run_against_replicas([[1]] * live_replica_count, subscribe_with_failed_replica)
     assert (len(requests) == 1) == (live_replica_count == 2)
 

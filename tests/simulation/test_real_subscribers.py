@@ -49,7 +49,7 @@ async def replace_first_replica(context):
     server = test_utils.TestServer(application)
     async with server, aiohttp.ClientSession() as session, asyncio.TaskGroup() as group:
         sector = subscribers._SectorSubscribers(context, session, FaultBoard(), None, group)
-        sector.set_endpoints([Endpoint(node, get_url(node)) for node in route_nodes])
+        sector.endpoints = [Endpoint(node, get_url(node)) for node in route_nodes]
         follower = group.create_task(sector.follow_route())
         for first_node in (0, 3):
             route_nodes[0] = first_node
@@ -58,7 +58,7 @@ async def replace_first_replica(context):
             )
             await wait_until(lambda expected=expected: request_counts == expected)
         follower.cancel()
-        sector.set_endpoints([])
+        sector.close()
 
 
 def test_streams_follow_the_route_and_probe_a_hung_replica_one_at_a_time(monkeypatch):

@@ -7,10 +7,10 @@ import msgspec
 from aiohttp import StreamReader
 
 from polefuse.results.row_records import (
-    RECORD_HEADER,
     ROW_STREAM_TYPE,
     iterate_records,
     parse_record,
+    parse_record_frame,
     parse_record_intersection,
 )
 from polefuse.results.schema import Result, parse_result
@@ -52,7 +52,7 @@ async def iterate_result_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tu
 
 async def _iterate_result_records(content: StreamReader) -> AsyncIterator[tuple[int, bytes]]:
     async for record in iterate_records(content.iter_any()):
-        yield RECORD_HEADER.unpack_from(record)[0], record
+        yield parse_record_frame(record), record
 
 
 class _ResultKey(msgspec.Struct):

@@ -1,8 +1,9 @@
 """The live streams that a client's subscriptions to intersections of one sector share."""
 
 import asyncio
+import random
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import Final
 
@@ -34,12 +35,16 @@ class _Stream:
 
 
 class SharedStreams:
-    """Keeps one stream per replica of sector, for all intersections that have a receiver."""
+    """Keeps one stream per followed replica of sector, for all intersections with a receiver."""
 
     def __init__(self, connection: Connection, sector: int, stream_format: StreamFormat) -> None:
         self._connection, self._sector, self._format = connection, sector, stream_format
         self._receivers: dict[int, list[Receiver]] = {}  # by intersection
         self._streams = defaultdict[str, list[_Stream]](list)  # by base URL, oldest first
+        self._follower_counts = Counter[str]()  # by base URL
+        self.newest_frames: dict[str, int] = {}  # by base URL
+        # With independent delays, the shortest would open the spare for all subscriptions.
+        self.selection_seed = random.random()
 
     def add_receiver(self, intersection: int, receiver: Receiver) -> None:
         """Pass every copy for intersection to receiver."""
@@ -61,6 +66,18 @@ class SharedStreams:
         self, base_url: str, intersection: int, report_open: Callable[[], None]
     ) -> None:
         """Have base_url stream intersection. Return when that ends, or raise the reason."""
+        self._follower_counts[base_url] += 1
+        try:
+            await self._wait_for_stream_end(base_url, intersection, report_open)
+        finally:
+            self._follower_counts[base_url] -= 1
+            if not self._follower_counts[base_url]:
+                for stream in self._streams[base_url]:
+                    stream.task.cancel()
+
+    async def _wait_for_stream_end(
+        self, base_url: str, intersection: int, report_open: Callable[[], None]
+    ) -> None:
         while True:
             stream = self._find_stream(base_url, intersection)
             await asyncio.wait([stream.opened, stream.task], return_when=asyncio.FIRST_COMPLETED)
@@ -104,5 +121,6 @@ class SharedStreams:
             async for frame, data in self._format.iterate_results(content):
                 intersection = self._format.parse_intersection(data)
                 stream.receive_times_s[intersection] = time.monotonic()
+                self.newest_frames[base_url] = frame
                 for receiver in self._receivers.get(intersection, ()):
                     receiver(frame, data)

@@ -1,4 +1,4 @@
-"""A live subscription: the streams of all replicas, merged into one ordered sequence."""
+"""A live subscription: the streams of several replicas, merged into one ordered sequence."""
 
 import asyncio
 import contextlib
@@ -16,6 +16,7 @@ from polefuse.client.connection import (
     ServiceUnavailableError,
 )
 from polefuse.client.event_stream import StreamFormat
+from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelector
 from polefuse.client.shared_streams import SharedStreams
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, SECOND_NS
 from polefuse.results.schema import Result
@@ -26,7 +27,6 @@ _SILENCE_TIMEOUT_S: Final = FRAME_PERIOD_S + _DEADLINE_S
 _RECONNECT_INTERVAL_S: Final = 0.5
 # How long one unreachable replica is retried before the others are asked whether it was replaced.
 _ROUTE_LIFETIME_RANGE_S: Final = (5.0, 10.0)
-_MIN_OPEN_STREAM_COUNT: Final = 2
 # A consumer that is further behind skips to newer frames.
 _MAX_PENDING_COUNT: Final = 5
 
@@ -49,7 +49,7 @@ class Unavailable(msgspec.Struct, frozen=True):
 
 
 class Subscription:
-    """Follows every replica of one intersection until it is closed.
+    """Follows the selected replicas of one intersection until it is closed.
 
     get_shared_streams returns the streams of a sector ID.
     """
@@ -72,7 +72,8 @@ class Subscription:
         self._last_error = ""
         self._changed = asyncio.Event()
         self._streams: dict[str, asyncio.Task[None]] = {}
-        self._open_urls: set[str] = set()
+        self._replica_urls: list[str] = []  # in priority order
+        self._selector: ReplicaSelector[str]
         self._supervisor = asyncio.create_task(self._maintain_streams())
         self._supervisor.add_done_callback(lambda _: self._changed.set())
 
@@ -115,18 +116,30 @@ class Subscription:
         await self._changed.wait()
 
     async def _maintain_streams(self) -> None:
-        """Keep one stream per replica. A stream also ends when its replica moves."""
+        """Keep one stream per selected replica. A stream also ends when its replica moves."""
         while True:
             ended_streams = [stream for stream in self._streams.values() if stream.done()]
             if ended_streams or not self._streams:
                 await asyncio.gather(*ended_streams)
                 try:
-                    await self._open_missing_streams()
+                    await self._refresh_route()
                 except TRANSIENT_ERRORS as error:
                     self._last_error = str(error)
-            await asyncio.sleep(_RECONNECT_INTERVAL_S)
+            if self._shared_streams is not None:
+                self._select_streams(self._shared_streams)
+            await asyncio.sleep(SELECTION_INTERVAL_S)
 
-    async def _open_missing_streams(self) -> None:
+    def _select_streams(self, streams: SharedStreams) -> None:
+        """Open and close streams. That of a replica which left the route stays until it ends."""
+        urls = self._replica_urls
+        selected = self._selector.select_replicas(urls, streams.newest_frames, time.monotonic())
+        for url in urls:
+            if url in selected and url not in self._streams:
+                self._streams[url] = asyncio.create_task(self._follow_replica(streams, url))
+            elif url not in selected and url in self._streams:
+                self._streams.pop(url).cancel()
+
+    async def _refresh_route(self) -> None:
         try:
             route = await self._connection.find_route(self._intersection)
         except RequestError:
@@ -139,8 +152,7 @@ class Subscription:
             streams = SharedStreams(self._connection, route.sector, self._format)
         await self._switch_streams(streams)
         self._streams = {url: stream for url, stream in self._streams.items() if not stream.done()}
-        for url in {replica.url for replica in route.replicas} - self._streams.keys():
-            self._streams[url] = asyncio.create_task(self._follow_replica(streams, url))
+        self._replica_urls = [replica.url for replica in route.replicas]
 
     async def _switch_streams(self, streams: SharedStreams | None) -> None:
         if streams is (previous := self._shared_streams):
@@ -148,8 +160,9 @@ class Subscription:
         self._shared_streams = streams
         for task in self._streams.values():
             task.cancel()
-        self._streams, self._open_urls = {}, set()
+        self._streams = {}
         if streams is not None:
+            self._selector = ReplicaSelector(random.Random(streams.selection_seed))
             streams.add_receiver(self._intersection, self._add_outcome)
         if previous is not None:
             await previous.remove_receiver(self._intersection, self._add_outcome)
@@ -162,19 +175,17 @@ class Subscription:
         lifetime_s = random.uniform(*_ROUTE_LIFETIME_RANGE_S)
         expiry_s = time.monotonic() + lifetime_s
         while time.monotonic() < expiry_s:
+            opened = asyncio.Event()
             try:
-                await streams.follow_stream(
-                    base_url, self._intersection, lambda: self._open_urls.add(base_url)
-                )
+                await streams.follow_stream(base_url, self._intersection, opened.set)
             except (RequestError, *TRANSIENT_ERRORS) as error:
                 self._last_error = f"{base_url}: {error}"
                 if isinstance(error, RequestError | ServiceUnavailableError):
                     return
-            if base_url in self._open_urls:
-                self._open_urls.remove(base_url)
+            if opened.is_set():
                 expiry_s = time.monotonic() + lifetime_s
             await asyncio.sleep(_RECONNECT_INTERVAL_S)
-            if len(self._open_urls) < _MIN_OPEN_STREAM_COUNT:
+            if self._selector.is_degraded:
                 return
 
     def _add_outcome(self, frame: int, data: bytes) -> None:

@@ -46,6 +46,11 @@ async def iterate_records(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
         buffer = buffer[start:]
 
 
+def parse_record_frame(record: bytes) -> int:
+    """Return the frame in a record of ROW_STREAM_TYPE."""
+    return int(RECORD_HEADER.unpack_from(record)[0])
+
+
 def parse_record_intersection(record: bytes) -> int:
     """Return the intersection ID in a record of ROW_STREAM_TYPE."""
     offset = RECORD_HEADER.size + RECORD_HEADER.unpack_from(record)[-1]

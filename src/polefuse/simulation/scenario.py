@@ -103,6 +103,7 @@ class RadioSettings(_Table, frozen=True):
 class SubscriberSettings(_Table, frozen=True):
     stream: Literal["sse", "binary"] = "binary"  # the live stream under the real clock
     connections: Literal["per_intersection", "per_sector"] = "per_intersection"
+    replicas: Literal["pair", "all"] = "pair"  # "pair" follows the client's policy
 
 
 class BaseEvent(_Table, frozen=True, kw_only=True, tag_field="kind"):

@@ -1,17 +1,26 @@
-"""When simulated subscribers stall and what they reread, under either clock."""
+"""Where simulated subscribers connect, when they stall and what they reread, under either clock."""
 
 from collections.abc import Iterator
 from random import Random
 from typing import NamedTuple
 
+from polefuse.config.site import Replica
 from polefuse.constants import FRAME_PERIOD_NS, REPLICA_COUNT
 from polefuse.simulation.event_targets import select_subscribers
 from polefuse.simulation.scenario import StallSubscribers
 from polefuse.simulation.sector_context import SectorContext
+from polefuse.simulation.site_history import find_sector
 
 _FRAMES_PER_REREAD = 2
 _MIN_REREAD_AGE_FRAMES = 2
 _RECENT_FRAME_COUNT = 10
+
+
+def list_replicas(context: SectorContext) -> list[Replica]:
+    """Return the sector's replicas in priority order, then those that it gets during the run."""
+    later_sectors = (find_sector(site, context.sector.id) for _, site, _ in context.history.changes)
+    sectors = [context.sector, *filter(None, later_sectors)]
+    return list(dict.fromkeys(replica for sector in sectors for replica in sector.replicas))
 
 
 class RereadSample(NamedTuple):

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from polefuse.results.rendering import render_results
-from polefuse.results.row_records import ROW_STREAM_TYPE, iterate_records
+from polefuse.results.row_records import ROW_STREAM_TYPE, iterate_records, parse_record_frame
 from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, iterate_outcomes, render_record
 from polefuse.simulation.recording.results import compute_digest
 
@@ -22,6 +22,7 @@ _CACHED_RECORD_COUNT, _CACHED_OUTCOME_COUNT = 128, 2048
 class ResultFormat(NamedTuple):
     live_media_type: str
     iterate_messages: Callable[[AsyncIterable[bytes]], AsyncIterator[bytes]]
+    parse_frame: Callable[[bytes], int]
     convert_to_json: Callable[[bytes], bytes]
     history_media_type: str
     iterate_history: Callable[[AsyncIterable[bytes]], AsyncIterator[FrameDigests]]
@@ -42,6 +43,10 @@ async def _iterate_events(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
         for event in events:
             if event.startswith(b"id:"):
                 yield event
+
+
+def _parse_event_frame(event: bytes) -> int:
+    return int(event.partition(_DATA_PREFIX)[0].removeprefix(b"id:"))
 
 
 def _get_event_data(event: bytes) -> bytes:
@@ -72,6 +77,7 @@ RESULT_FORMATS = {
     "sse": ResultFormat(
         "text/event-stream",
         _iterate_events,
+        _parse_event_frame,
         _get_event_data,
         "application/x-ndjson",
         _iterate_line_digests,
@@ -79,6 +85,7 @@ RESULT_FORMATS = {
     "binary": ResultFormat(
         ROW_STREAM_TYPE,
         iterate_records,
+        parse_record_frame,
         functools.lru_cache(_CACHED_RECORD_COUNT)(render_record),
         OUTCOME_STREAM_TYPE,
         _iterate_outcome_digests,

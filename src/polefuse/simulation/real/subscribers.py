@@ -1,15 +1,19 @@
-"""Subscribers that record every copy from all three replicas, and reread past results."""
+"""Subscribers that record every copy that they receive, and reread past results."""
 
 import asyncio
 import contextlib
 import itertools
+import time
 from collections import defaultdict
+from collections.abc import Sequence
+from random import Random
 
 import aiohttp
 import msgspec
 import uvloop
 
 from polefuse.client.connection import TRANSIENT_ERRORS
+from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelector
 from polefuse.config.topology import SectorRoute
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
@@ -21,8 +25,11 @@ from polefuse.simulation.real.result_formats import RESULT_FORMATS
 from polefuse.simulation.recording.lag import LagRecorder
 from polefuse.simulation.recording.results import RereadRecorder
 from polefuse.simulation.sector_context import SectorContext
-from polefuse.simulation.site_history import find_sector
-from polefuse.simulation.subscriber_behaviour import SubscriberStalls, generate_reread_samples
+from polefuse.simulation.subscriber_behaviour import (
+    SubscriberStalls,
+    generate_reread_samples,
+    list_replicas,
+)
 
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=2, sock_read=3)
 _ROUTE_TIMEOUT = aiohttp.ClientTimeout(total=0.5)
@@ -38,12 +45,9 @@ _BATCH_DELIVERY_COUNT = 256
 
 
 def _list_endpoints(context: SectorContext) -> list[Endpoint]:
-    """Return every replica that the scenario gives the sector during the run."""
-    later_sectors = (find_sector(site, context.sector.id) for _, site, _ in context.history.changes)
-    sectors = [context.sector, *filter(None, later_sectors)]
     return [
         Endpoint(replica.node, context.site.get_node(replica.node).get_api_url(replica.worker))
-        for replica in dict.fromkeys(replica for sector in sectors for replica in sector.replicas)
+        for replica in list_replicas(context)
     ]
 
 
@@ -60,7 +64,7 @@ def _build_stream_paths(context: SectorContext, stalls: SubscriberStalls) -> dic
 
 
 class _SectorSubscribers:
-    """Keeps every intersection subscribed at every endpoint."""
+    """Keeps every intersection subscribed at the selected endpoints."""
 
     def __init__(
         self,
@@ -70,7 +74,7 @@ class _SectorSubscribers:
         queue: RecorderQueue,
         group: asyncio.TaskGroup,
     ) -> None:
-        self.endpoints: list[Endpoint] = []
+        self.endpoints: list[Endpoint] = _list_endpoints(context)  # in priority order
         self._session = session
         self._fault_board = fault_board
         self._queue = queue
@@ -80,21 +84,41 @@ class _SectorSubscribers:
         self._intersections: list[int] = context.layout.intersection_ids.tolist()
         self._paths = _build_stream_paths(context, self._stalls)
         self._read_time_ns = context.read_time_ns
-        self._subscriptions: dict[tuple[int, Endpoint], asyncio.Task[None]] = {}
+        self._follows_all = context.scenario.subscribers.replicas == "all"
+        self._newest_messages: dict[int, dict[Endpoint, bytes]] = {key: {} for key in self._paths}
         self._connect_locks: dict[Endpoint, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._messages: dict[bytes, bytes] = {}  # those of _deliveries
         self._deliveries: list[Delivery] = []
+        self._supervisors = [
+            group.create_task(self._maintain_streams(key, Random(f"{context.scenario.seed} {key}")))
+            for key in self._paths
+        ]
 
-    def set_endpoints(self, endpoints: list[Endpoint]) -> None:
-        """Subscribe at endpoints, and nowhere else."""
-        self.endpoints = endpoints
-        streams = list(itertools.product(self._paths, endpoints))
-        for stream in self._subscriptions.keys() - streams:
-            self._subscriptions.pop(stream).cancel()
-        for stream in streams:
-            if stream not in self._subscriptions:
-                task = self._group.create_task(self._keep_subscribed(*stream))
-                self._subscriptions[stream] = task
+    def close(self) -> None:
+        for task in self._supervisors:
+            task.cancel()
+
+    async def _maintain_streams(self, intersection: int, random: Random) -> None:
+        selector, messages = ReplicaSelector[Endpoint](random), self._newest_messages[intersection]
+        streams: dict[Endpoint, asyncio.Task[None]] = {}
+        # Independent subscribers do not check their streams at the same instant.
+        delay_s = SELECTION_INTERVAL_S * (1 + random.random())
+        try:
+            while True:
+                selected: Sequence[Endpoint] = self.endpoints
+                if not self._follows_all:
+                    frames = {key: self._format.parse_frame(data) for key, data in messages.items()}
+                    selected = selector.select_replicas(selected, frames, time.monotonic())
+                for endpoint in streams.keys() - selected:
+                    streams.pop(endpoint).cancel()
+                for endpoint in selected - streams.keys():
+                    stream = self._keep_subscribed(intersection, endpoint)
+                    streams[endpoint] = self._group.create_task(stream)
+                await asyncio.sleep(delay_s)
+                delay_s = SELECTION_INTERVAL_S
+        finally:
+            for task in streams.values():
+                task.cancel()
 
     async def follow_route(self) -> None:
         """Ask the endpoints in turn for the sector's replicas, which an operator may change."""
@@ -104,8 +128,8 @@ class _SectorSubscribers:
             source = self.endpoints[poll_count % len(self.endpoints)]
             routes[source] = await self._fetch_route(source)
             # A replica may have an old configuration, so one is dropped only when none lists it.
-            listed = {item for endpoint in self.endpoints for item in routes.get(endpoint, ())}
-            self.set_endpoints(sorted(listed or self.endpoints))
+            listed = [item for endpoint in self.endpoints for item in routes.get(endpoint, ())]
+            self.endpoints = list(dict.fromkeys(listed)) or self.endpoints
 
     def submit_deliveries(self) -> None:
         self._queue.submit_batch(self._deliveries)
@@ -125,7 +149,7 @@ class _SectorSubscribers:
             with contextlib.suppress(*TRANSIENT_ERRORS):
                 async with await self._request_stream(intersection, endpoint) as response:
                     if response.ok:
-                        await self._receive_stream(response, intersection, endpoint.node)
+                        await self._receive_stream(response, intersection, endpoint)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _request_stream(
@@ -141,13 +165,15 @@ class _SectorSubscribers:
                 await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _receive_stream(
-        self, response: aiohttp.ClientResponse, intersection: int, node: int
+        self, response: aiohttp.ClientResponse, intersection: int, endpoint: Endpoint
     ) -> None:
+        node, newest_messages = endpoint.node, self._newest_messages[intersection]
         blocked_ns, chunks = 0, response.content.iter_chunked(_READ_BYTES)
         async for message in self._format.iterate_messages(chunks):
             while self._is_blocked(intersection, node, received_ns := self._read_time_ns()):
                 await asyncio.sleep(_BLOCKED_POLL_INTERVAL_S)
                 blocked_ns = received_ns
+            newest_messages[endpoint] = message
             # Equal copies become one object, which the queue serializes once.
             self._deliveries.append((self._messages.setdefault(message, message), received_ns))
             if len(self._deliveries) >= _BATCH_DELIVERY_COUNT:
@@ -185,7 +211,6 @@ async def _record_sector(
     async with session, asyncio.TaskGroup() as group:
         group.create_task(_probe_lag(context, lag))
         subscribers = _SectorSubscribers(context, session, fault_board, queue, group)
-        subscribers.set_endpoints(_list_endpoints(context))
         follower = group.create_task(subscribers.follow_route()) if context.is_remote else None
         rereader = Rereader(context, session, fault_board, rereads)
         for time_ns, intersection, frame, replica_index in generate_reread_samples(context):
@@ -197,7 +222,7 @@ async def _record_sector(
             follower.cancel()
         for endpoint in subscribers.endpoints:
             group.create_task(rereader.reread_history(endpoint))
-        subscribers.set_endpoints([])
+        subscribers.close()
         subscribers.submit_deliveries()
         queue.finish_producer()
     lag.flush()

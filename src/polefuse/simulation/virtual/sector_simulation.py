@@ -154,6 +154,11 @@ class SectorSimulation:
                 call_at(delivered_ns, self._fleet.receive_datagram, row, payload)
         if not source.faults.drops_to_subscribers:
             for decision in effects.decisions:
-                call_at(now_ns + MAX_ONE_WAY_NS, self._subscribers.receive_decision, decision)
+                call_at(
+                    now_ns + MAX_ONE_WAY_NS,
+                    self._subscribers.receive_decision,
+                    source.node,
+                    decision,
+                )
             for answer in effects.read_answers:
                 call_at(now_ns + MAX_ONE_WAY_NS, self._subscribers.receive_answer, answer)

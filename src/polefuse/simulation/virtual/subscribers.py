@@ -2,10 +2,12 @@
 
 import functools
 import itertools
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from http import HTTPStatus
+from random import Random
 from typing import NamedTuple
 
+from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelector
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.replication.interface import Decision, ReadAnswer, ReadStatus
@@ -18,6 +20,7 @@ from polefuse.simulation.subscriber_behaviour import (
     RereadSample,
     SubscriberStalls,
     generate_reread_samples,
+    list_replicas,
 )
 from polefuse.simulation.virtual.replica_process import ReplicaProcess
 
@@ -56,8 +59,28 @@ class VirtualSubscribers:
         self._get_digests = functools.cache(self._compute_digests)
         for sample in generate_reread_samples(context):
             scheduler.call_at(sample.time_ns, self._reread_sample, sample)
+        self._nodes = list(dict.fromkeys(replica.node for replica in list_replicas(context)))
+        self._followed_nodes: Sequence[int] = self._nodes
+        self._newest_frames: dict[int, int] = {}  # by node ID
+        self._selector = ReplicaSelector[int](
+            Random(f"{context.scenario.seed} {context.sector.id}")
+        )
+        if context.scenario.subscribers.replicas == "pair":
+            self._select_nodes()
 
-    def receive_decision(self, decision: Decision) -> None:
+    def _select_nodes(self) -> None:
+        now_ns = self._scheduler.now_ns
+        self._followed_nodes = self._selector.select_replicas(
+            self._nodes, self._newest_frames, now_ns / SECOND_NS
+        )
+        self._scheduler.call_at(
+            now_ns + round(SELECTION_INTERVAL_S * SECOND_NS), self._select_nodes
+        )
+
+    def receive_decision(self, node: int, decision: Decision) -> None:
+        if node not in self._followed_nodes:
+            return
+        self._newest_frames[node] = decision.frame
         if decision.frame not in self._frames:
             return
         now_ns = self._scheduler.now_ns

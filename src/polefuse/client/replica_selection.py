@@ -1,0 +1,66 @@
+"""Which of a sector's replicas a live subscriber follows. See journal/live-streams.md.
+
+Every decision has the votes of two replicas, and both publish it. After any single fault the two
+healthy replicas decide, so any two streams include one that is on time. The third replica is a
+spare: it restores that redundancy while one of the first two is unhealthy.
+"""
+
+import math
+from collections.abc import Hashable, Mapping, Sequence
+from random import Random
+from typing import Final, Generic, TypeVar
+
+Replica = TypeVar("Replica", bound=Hashable)
+
+_REQUIRED_STREAM_COUNT: Final = 2
+# Longer than the 350 ms that can separate two on-time outcomes.
+SELECTION_INTERVAL_S: Final = 0.5
+# Spreads the TLS handshakes that a node's failure causes, and keeps them out of the takeover.
+_SPARE_DELAY_RANGE_S: Final = (0.25, 2.0)
+_SPARE_HOLD_S: Final = 5.0
+
+
+class ReplicaSelector(Generic[Replica]):
+    """The policy of one subscriber, without I/O."""
+
+    def __init__(self, random: Random) -> None:
+        # Whether too few replicas are healthy even with the spare, so the route may be outdated.
+        self.is_degraded = False
+        self._selected: Sequence[Replica] = ()
+        self._spare_delay_s = random.uniform(*_SPARE_DELAY_RANGE_S)
+        self._previous_frames: dict[Replica, int] = {}
+        self._spare_start_s, self._spare_end_s = math.inf, -math.inf
+
+    def select_replicas(
+        self, replicas: Sequence[Replica], newest_frames: Mapping[Replica, int], now_s: float
+    ) -> Sequence[Replica]:
+        """Return those of replicas, which are in priority order, to follow from now on.
+
+        newest_frames has the newest frame that each has delivered. Call this every
+        SELECTION_INTERVAL_S. A replica is healthy if it has advanced since the previous call and
+        is at most one frame behind the others.
+        """
+        frames = {replica: newest_frames.get(replica, -1) for replica in replicas}
+        previous_frames, self._previous_frames = self._previous_frames, frames
+        preferred = replicas[:_REQUIRED_STREAM_COUNT]
+        if not self._selected:
+            self._selected = preferred
+            return preferred
+        healthy = {
+            replica
+            for replica, frame in frames.items()
+            if frame > previous_frames.get(replica, -1) and frame >= max(frames.values()) - 1
+        }
+        # A new route can turn a followed replica into the spare.
+        has_spare = set(self._selected).issuperset(replicas[_REQUIRED_STREAM_COUNT:])
+        self.is_degraded = has_spare and len(healthy) < _REQUIRED_STREAM_COUNT
+        if healthy.issuperset(preferred):
+            self._spare_start_s = math.inf
+        else:
+            is_interrupted = not healthy and max(frames.values()) >= 0
+            delay_s = 0 if is_interrupted or has_spare else self._spare_delay_s
+            self._spare_start_s = min(self._spare_start_s, now_s + delay_s)
+        if now_s >= self._spare_start_s:
+            self._spare_end_s = now_s + _SPARE_HOLD_S
+        self._selected = replicas if now_s < self._spare_end_s else preferred
+        return self._selected
