@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow
 import pyarrow.csv
+from scipy.spatial import KDTree
 
 from polefuse.constants import CAR, CLASS_NAMES, CYCLIST, FRAME_PERIOD_S, PEDESTRIAN, TRUCK
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
@@ -35,6 +36,10 @@ SWAY_PERIODS_S = np.array([0.5, 1.2, 3.0])
 MAX_SWAY_SHARE = 0.08
 SWAY_SATURATION_M_S = 1.5
 MAX_RARE_TRACKS_PER_INTERSECTION = 14
+# A pedestrian's nominal box includes a stride. The body alone has this share of its size.
+MIN_BODY_SCALES = {"length_m": 0.45, "width_m": 0.75}
+AVOIDED_COLLISION_FRACTION = 0.85
+MAX_CONTACT_DISTANCE_M = 8.0
 
 
 def _generate_tracks(
@@ -91,6 +96,35 @@ def _lengthen_trucks(tracks: Columns, generator: np.random.Generator) -> None:
     tracks["y_m"] = tracks["y_m"] + added_m / 2 * np.sin(tracks["heading_rad"])
 
 
+def _shrink_pedestrians(tracks: Columns, generator: np.random.Generator) -> None:
+    exponents = generator.random(tracks["id"].max() + 1)[tracks["id"]]
+    for name, scale in MIN_BODY_SCALES.items():
+        tracks[name] = tracks[name] * scale ** (exponents * (tracks["class"] == PEDESTRIAN))
+
+
+def _list_struck_ids(tracks: Columns) -> np.ndarray:
+    """Return the tracks that a motor vehicle touches, taking each as a square of its width."""
+    keys = 100.0 * tracks["intersection"], 100 * np.round(tracks["time_s"] / FRAME_PERIOD_S)
+    tree = KDTree(np.column_stack([*keys, tracks["x_m"], tracks["y_m"]]))
+    pairs = tree.query_pairs(MAX_CONTACT_DISTANCE_M, output_type="ndarray")
+    vehicles, others = np.vstack([pairs, pairs[:, ::-1]]).T
+    positions_m, widths_m, ids = tracks["x_m"] + 1j * tracks["y_m"], tracks["width_m"], tracks["id"]
+    offsets_m = positions_m[others] - positions_m[vehicles]
+    offsets_m *= np.exp(-1j * tracks["heading_rad"][vehicles])
+    is_struck = (tracks["class"][vehicles] < CYCLIST) & (ids[vehicles] != ids[others])
+    is_struck &= 2 * abs(offsets_m.real) < tracks["length_m"][vehicles] + widths_m[others]
+    is_struck &= 2 * abs(offsets_m.imag) < widths_m[vehicles] + widths_m[others]
+    return np.unique(ids[others[is_struck]])
+
+
+def _avoid_collisions(tracks: Columns, id_count: int, generator: np.random.Generator) -> Columns:
+    """Remove most struck tracks with IDs below id_count, so that near misses outnumber them."""
+    is_removable = generator.random(id_count) < AVOIDED_COLLISION_FRACTION
+    removed_ids = np.intersect1d(_list_struck_ids(tracks), np.flatnonzero(is_removable))
+    is_kept = ~np.isin(tracks["id"], removed_ids)
+    return {name: column[is_kept] for name, column in tracks.items()}
+
+
 def _add_sway(tracks: Columns, generator: np.random.Generator) -> None:
     """Make speeds uneven, and the directions of pedestrians too."""
     shape = tracks["id"].max() + 1, 2, len(SWAY_PERIODS_S)
@@ -127,6 +161,7 @@ def write_distorted_traffic(scenario: Scenario, path: Path) -> None:
         tracks = _add_companions(tracks, generator)
     _convert_to_motorcycles(tracks, generator)
     _lengthen_trucks(tracks, generator)
+    _shrink_pedestrians(tracks, generator)
     _add_sway(tracks, generator)
     _bend_roads(tracks, generator)
     id_count = tracks["id"].max() + 1
@@ -141,5 +176,6 @@ def write_distorted_traffic(scenario: Scenario, path: Path) -> None:
         WARM_UP_FRAMES + scenario.recorded_frame_count,
         generator,
     )
+    tracks = _avoid_collisions(tracks, id_count, generator)
     tracks["class"] = np.array(CLASS_NAMES)[tracks["class"]]
     pyarrow.csv.write_csv(pyarrow.table(tracks), path)
