@@ -11,7 +11,7 @@ from tools.fit_fusion.rare_motion import Columns
 
 MATCH_DISTANCE_M = 2.0
 # Without this limit, the few episodes with crowds and collisions would supply most hazards.
-MAX_HAZARDS_PER_EPISODE = 600
+MAX_HAZARDS_PER_EPISODE = 1000
 
 
 def tabulate_pairs(fusion: SectorFusion, episode: Episode) -> Columns:

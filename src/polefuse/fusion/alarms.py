@@ -8,9 +8,9 @@ from polefuse.jit import internal_kernel
 
 # Relative to the value of starting an alarm for a conflict in this frame. A false alarm costs more
 # than that, because an uncertain conflict can still get its alarm in a later frame.
-_FALSE_ALARM_COST: Final = 3.0
+_FALSE_ALARM_COST: Final = 2.5
 _BRIEF_HAZARD_VALUE: Final = 0.05
-_MIN_START_SCORE: Final = 0.3
+_MIN_START_SCORE: Final = 0.45
 # An alarm ends when the imminence and the last two scores are all below this.
 _HOLD_PROBABILITY: Final = 0.1
 

@@ -25,6 +25,7 @@ OUTPUT_COUNT: Final = OUTPUT_DTYPE.itemsize // 4
 PAIR_FEATURE_COUNT: Final = PAIR_FEATURE_DTYPE.itemsize // 4
 HIDDEN_WIDTH: Final = 64
 MEMORY_WIDTH: Final = 32
+PAIR_WIDTH: Final = 48
 # This many independent sums hide the latency of a multiply-add, and fit in registers.
 _TILE_WIDTH: Final = 8 if IS_VECTOR_ONE_REGISTER else 4
 _JOINED_WIDTH: Final = HIDDEN_WIDTH + MEMORY_WIDTH
@@ -48,9 +49,9 @@ LAYER_SHAPES: Final = {
     "slot_memory": (HIDDEN_WIDTH + MEMORY_WIDTH + 1, 2 * MEMORY_WIDTH),
     "slot_hidden": (HIDDEN_WIDTH + MEMORY_WIDTH + 1, HIDDEN_WIDTH),
     "slot_output": (HIDDEN_WIDTH + 1, OUTPUT_COUNT),
-    "pair_input": (PAIR_FEATURE_COUNT + 1, HIDDEN_WIDTH),
-    "pair_hidden": (HIDDEN_WIDTH + 1, HIDDEN_WIDTH),
-    "pair_output": (HIDDEN_WIDTH + 1, PAIR_OUTPUT_COUNT),
+    "pair_input": (PAIR_FEATURE_COUNT + 1, PAIR_WIDTH),
+    "pair_hidden": (PAIR_WIDTH + 1, PAIR_WIDTH),
+    "pair_output": (PAIR_WIDTH + 1, PAIR_OUTPUT_COUNT),
 }
 
 
@@ -125,8 +126,8 @@ def apply_slot_network(networks: Networks, features: Block, memory: Block, outpu
 @internal_kernel
 def apply_pair_network(networks: Networks, features: Block, outputs: Block) -> None:
     """Fill outputs with corrections to the baseline log-odds. Blocks are from view_columns."""
-    first = view_columns(allocate_rows(HIDDEN_WIDTH))
-    second = view_columns(allocate_rows(HIDDEN_WIDTH))
+    first = view_columns(allocate_rows(PAIR_WIDTH))
+    second = view_columns(allocate_rows(PAIR_WIDTH))
     _apply_layer(networks.pair_input, features, 0.0, first)
     _apply_layer(networks.pair_hidden, first, 0.0, second)
     _apply_layer(networks.pair_output, second, -math.inf, first)
