@@ -6,7 +6,8 @@
  * those restarts in total, and each node has at most RUNS restarts of any kind.
  *
  * Without HOST_RECORDS, C keeps its disk and is the witness of each loss. With RESTORE, an
- * administrator may accept the losses on any node at any time.
+ * administrator may accept the losses on any node at any time. With SERIAL, the second ballot
+ * starts only after the first has decided, which leaves room for more swaps.
  *
  * Time has two steps: a run that starts after the frame has become votable has a confirmation that
  * covers it, and an earlier run does not. A proposer judges each voter by the LossRecord in its
@@ -64,7 +65,7 @@ typedef Round {
 };
 
 Disk disks[NODES], spares[NODES];
-hidden Disk swapped;
+Disk swapped, no_disk;
 Run runs[NODES];
 Round rounds[BALLOTS];
 bool is_votable, is_settled;
@@ -190,6 +191,7 @@ inline swap_disks() {
     printf("%c restarts with its other disk\n", NAME(node));
     swap_count++;
     copy_disk(swapped, disk); copy_disk(disk, spares[node]); copy_disk(spares[node], swapped);
+    copy_disk(swapped, no_disk);
     restart_node();
 #ifdef HOST_RECORDS /* Storage._load_votes. An empty disk has no history to compare it with. */
     if
@@ -282,13 +284,18 @@ inline accept_value() {
     disk.accepted_value = round.sent_value
 }
 
+#ifdef SERIAL
+#define MAY_START (ballot == 0 || decided)
+#else
+#define MAY_START true
+#endif
 #define ADMITS (round.is_used && is_votable && ballot >= disk.promised_ballot)
 #define IS_AWAITED (round.proposer != NO_NODE && !(round.voters & BIT(node)))
 
 proctype voter(byte node, ballot) provided (!is_settled) {
     do
     :: STEP(
-        !round.is_used && is_votable ->
+        !round.is_used && is_votable && MAY_START ->
         printf("%c starts ballot %d\n", NAME(node), ballot);
         round.is_used = true; round.proposer = node; self.has_proposed = true;
         round.sent_value = (ballot == 0 -> 1 : NO_VALUE);

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
 from polefuse.durability import create_directory, sync_directory, sync_file
+from polefuse.replication.direct_writer import DirectWriter
 from polefuse.replication.host_record import HostRecordFile
 
 _MAX_HEADROOM_BYTES: Final = 256 << 20
@@ -175,6 +176,10 @@ class LocalFileSystem:
     def write_host_record(self, data: bytes) -> None:
         if self._host_file:
             self._host_file.write_content(data)
+
+    def create_direct_writer(self) -> DirectWriter:
+        """Return a writer for the files of overwrite. The caller must close it."""
+        return DirectWriter(str(self._directory))
 
     def _get_path(self, name: str) -> str:
         # pathlib interns name, and that regularly rebuilds the 4 MB table of interned strings.

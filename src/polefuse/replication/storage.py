@@ -2,6 +2,7 @@
 
 import itertools
 from collections.abc import Callable, Sequence
+from typing import Final
 
 import msgspec
 
@@ -37,6 +38,9 @@ from polefuse.replication.storage_requests import (
 )
 from polefuse.replication.values import NO_HISTORY, Epoch
 from polefuse.replication.vote_log import VOTE_FILE_NAMES, VOTE_FILE_PREFIX, VoteLog
+
+# Storage keeps a part of these records, for file headers and the HostRecord.
+_TRACKED_RECORD_TYPES: Final = frozenset((EpochsRecord, LossRecord))
 
 
 class Storage:
@@ -83,6 +87,30 @@ class Storage:
             else:
                 completions.extend(map(self._execute_request, group))
         return completions
+
+    def locate_vote_append(self) -> tuple[str, int]:
+        """Return the file and the offset at which the vote log continues."""
+        return self._vote_log.locate_append()
+
+    def encode_votes(self, requests: list[StorageRequest]) -> tuple[int, bytes] | None:
+        """Return the offset and the data with which the caller can execute requests itself.
+
+        It does no I/O, and returns None unless requests only append votes to allocated space.
+        Once the data is durable, complete_votes must be the next call for the votes' lane.
+        """
+        records: list[LogRecord] = []
+        for request in requests:
+            if not isinstance(request, WriteVotes) or request.is_checkpoint:
+                return None
+            records += request.records
+        is_plain = _TRACKED_RECORD_TYPES.isdisjoint(map(type, records))
+        return self._vote_log.encode_append(records) if records and is_plain else None
+
+    def complete_votes(self, requests: list[StorageRequest]) -> list[StorageCompletion]:
+        """Return the completions of the requests of encode_votes."""
+        self._vote_log.complete_append()
+        self._update_host_record([])
+        return list(map(StorageCompletion, requests))
 
     def _execute_request(self, request: StorageRequest) -> StorageCompletion:
         try:

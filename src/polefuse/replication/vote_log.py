@@ -10,7 +10,7 @@ from typing import Final
 import msgspec
 
 from polefuse.replication.framing import RECORD_HEADER_BYTES, RecordFormat
-from polefuse.replication.replica_directory import ReplicaDirectory
+from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaDirectory
 from polefuse.replication.storage_requests import LogRecord
 
 VOTE_FILE_PREFIX: Final = "votes-"
@@ -29,7 +29,7 @@ class VoteLog:
     def __init__(self, directory: ReplicaDirectory) -> None:
         self._directory = directory
         self._generation = 0
-        self._offset = 0  # of the end marker in the newest file
+        self._offset = self._encoded_offset = 0  # of the end marker in the newest file
         self._sizes: dict[str, int] = {}  # of the files that may be reused
         # A record after a torn one would be unreadable, so only a checkpoint may follow a
         # restart or a failed write.
@@ -61,6 +61,23 @@ class VoteLog:
         if records:
             self._write_batch(self._generation, self._offset, records)
 
+    def locate_append(self) -> tuple[str, int]:
+        """Return the file of the next append, and its offset including the file's header."""
+        return VOTE_FILE_NAMES[self._generation % 2], FILE_HEADER_BYTES + self._offset
+
+    def encode_append(self, records: list[LogRecord]) -> tuple[int, bytes] | None:
+        """Return the offset and the data of an append, or None if it needs append_records."""
+        data = self._encode_batch(self._generation, records) + _END_MARKER
+        name, offset = self.locate_append()
+        if self._append_error is not None or self._offset + len(data) > self._sizes[name]:
+            return None
+        self._encoded_offset = self._offset + len(data) - len(_END_MARKER)
+        return offset, data
+
+    def complete_append(self) -> None:
+        """Record that the caller has durably written the latest result of encode_append."""
+        self._offset = self._encoded_offset
+
     def write_checkpoint(self, records: list[LogRecord]) -> None:
         """Replace the log with records, atomically and durably."""
         generation = self._generation + 1
@@ -74,9 +91,12 @@ class VoteLog:
         self._write_batch(generation, 0, records)
         self._generation, self._append_error = generation, None
 
+    def _encode_batch(self, generation: int, records: list[LogRecord]) -> bytes:
+        return self._directory.record_format.encode_record(_encode_batch((generation, records)))
+
     def _write_batch(self, generation: int, offset: int, records: list[LogRecord]) -> None:
         name = VOTE_FILE_NAMES[generation % 2]
-        batch = self._directory.record_format.encode_record(_encode_batch((generation, records)))
+        batch = self._encode_batch(generation, records)
         end_offset = offset + len(batch)
         padding = _END_MARKER
         if end_offset + RECORD_HEADER_BYTES > self._sizes.get(name, 0):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import platformdirs
 
-from polefuse.replication.file_system import FileSystem, LocalFileSystem
+from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.host_record import HostRecordFile
 from polefuse.server.transport.channel import Burst
 
@@ -23,7 +23,7 @@ class NodeEnvironment:
         """Return the machine's Unix time."""
         return time.time_ns()
 
-    def open_file_system(self, directory: Path, has_host_record: bool = True) -> FileSystem:
+    def open_file_system(self, directory: Path, has_host_record: bool = True) -> LocalFileSystem:
         """Return the files of one sector replica, blocking. Only its worker has the host record."""
         if not has_host_record:
             return LocalFileSystem(directory)

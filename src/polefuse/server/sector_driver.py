@@ -1,4 +1,4 @@
-"""Connects one SectorReplica to real sockets, disk threads and the worker's scheduler."""
+"""Connects one SectorReplica to real sockets, its disk and the worker's scheduler."""
 
 import asyncio
 import bisect
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
-from polefuse.replication.file_system import FileSystem
+from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -26,11 +26,11 @@ from polefuse.replication.interface import (
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica_directory import ReplicaLocation
 from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import BulkRequest, StorageCompletion
+from polefuse.replication.storage_requests import BulkRequest, StorageCompletion, StorageRequest
 from polefuse.replication.values import Owner
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.live_feed import LiveFeed
-from polefuse.server.disk_threads import DiskThreads
+from polefuse.server.disk_queue import DiskQueue
 from polefuse.server.history.jobs import ReplicaFiles
 from polefuse.server.logs import abort_worker
 from polefuse.server.node_context import NodeContext
@@ -64,7 +64,7 @@ class SectorDriver:
         scheduler: Scheduler,
         worker_load: WorkerLoad,
         pole_socket: PoleSocket,
-        file_system: FileSystem,
+        file_system: LocalFileSystem,
         execute_bulk_request: BulkExecutor,
         site: Site,
         sector: Sector,
@@ -86,7 +86,12 @@ class SectorDriver:
         self._execute_bulk_request = execute_bulk_request
         self._bulk_tasks: set[asyncio.Task[None]] = set()
         self._storage = storage = Storage(file_system, location, self._settings.owns_epochs)
-        self._disk = DiskThreads(storage, self._complete_storage, scheduler.finish_inputs)
+        self._disk = DiskQueue(
+            storage,
+            file_system.create_direct_writer(),
+            self._complete_storage,
+            scheduler.finish_inputs,
+        )
         self._peers: dict[int, Replica] = {}  # by node ID
         self._pole_keys: dict[int, list[bytes]] = {}
         self._reads: dict[int, asyncio.Future[ReadAnswer | None]] = {}
@@ -154,7 +159,8 @@ class SectorDriver:
         start_ns, replica = time.monotonic_ns(), self._replica
         self._trace.record_timer_lag(start_ns - max(self.deadline_ns, self._step_ns))
         previous = replica.proposed_collection
-        self._disk.deliver_completions()
+        if self._disk.pending_count:
+            self._disk.deliver_completions()
         self._run_step(self._poll_inputs)
         if (collection := replica.proposed_collection) and collection is not previous:
             offset_ns, end_ns = replica.clock_offset_ns, time.monotonic_ns()
@@ -169,7 +175,8 @@ class SectorDriver:
         """Process a message from the replica on node. Scheduler.finish_inputs must follow."""
         if node not in self._peers:
             self._peers[node] = Replica(node, worker)
-        self._disk.deliver_completions()
+        if self._disk.pending_count:
+            self._disk.deliver_completions()
         self._run_step(self._replica.receive_message, node, payload)
 
     def apply_permit(self, permit: Permit) -> None:
@@ -264,9 +271,9 @@ class SectorDriver:
         self._work_start_ns = self._work_start_ns or start_ns
 
     def apply_effects(self) -> None:
-        """Send results and grants, answer reads and, last, start the disk threads.
+        """Send results and grants, answer reads and, last, start the storage requests.
 
-        A thread that starts earlier competes with this one for the GIL at each socket call.
+        A disk thread that starts earlier competes with this one for the GIL at each socket call.
         """
         start_ns = time.monotonic_ns()
         unapplied, self._unapplied_effects = self._unapplied_effects, []
@@ -275,6 +282,7 @@ class SectorDriver:
                 self._publish_decision(decision)
         if datagrams := self._replica.take_datagrams():
             self._pole_socket.send_batch(datagrams)
+        requests: list[StorageRequest] = []
         for effects in unapplied:
             for answer in effects.read_answers:
                 future = self._reads.get(answer.request_id)
@@ -286,7 +294,9 @@ class SectorDriver:
                     self._bulk_tasks.add(task)
                     task.add_done_callback(self._bulk_tasks.discard)
                 else:
-                    self._disk.submit_request(request)
+                    requests.append(request)
+        if requests and not self.feed.is_closed:
+            self._disk.submit_requests(requests)
         end_ns = time.monotonic_ns()
         self._busy_ns += end_ns - start_ns
         self._load.record_work(self._work_start_ns, end_ns)

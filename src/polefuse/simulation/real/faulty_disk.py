@@ -14,6 +14,7 @@ from random import Random
 import numpy as np
 
 from polefuse.constants import SECOND_NS
+from polefuse.replication.direct_writer import DirectWriter
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
 from polefuse.replication.vote_log import VOTE_FILE_PREFIX
@@ -26,6 +27,35 @@ _MARKER_DIRECTORY_NAME = ".unsynced"
 _DURABLE_DIRECTORY_NAME = ".durable"
 _STALL_POLL_INTERVAL_S = 0.002
 _OVERWRITTEN_PREFIXES = (VOTE_FILE_PREFIX, IDENTITY_FILE_NAME)
+
+
+class _FaultyDirectWriter(DirectWriter):
+    """Leaves the writes to a faulty disk to FaultyFileSystem, and tracks the durable content."""
+
+    def __init__(
+        self, path: str, get_faults: Callable[[], NodeFaults], open_copy: Callable[[str], FileIO]
+    ) -> None:
+        super().__init__(path)
+        self._get_faults, self._open_copy = get_faults, open_copy
+
+    def open_file(self, name: str, offset: int) -> None:
+        super().open_file(name, offset)
+        self._durable_copy = self._open_copy(name)
+
+    def start_write(self, offset: int, data: bytes, event_descriptor: int) -> bool:
+        faults, self._write = self._get_faults(), (data, offset)
+        is_faulty = faults.is_disk_full or faults.disk_delay_ns
+        return not is_faulty and super().start_write(offset, data, event_descriptor)
+
+    def poll_write(self) -> bool | None:
+        is_durable = super().poll_write()
+        if is_durable and self._descriptor is not None and _is_synchronous(self._descriptor):
+            os.pwrite(self._durable_copy.fileno(), *self._write)
+        return is_durable
+
+
+def _is_synchronous(descriptor: int) -> bool:
+    return bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_DSYNC)
 
 
 class FaultyFileSystem(LocalFileSystem):
@@ -63,7 +93,7 @@ class FaultyFileSystem(LocalFileSystem):
             self._wait_for_stall()
         super().overwrite(name, offset, data)
         # data is durable only now, and only if the kernel confirms that the write was synchronous.
-        if fcntl.fcntl(self._overwritten_files[name].descriptor, fcntl.F_GETFL) & os.O_DSYNC:
+        if _is_synchronous(self._overwritten_files[name].descriptor):
             os.pwrite(durable_copy.fileno(), data, offset)
 
     def sync(self, name: str) -> None:
@@ -74,6 +104,9 @@ class FaultyFileSystem(LocalFileSystem):
     def delete(self, name: str) -> None:
         self._stop_tracking(name)
         super().delete(name)
+
+    def create_direct_writer(self) -> DirectWriter:
+        return _FaultyDirectWriter(str(self._directory), self._get_faults, self._open_durable_copy)
 
     def _open_durable_copy(self, name: str) -> FileIO:
         if name not in self._durable_copies:

@@ -16,7 +16,7 @@ from random import Random
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import SECOND_NS
-from polefuse.replication.file_system import FileSystem
+from polefuse.replication.file_system import LocalFileSystem
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.network_warm_up import compile_network_kernels
 from polefuse.server.sector.warm_up import compile_kernels
@@ -35,7 +35,7 @@ class FaultyEnvironment(NodeEnvironment):
     def read_wall_ns(self) -> int:
         return super().read_wall_ns() + self._get_faults().clock_offset_ns
 
-    def open_file_system(self, directory: Path, has_host_record: bool = True) -> FileSystem:
+    def open_file_system(self, directory: Path, has_host_record: bool = True) -> LocalFileSystem:
         return FaultyFileSystem(directory, self._get_faults)
 
     def wrap_datagrams(self, node: int, send: Callable[[Burst], None]) -> Callable[[Burst], None]:

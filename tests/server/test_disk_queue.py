@@ -1,0 +1,144 @@
+import asyncio
+import threading
+
+import pytest
+
+from polefuse.replication.direct_writer import DirectWriter
+from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.storage import Storage
+from polefuse.replication.storage_requests import (
+    AcceptRecord,
+    LoadVotes,
+    ReadHistory,
+    StorageCompletion,
+    WriteVotes,
+)
+from polefuse.replication.values import Ballot, Span, Value
+from polefuse.server import disk_queue
+from polefuse.server.disk_queue import DiskQueue
+
+
+class StalledStorage:
+    """Blocks vote writes until resumed is set."""
+
+    def __init__(self):
+        self.stalled, self.resumed = threading.Event(), threading.Event()
+
+    def locate_vote_append(self):
+        raise OSError("there is no vote log")
+
+    def execute_requests(self, requests):
+        if any(isinstance(request, WriteVotes) for request in requests):
+            self.stalled.set()
+            self.resumed.wait()
+        return [StorageCompletion(request) for request in requests]
+
+
+def test_stalled_write_blocks_no_read_and_later_writes_form_one_batch():
+    async def run_requests():
+        storage, batches = StalledStorage(), asyncio.Queue()
+        disk = DiskQueue(storage, DirectWriter(""), batches.put_nowait)
+        disk.submit_requests([WriteVotes([])])
+        await asyncio.to_thread(storage.stalled.wait)
+        for request in (WriteVotes([]), WriteVotes([]), ReadHistory(0, 1, 2)):
+            disk.submit_requests([request])
+        completed = [await batches.get()]
+        storage.resumed.set()
+        completed += [await batches.get(), await batches.get()]
+        await disk.close()
+        return [[type(completion.request) for completion in batch] for batch in completed]
+
+    assert asyncio.run(run_requests()) == [[ReadHistory], [WriteVotes], [WriteVotes, WriteVotes]]
+
+
+def test_deferrable_completion_is_held_until_the_next_input():
+    async def run_request():
+        storage, batches = StalledStorage(), []
+        storage.resumed.set()
+        disk = DiskQueue(storage, DirectWriter(""), batches.append)
+        disk.submit_requests([WriteVotes([], is_deferrable=True)])
+        await asyncio.to_thread(storage.stalled.wait)
+        await disk.close()
+        assert batches == []
+        disk.deliver_completions()
+        assert sum(map(len, batches)) == 1
+
+    asyncio.run(run_request())
+
+
+def test_deferrable_completion_wakes_the_loop_after_an_input():
+    async def run_request():
+        storage, batches = StalledStorage(), asyncio.Queue()
+        disk = DiskQueue(storage, DirectWriter(""), batches.put_nowait)
+        disk.submit_requests([WriteVotes([], is_deferrable=True)])
+        disk.deliver_completions()
+        storage.resumed.set()
+        assert len(await asyncio.wait_for(batches.get(), 30)) == 1
+        await disk.close()
+
+    asyncio.run(run_request())
+
+
+def build_vote(frame, byte_count):
+    return AcceptRecord(Ballot(0, 0, 1), Span(frame, frame + 1, Value(bytes([frame]) * byte_count)))
+
+
+class RealDisk:
+    """A DiskQueue on directory, whose vote log has space for 500 kB after its checkpoint."""
+
+    def __init__(self, directory):
+        file_system, self.batches = LocalFileSystem(directory), asyncio.Queue()
+        self.storage, self.writer = Storage(file_system), file_system.create_direct_writer()
+        self.queue = DiskQueue(self.storage, self.writer, self.batches.put_nowait)
+
+    async def __aenter__(self):
+        await self.execute_requests(WriteVotes([build_vote(0, 500_000)], is_checkpoint=True))
+        if not self.writer.is_open:
+            pytest.skip("the file system has no direct I/O")
+        return self
+
+    async def __aexit__(self, *_):
+        await self.queue.close()
+
+    async def execute_requests(self, *requests):
+        completions = []
+        for request in requests:
+            self.queue.submit_requests([request])
+        self.queue.deliver_completions()
+        while len(completions) < len(requests):
+            completions += await asyncio.wait_for(self.batches.get(), 30)
+        assert [item.request for item in completions] == list(requests)
+        assert self.queue.pending_count == 0
+        return [item.error for item in completions]
+
+
+@pytest.fixture(autouse=True)
+def allow_slow_disk(monkeypatch):
+    monkeypatch.setattr(disk_queue, "_MAX_SUBMISSION_NS", 10**12)
+
+
+@pytest.mark.parametrize("failing_frame", [None, 10])
+def test_direct_and_blocking_writes_form_one_log(tmp_path, failing_frame):
+    votes = [build_vote(frame, 1 + frame**3 % 20_011) for frame in range(1, 91)]
+
+    async def write_votes():
+        async with RealDisk(tmp_path) as disk:
+            for index in range(0, len(votes), 3):
+                if index + 1 == failing_frame:
+                    disk.writer.poll_write = lambda: DirectWriter.poll_write(disk.writer) and False
+                requests = [WriteVotes([item], False, index % 2 == 0) for item in votes[index:][:3]]
+                assert await disk.execute_requests(requests[0]) == [None]
+                assert await disk.execute_requests(*requests[1:]) == [None, None]
+
+    asyncio.run(write_votes())
+    (loaded,) = Storage(LocalFileSystem(tmp_path)).execute_requests([LoadVotes()])
+    assert (loaded.records[1:], loaded.corrupt_record_count) == (votes, 0)
+
+
+def test_direct_write_to_a_deleted_file_fails(tmp_path):
+    async def write_vote():
+        async with RealDisk(tmp_path) as disk:
+            (tmp_path / disk.storage.locate_vote_append()[0]).unlink()
+            return await disk.execute_requests(WriteVotes([build_vote(1, 100)]))
+
+    assert "was deleted" in asyncio.run(write_vote())[0]
