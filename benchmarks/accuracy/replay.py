@@ -23,15 +23,16 @@ from polefuse.constants import (
     compute_budget_bytes,
 )
 from polefuse.evaluation.scoring import ScoreCounts, allocate_counts, count_matches
+from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.planner.close_rule import POLL_INTERVAL_NS
+from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import Selection, TokenSelector
 from polefuse.pole.views import ViewMonitor, take_view
-from polefuse.results.tables import HazardTable, ObjectTable
 from polefuse.simulation.radio.channel import DOWNLINK, ChannelState
 from polefuse.simulation.radio.link import SectorRadio
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
@@ -134,12 +135,15 @@ def collect_tokens(uploads: dict[int, Upload], readable: dict[int, set[int]]) ->
 class Replay:
     """One run of one sector. Experiments override its methods or replace its planner."""
 
+    mode = PlanMode.NORMAL
+
     def __init__(self, scenario: Scenario, recording: Recording, bundle: ModelBundle) -> None:
         self.recording, self.layout, self.bundle = recording, recording.layout, bundle
         self.fusion = SectorFusion(self.layout, bundle)
-        policy = create_policy(scenario.planner.policy, self.layout, bundle, self.fusion.slot_count)
-        self.planner = SectorPlanner(self.layout, bundle, policy, self.fusion)
-        self.selectors = [TokenSelector(bundle) for _ in self.layout.pole_ids]
+        name, slot_count = scenario.planner.policy, self.fusion.slot_count
+        self.policy = create_policy(name, self.layout, bundle, slot_count)
+        self.planner = SectorPlanner(self.layout, bundle, self.policy, self.fusion)
+        self.selectors = [TokenSelector() for _ in self.layout.pole_ids]
         self.monitors = [ViewMonitor(bundle) for _ in self.layout.pole_ids]
         self.images: list[list] = []  # [frame][pole]: ViewMonitor.newest
         self._sent_tokens = np.zeros(recording.tokens.shape[1:], np.float16)  # by token index
@@ -180,7 +184,8 @@ class Replay:
         reserved_bytes += self.compute_hello_bytes()
         self.totals["sent_bytes"] += reserved_bytes
         is_reachable = np.ones(self.layout.pole_count, np.bool_)
-        return self.planner.plan_frame(frame, self.budget_bytes - reserved_bytes, is_reachable)
+        budget_bytes = self.budget_bytes - reserved_bytes
+        return self.planner.plan_frame(frame, budget_bytes, is_reachable, self.mode)
 
     def compute_hello_bytes(self) -> int:
         cycle_bytes = HELLO_WIRE_BYTES * self.layout.pole_count
@@ -259,8 +264,7 @@ class Replay:
             convert_to_arrivals, (delivered[:on_time_count], delivered[on_time_count:])
         )
         batch = FrameBatch(frame, poles, indices, measurements, *summaries, is_complete, arrivals)
-        coverage = self.planner.compute_coverage(plan, batch)
-        fused = self.fusion.fuse_frame(frame, poles, indices, measurements, coverage)
+        fused = self.fuse_batch(plan, batch)
         self.planner.observe_frame(plan, batch, fused.token_slots)
         if len(late.pole_rows):
             late_ordinals: dict[int, set[int]] = {}
@@ -268,7 +272,7 @@ class Replay:
                 late_ordinals.setdefault(pole, set()).add(ordinal)
             self.planner.observe_late(frame, late, *collect_tokens(uploads, late_ordinals)[:2])
         self._evidence_frames[self.layout.pole_intersection_rows[list(readable)]] = frame
-        self._record_predictions(frame, fused.objects, fused.hazards)
+        self.record_predictions(fused, frame - self._evidence_frames < EVIDENCE_WINDOW_FRAMES)
         self.totals.update(
             frame_count=1,
             hint_bytes=int(plan.hint_lengths[plan.byte_limits > 0].sum()),
@@ -278,8 +282,11 @@ class Replay:
             late_bytes=int(late.wire_bytes[~is_complete[late.pole_rows]].sum()),
         )
 
-    def _record_predictions(self, frame: int, objects: ObjectTable, hazards: HazardTable) -> None:
-        has_result = frame - self._evidence_frames < EVIDENCE_WINDOW_FRAMES
+    def fuse_batch(self, plan: Plan, batch: FrameBatch) -> FusedFrame:
+        return self.fusion.fuse_frame(*batch[:4], self.planner.compute_coverage(plan, batch))
+
+    def record_predictions(self, fused: FusedFrame, has_result: np.ndarray) -> None:
+        objects, hazards = fused.objects, fused.hazards
         self.totals.update(outcome_count=len(has_result), abstain_count=int((~has_result).sum()))
         object_rows, hazard_rows = (
             np.arange(len(has_result)).repeat(np.diff(table.offsets))
@@ -289,9 +296,16 @@ class Replay:
         keys = object_rows << 32 | objects.object_ids
         order = keys.argsort()
         first, second = order[keys[order].searchsorted(hazard_rows << 32 | hazards.object_ids.T)]
-        object_columns = {"class": objects.class_indices, "x_m": x_m, "y_m": y_m}
-        hazard_columns = {"a_x_m": x_m[first], "a_y_m": y_m[first]}
-        hazard_columns |= {"b_x_m": x_m[second], "b_y_m": y_m[second]}
+        member_columns = {"id": objects.object_ids, "x_m": x_m, "y_m": y_m}
+        object_columns = member_columns | {"class": objects.class_indices}
+        object_columns["velocity_x_m_s"], object_columns["velocity_y_m_s"] = (
+            objects.velocity_xy_m_s.T
+        )
+        hazard_columns = {
+            f"{prefix}_{name}": column[members]
+            for prefix, members in (("a", first), ("b", second))
+            for name, column in member_columns.items()
+        }
         for tables, rows, columns, scores in (
             (self.objects, object_rows, object_columns, objects.scores),
             (self.hazards, hazard_rows, hazard_columns, hazards.scores),

@@ -14,14 +14,12 @@ import numpy as np
 
 from benchmarks.accuracy.trials import TUNING_SEEDS, Trial, run_sector, summarize_results
 from polefuse.codec.bundle import load_bundle
-from polefuse.planner.hints import UNLIMITED_RANGE
 from polefuse.planner.parameters import PARAMETER_TYPES, Fraction, GrantRules, StandingRules
 
 FIXED_NAMES = {
-    *("class_weights", "min_gain_per_byte", "negligible_variance_m2", "min_retained_information"),
-    *("relevant_radius_m", "camera_range_m", "radar_range_m", "datagram_cost"),
+    *("camera_range_m", "radar_range_m"),
     *StandingRules._fields,
-    *(name for name in GrantRules._fields if name.startswith(("scarce_", "window_"))),
+    *(name for name in GrantRules._fields if name.startswith(("min_", "window_"))),
 }
 FRACTION_NAMES = {
     name
@@ -44,12 +42,10 @@ def read_initial_values(bundle_name: str, path: Path) -> dict:
 def apply_step(values: dict, step: np.ndarray) -> dict:
     """Multiply each tunable value, or its odds if it is a fraction, by exp(step)."""
     factors = iter(np.exp(step).tolist())
-    car_weight, *weights = values["class_weights"]
-    changed = {"class_weights": [car_weight, *(round(next(factors) * w, 3) for w in weights)]}
+    changed = {}
     for name in sorted(values.keys() - FIXED_NAMES):
         value = values[name] * next(factors)
         value /= value + 1 - values[name] if name in FRACTION_NAMES else 1
-        value = min(value, UNLIMITED_RANGE) if name.endswith("range_m") else value
         changed[name] = float(f"{value:.3g}")
     return values | changed
 
@@ -66,7 +62,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int)
     arguments = parser.parse_args()
     values = read_initial_values(arguments.bundle, arguments.output)
-    dimension = len(values.keys() - FIXED_NAMES) + len(values["class_weights"]) - 1
+    dimension = len(values.keys() - FIXED_NAMES)
     generator = np.random.default_rng([arguments.seed, *json.dumps(values).encode()])
     with ProcessPoolExecutor(arguments.jobs) as executor:
         for generation in range(arguments.generations):

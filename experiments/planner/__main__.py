@@ -18,20 +18,17 @@ def zero_parameters(*names: str) -> dict:
 
 def fix_rate(min_retained_information: float) -> dict:
     parameters = {"min_retained_information": min_retained_information}
-    return {"parameters": parameters | {"negligible_variance_m2": 1e6}}
+    return {"parameters": parameters | {"upgrade_weight": 0.0}}
 
 
 ABLATIONS = {
     "fixed rate (compact 3, dense 112)": fix_rate(0.75),
     "fixed rate (compact 4, dense 128)": fix_rate(0.92),
-    "no coverage": {"replay_type": variants.WithoutCoverage},
     "no late feedback": {"replay_type": variants.WithoutLateFeedback},
-    "no hazard weighting": zero_parameters("forecast_weight", "proximity_weight"),
-    "equal class weights": {"parameters": {"class_weights": [2.0] * 5}},
-    "no pending grants": zero_parameters("pending_discount"),
+    "no hazard forecast": {"replay_type": variants.WithoutHazardForecast},
+    "no pending grants": {"replay_type": variants.WithoutPendingGrants},
     "no error correlation": {"parameters": {"repeat_independence": 1.0}},
-    "no discovery value": zero_parameters("discovery_value"),
-    "no innovation": zero_parameters("speed_innovation_weight"),
+    "no value for an upload's age": zero_parameters("upload_age_value"),
 }
 CLOSE_RULES = {
     "timeout 55 ms": {"replay_type": variants.Timeout55},

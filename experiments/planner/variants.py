@@ -1,31 +1,24 @@
 """Replays in which one part of the planner is removed or replaced by an alternative."""
 
 import copy
-from functools import partial
 from unittest import mock
-
-import numpy as np
 
 from benchmarks.accuracy.replay import Replay
 from polefuse.constants import LATEST_CLOSE_NS, MILLISECOND_NS
 from polefuse.planner import marginal
-from polefuse.planner.allocation import allocate_bytes
 from polefuse.planner.modes import PlanMode
 from polefuse.wire.sizes import PROTECTION_REPEAT
 
 
-def _allocate_independently(senders, demands, targets, candidates, *arguments):
-    """Give each candidate its own copy of its slot, so that no grant lowers another's gain."""
-    target_rows = candidates["target"].copy()
-    candidates["target"] = np.arange(len(candidates))
-    threshold = allocate_bytes(senders, demands, targets[target_rows], candidates, *arguments)
-    candidates["target"] = target_rows
-    return threshold
-
-
-class WithoutCoverage(Replay):
+class WithoutHazardForecast(Replay):
     def plan_ahead(self, frame):
-        with mock.patch.object(marginal, "allocate_bytes", _allocate_independently):
+        self.fusion.slots.hazard_forecast[:] = self.fusion.slots.hazard_proximity[:] = 0
+        super().plan_ahead(frame)
+
+
+class WithoutPendingGrants(Replay):
+    def plan_ahead(self, frame):
+        with mock.patch.object(marginal, "record_pending"):
             super().plan_ahead(frame)
 
 
@@ -39,11 +32,6 @@ class EconomyMode(Replay):
     """The plans of a server that sheds load."""
 
     mode = PlanMode.ECONOMY
-
-    def run_frames(self):
-        planner = self.planner
-        planner.plan_frame = partial(planner.plan_frame, mode=self.mode)
-        return super().run_frames()
 
 
 class MinimalMode(EconomyMode):

@@ -53,7 +53,7 @@ class StaticSector:
                 # The range error grows with the range, as a camera's does.
                 x_m, y_m = 0.04 * (self.fusion.slots.states[slot, :2] - self.layout.pole_xy_m[pole])
                 covariance = 0.1 + x_m**2, x_m * y_m, 0.1 + y_m**2
-                tracked.tokens[pole, index] = slot, slot + 1, 0, 0, 0, covariance, True
+                tracked.tokens[pole, index] = slot, slot + 1, 0, 0, 0, covariance, 0, True
 
     def add_ring(self, row, count, variance_m2, **fields):
         for angle in np.linspace(0, 2 * np.pi, count, endpoint=False):

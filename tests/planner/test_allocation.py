@@ -9,14 +9,14 @@ from polefuse.constants import (
     CYCLIST,
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
-    PEDESTRIAN,
 )
 from polefuse.errors import InputError
+from polefuse.planner.candidates import build_candidates, tabulate_decays
 from polefuse.planner.hints import read_level
-from polefuse.planner.parameters import LossWeights, read_parameters
+from polefuse.planner.parameters import GrantRules, SensorPrior, read_parameters
 from polefuse.planner.sector_planner import POLICY_NAMES
 from polefuse.planner.senders import FLOOR_UPLOAD_COUNT
-from polefuse.planner.value import CANDIDATE, NOT_GRANTED, TARGET, evaluate_next_rate
+from polefuse.planner.value import ACROSS, ALONG, TARGET
 from polefuse.wire.plan import MAX_HINT_BYTES
 from tests.planner.sectors import StaticSector
 
@@ -44,17 +44,19 @@ def test_plan_respects_budget_and_reachability(policy, bundle, budgets, slot_cou
         assert 0 <= plan.send_offsets_ns.min() <= plan.send_offsets_ns.max() < FRAME_PERIOD_NS
 
 
-def test_gain_equals_kalman_variance_reduction():
-    prior, noise = np.array([[2.0, 0.5], [0.5, 1.0]]), np.array([[0.3, -0.1], [-0.1, 0.9]])
-    upper = np.triu_indices(2)
-    target, candidate = np.zeros(1, TARGET)[0], np.zeros(1, CANDIDATE)[0]
-    target["covariance"], target["loss_weight"] = prior[upper], (prior @ prior)[upper]
-    target["miss_probability"] = candidate["detection_probability"] = candidate["independence"] = 1
-    candidate["covariance"], candidate["rate_index"] = noise[upper], NOT_GRANTED
-    for _ in range(3):
+@pytest.mark.parametrize("axis", [ALONG, ACROSS])
+@pytest.mark.parametrize(("noise_xy", "token_count"), [(-0.3, 1), (0, 3)])
+def test_gain_equals_kalman_variance_reduction(axis, noise_xy, token_count):
+    prior, noise = np.diag([2.0, 1.0]), np.array([[0.3, noise_xy], [noise_xy, 0.9]])
+    tracked, targets = StaticSector(1).planner.tracked_tokens, np.zeros(1, TARGET)
+    tracked.masks[0], tracked.tokens["covariance"] = 1, noise[np.triu_indices(2)]
+    targets["direction"], targets["scales"], targets["variances_m2"] = 1, 1, prior.diagonal()
+    targets["losses"][0, axis] = prior[axis, axis]
+    decays = tabulate_decays(SensorPrior(detection_probability=1))
+    for _ in range(token_count):
         reduction = prior @ np.linalg.inv(prior + noise) @ prior
-        gain = evaluate_next_rate(target, candidate, (0.0, 0.0), 1.0, 0.0, 0.0)
-        assert gain == pytest.approx(np.trace(reduction), rel=1e-5)
+        (candidate,), _ = build_candidates(tracked, targets, 1, decays, 999, 1.0)
+        assert candidate["gain"] == pytest.approx(reduction[axis, axis], rel=1e-5)
         prior -= reduction
 
 
@@ -115,11 +117,11 @@ def test_more_valuable_slots_get_more_bytes(fields):
     assert valuable_bytes > plain_bytes
 
 
-def test_pedestrian_has_a_higher_priority_than_a_car():
+def test_cyclist_has_a_higher_priority_than_a_car():
     levels = []
-    for class_index in (CAR, PEDESTRIAN):
+    for class_index in (CAR, CYCLIST):
         sector = StaticSector(1, "dense")
-        for variance_m2 in np.geomspace(0.04, 0.4, 10):
+        for variance_m2 in np.geomspace(0.15, 0.6, 10):
             sector.add_slot(0, (0, 0), variance_m2, class_index)
         hint = sector.plan_next_frame(10_000).hints[0]
         levels.append(np.array([read_level(hint, position) for position in range(10)]))
@@ -176,14 +178,14 @@ def test_unknown_policy_is_named():
 @pytest.mark.parametrize(
     ("name", "value"),
     [
-        ("hazard_weight", "high"),
-        ("hazard_weight", -1),
-        ("hazard_wieght", 1),
-        ("class_weights", [1, 2]),
-        ("pending_discount", 1.5),
-        ("saturation_variance_m2", 0),
+        ("abstain_value", "high"),
+        ("abstain_value", -1),
+        ("abstain_valeu", 1),
+        ("window_token_count", [1, 2]),
+        ("window_send_probability", 1.5),
+        ("min_token_value", 0),
     ],
 )
 def test_invalid_parameter_is_named(name, value):
     with pytest.raises(InputError, match=name):
-        read_parameters(LossWeights, {name: value})
+        read_parameters(GrantRules, {name: value})

@@ -1,12 +1,10 @@
-from functools import partialmethod
-
 import numpy as np
 import pytest
 
+from benchmarks.accuracy.replay import Replay
 from benchmarks.accuracy.trials import summarize_results
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
-from polefuse.planner.sector_planner import SectorPlanner
 from polefuse.planner.thinning import exclude_skipping_poles
 from tests.planner.sectors import StaticSector, run_replay
 
@@ -48,9 +46,9 @@ def test_no_mode_exceeds_a_changing_budget(bundle):
 
 @pytest.mark.parametrize("bundle", ["compact", "dense"])
 def test_each_mode_sends_fewer_datagrams_and_still_finds_the_objects(bundle, monkeypatch):
-    plan_frame, results = SectorPlanner.plan_frame, []
+    results = []
     for mode in PlanMode:
-        monkeypatch.setattr(SectorPlanner, "plan_frame", partialmethod(plan_frame, mode=mode))
+        monkeypatch.setattr(Replay, "mode", mode)
         results.append(summarize_results([run_replay(7.2, bundle)[1]]))
     normal, economy, minimal = results
     assert minimal["datagrams_per_frame"] < 0.7 * normal["datagrams_per_frame"]

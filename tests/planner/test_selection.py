@@ -17,30 +17,31 @@ from polefuse.pole.selection import TokenSelector
 from polefuse.pole.tracker import NO_ROW, TOKEN, TrackedView
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import compute_upload_wire_bytes
-from tests.planner.sectors import load_cached_bundle
 
 TOKEN_COUNT = 20
+PRICE = 0.015
 
 
 def build_view():
     """Return TOKEN_COUNT equal tokens."""
     tokens = np.ones(64, TOKEN)
+    tokens["range_m"], tokens["position_m"], tokens["view_count"] = 20, 20, 30
+    tokens["confidence"], tokens["class_probabilities"] = 0.9, (0.96, 0.01, 0.01, 0.01, 0.01)
     tokens["source_row"][TOKEN_COUNT:] = NO_ROW
     return TrackedView(np.zeros((64, 128), np.uint16), tokens, True, False)
 
 
 def build_grant(wildcard_count, values=(), byte_limit=1000, **header_fields):
-    """values are those of the first token indices."""
+    """values are those of the first token indices, relative to PRICE."""
     header = np.zeros(1, HINT_HEADER)
-    header["ranking"], header["novelty_priority"] = RANK_BY_VALUE, encode_priority(1.0)
+    header["ranking"], header["max_range_m"] = RANK_BY_VALUE, 100
     header["query_mask"] = 2 ** len(values) - 1
-    header["max_range_m"], header["novelty_range_m"] = 100, 60
     for name, value in header_fields.items():
         header[name] = value
-    header["base_priority"] = base_priority = choose_base_priority(1.0)
+    header["base_priority"] = base_priority = choose_base_priority(PRICE)
     hint = np.array([*header.tobytes(), *bytes((len(values) + 1) // 2)], np.uint8)
     for position, value in enumerate(values):
-        write_level(hint, position, value, base_priority)
+        write_level(hint, position, PRICE * value, base_priority)
     return get_grant(allocate_plan(1), 0)._replace(
         byte_limit=byte_limit, wildcard_count=wildcard_count, wildcard_rate=4, hint=hint
     )
@@ -48,7 +49,7 @@ def build_grant(wildcard_count, values=(), byte_limit=1000, **header_fields):
 
 def create_selector():
     """Return a selector that has sent every token of build_view in frame 100."""
-    selector = TokenSelector(load_cached_bundle("compact"))
+    selector = TokenSelector()
     assert len(selector.select_tokens(100, build_view(), build_grant(64)).indices) == TOKEN_COUNT
     return selector
 
@@ -82,10 +83,12 @@ def test_token_whose_speed_has_changed_is_preferred():
 
 
 def test_priority_of_a_window_sets_how_often_a_token_is_sent():
-    selector, values = create_selector(), [2.0, 0.4] + [1e-4] * (TOKEN_COUNT - 2)
-    grant = build_grant(64, values, age_bonus_percent=100, min_priority=encode_priority(1.0))
+    selector, values = create_selector(), np.geomspace(30, 0.03, TOKEN_COUNT)
+    grant = build_grant(64, values, min_priority=encode_priority(PRICE))
     sent = [selector.select_tokens(frame, build_view(), grant).indices for frame in range(101, 113)]
-    assert np.bincount(np.concatenate(sent)).tolist() == [12, 4]
+    counts = np.bincount(np.concatenate(sent), minlength=TOKEN_COUNT)
+    assert counts[0] == 12 and counts[-1] == 0
+    assert (np.diff(counts) <= 0).all() and len(set(counts)) >= 4
 
 
 @pytest.mark.parametrize(("field", "value"), [("range_m", 101), ("variance_m2", np.inf)])
@@ -125,8 +128,8 @@ def test_any_hint_gives_a_selection_within_the_grant(length, byte_limit, seed):
     assert compute_upload_wire_bytes(len(indices), rates.sum(), len(summary), 0) <= byte_limit
 
 
-@pytest.mark.parametrize(("value", "expected_count"), [(2.0, 8), (50.0, 9)])
+@pytest.mark.parametrize(("value", "expected_count"), [(3.0, 8), (50.0, 11)])
 def test_second_datagram_is_sent_only_if_its_tokens_pay_for_it(value, expected_count):
-    values = [100.0] * 8 + [value] + [1e-4] * (TOKEN_COUNT - 9)
-    grant = build_grant(64, values, byte_limit=5000, min_priority=encode_priority(1.0))
+    values = [100.0] * 8 + [value] * 3 + [1e-4] * (TOKEN_COUNT - 11)
+    grant = build_grant(64, values, byte_limit=5000, min_priority=encode_priority(PRICE))
     assert len(select_indices(build_view(), grant._replace(wildcard_rate=128))) == expected_count

@@ -1,6 +1,9 @@
-"""Descending-threshold greedy allocation of a sector's bytes by marginal gain per wire byte."""
+"""Allocates one frame's bytes in two greedy steps: first the datagrams, then their tokens.
 
-import math
+A datagram's header costs as much as many tokens. So a pole is opened only if its tokens, at the
+price per byte of the recent frames, gain more than their own bytes and that header.
+"""
+
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -8,13 +11,22 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
-from polefuse.planner.value import NOT_GRANTED, Record, Records, evaluate_next_rate
+from polefuse.planner.value import (
+    ASPECT_COUNT,
+    NOT_GRANTED,
+    Record,
+    Records,
+    add_information,
+    compute_gain,
+)
 
-MAX_GAIN_PER_BYTE: Final = 2.0
-THRESHOLD_FACTOR: Final = 0.75
-# Order matters little this far above the previous frame's final threshold, so sweeps are coarser.
-FINE_SWEEP_RANGE: Final = 12.0
-COARSE_THRESHOLD_FACTOR: Final = 0.25
+# The threshold on gain per byte starts at this multiple of the price. Order matters little far
+# above the price, so it first falls in coarse steps.
+_FIRST_THRESHOLD_FACTOR: Final = 32.0
+_FINE_THRESHOLD_FACTOR: Final = 2.5
+_COARSE_STEP, _FINE_STEP = 0.4, 0.8
+# Whatever the price, enough poles are opened to spend the budget on uploads of this many tokens.
+_LARGE_TOKEN_COUNT: Final = 20
 
 # One per pole. The first group of fields is input and the second is output.
 SENDER: Final = np.dtype(
@@ -30,8 +42,8 @@ SENDER: Final = np.dtype(
         ("overdue_frames", "i8"),  # beyond the period at which it should get a grant
         ("max_wire_bytes", "i8"),  # 0 for no limit
         ("is_open", "?"),  # its datagram header is paid for
-        ("expected_bytes", "f8"),  # token bytes, counting each token by its probability
-        ("wire_bytes", "i8"),
+        ("surplus", "f8"),  # of its tokens over their cost; an upper bound after other grants
+        ("wire_bytes", "f8"),  # counting each token by its probability
         ("value", "f8"),
     ],
     align=True,
@@ -40,17 +52,17 @@ SENDER: Final = np.dtype(
 # One per intersection.
 DEMAND: Final = np.dtype(
     [
-        ("floor_priority", "i8"),  # 0 if the floor is already met
+        ("missing_count", "i8"),  # of uploads below the floor
         ("granted_frame", "i8"),  # the newest of its trusted poles
         ("presence_value", "f8"),  # of one more upload from its own poles, against an abstain
         ("max_floor_bytes", "i8"),  # of the upload that meets the floor; 0 for no limit
     ],
     align=True,
 )
-MAX_FLOOR_PRIORITY: Final = 2
 
-# One per grantable rate, ascending.
-RATE: Final = np.dtype([("wire_bytes", "i8"), ("variance_m2", "f8")])
+# One per grantable rate, ascending. A token is worth that rate if its gain at the lowest rate
+# would pay for break_even_bytes.
+RATE: Final = np.dtype([("wire_bytes", "i8"), ("break_even_bytes", "f8")])
 
 
 class Prices(NamedTuple):
@@ -59,75 +71,108 @@ class Prices(NamedTuple):
     budget_bytes: int
     header_bytes: int
     min_gain_per_byte: float
-    previous_gain_per_byte: float  # at which the previous frame's budget ran out
-    identity_fraction: float
+    gain_per_byte: float  # at which the budgets of recent frames ran out
     upload_cost_factor: float
 
 
 @internal_kernel
-def _evaluate_step(
-    target: Record,
-    candidate: Record,
-    sender: Record,
-    current: Record,
-    following: Record,
-    identity_fraction: float,
-    min_gain: float,
-) -> float:
-    variances_m2 = current["variance_m2"], following["variance_m2"]
-    probability = sender["arrival_probability"]
-    return evaluate_next_rate(
-        target, candidate, variances_m2, probability, identity_fraction, min_gain
-    )
-
-
-@internal_kernel
 def _compute_surplus(
-    sender: Record,
-    targets: Records,
-    candidates: Records,
-    rate: Record,
-    threshold: float,
-    identity_fraction: float,
-    is_exact: bool,
+    sender: Record, targets: Records, candidates: Records, cost: float, is_opening: bool
 ) -> float:
-    """Return what a closed sender's tokens gain above threshold; an upper bound unless is_exact."""
-    cost = threshold * rate["wire_bytes"]
+    """Return what the sender's tokens gain above cost each. If is_opening, count those tokens."""
     surplus, wildcard_value = sender["discovery_value"], sender["wildcard_value"]
     for _ in range(TOKENS_PER_POLE):
         if wildcard_value <= cost:
             break
         surplus += wildcard_value - cost
         wildcard_value *= sender["wildcard_decay"]
-    for index in range(sender["first_candidate"], sender["end_candidate"]):
-        candidate = candidates[index]
-        if is_exact and candidate["gain_per_byte_bound"] > threshold:
+    for candidate in candidates[sender["first_candidate"] : sender["end_candidate"]]:
+        if candidate["gain"] > cost:
             target = targets[candidate["target"]]
-            gain = _evaluate_step(target, candidate, sender, rate, rate, identity_fraction, np.inf)
-            candidate["gain_per_byte_bound"] = gain / rate["wire_bytes"]
-        excess = max(candidate["gain_per_byte_bound"] * rate["wire_bytes"] - cost, 0.0)
-        surplus += candidate["detection_probability"] * excess
+            excess = sender["arrival_probability"] * compute_gain(target, candidate) - cost
+            surplus += candidate["detection_probability"] * max(excess, 0.0)
+            if is_opening and excess > 0:
+                add_information(target, candidate, sender["arrival_probability"])
     return float(surplus)
 
 
 @internal_kernel
-def _get_evidence_probability(sender: Record) -> float:
-    return float(sender["arrival_probability"] * sender["is_trusted"])
+def _get_presence_value(sender: Record, demands: Records) -> float:
+    probability = sender["arrival_probability"] * sender["is_trusted"]
+    return float(probability * demands[sender["intersection_row"]]["presence_value"])
 
 
 @internal_kernel
-def _open_sender(sender: Record, demand: Record, wire_bytes: int) -> None:
-    sender["is_open"], sender["wire_bytes"] = True, wire_bytes
-    presence_value = demand["presence_value"] * _get_evidence_probability(sender)
-    sender["value"] += sender["discovery_value"] + presence_value
-    demand["presence_value"] -= presence_value
+def _open_sender(
+    sender: Record, demands: Records, targets: Records, candidates: Records, cost: float
+) -> None:
+    presence_value = _get_presence_value(sender, demands)
+    sender["is_open"], sender["value"] = True, sender["discovery_value"] + presence_value
+    demands[sender["intersection_row"]]["presence_value"] -= presence_value
+    _compute_surplus(sender, targets, candidates, cost, True)
+
+
+@kernel
+def _find_floor_poles(senders: Records, demands: Records) -> NDArray[np.int64]:
+    """Return the most overdue or most valuable pole of each intersection below its floor, or -1."""
+    poles = np.full(len(demands), -1)
+    for pole, sender in enumerate(senders):
+        row = sender["intersection_row"]
+        if sender["arrival_probability"] * sender["is_trusted"] * demands[row]["missing_count"]:
+            best_rank = senders[poles[row]]["overdue_frames"], senders[poles[row]]["surplus"]
+            if poles[row] < 0 or (sender["overdue_frames"], sender["surplus"]) > best_rank:
+                poles[row] = pole
+    return poles
+
+
+@kernel
+def open_senders(
+    senders: Records,
+    demands: Records,
+    targets: Records,
+    candidates: Records,
+    rates: Records,
+    prices: Prices,
+    floor_rows: NDArray[np.int64],
+) -> None:
+    """Choose the poles that upload. Intersections get their floor in the order of floor_rows."""
+    cost = prices.gain_per_byte * rates[0]["wire_bytes"]
+    header_cost = prices.gain_per_byte * prices.header_bytes * prices.upload_cost_factor
+    remaining_count = prices.budget_bytes // (prices.header_bytes + rates[0]["wire_bytes"])
+    large_bytes = prices.header_bytes + _LARGE_TOKEN_COUNT * rates[0]["wire_bytes"]
+    optional_count = remaining_count - prices.budget_bytes // large_bytes
+    for sender in senders:
+        sender["surplus"] = _compute_surplus(sender, targets, candidates, cost, False)
+    floor_poles = _find_floor_poles(senders, demands)
+    for row in floor_rows:
+        if floor_poles[row] >= 0 and remaining_count:
+            sender, remaining_count = senders[floor_poles[row]], remaining_count - 1
+            sender["max_wire_bytes"] = demands[row]["max_floor_bytes"]
+            _open_sender(sender, demands, targets, candidates, cost)
+    # An upper bound on the surplus of each closed pole, which is refreshed once it is the highest.
+    bounds, refreshed_pole = np.zeros(len(senders)), -1
+    for pole, sender in enumerate(senders):
+        if sender["arrival_probability"] > 0 and not sender["is_open"]:
+            bounds[pole] = sender["surplus"] + _get_presence_value(sender, demands)
+    while remaining_count:
+        pole = int(bounds.argmax())
+        if not bounds[pole] > header_cost * (remaining_count <= optional_count):
+            break
+        if pole == refreshed_pole:
+            _open_sender(senders[pole], demands, targets, candidates, cost)
+            bounds[pole], remaining_count = 0, remaining_count - 1
+        else:
+            bounds[pole] = _compute_surplus(senders[pole], targets, candidates, cost, False)
+            bounds[pole] += _get_presence_value(senders[pole], demands)
+            refreshed_pole = pole
 
 
 @internal_kernel
-def _compute_charge(sender: Record, expected_bytes: float, unit_bytes: int, header: int) -> int:
-    """Return the bytes, in whole unit_bytes, that the sender lacks for expected_bytes more."""
-    shortfall = header + sender["expected_bytes"] + expected_bytes - sender["wire_bytes"]
-    return max(math.ceil(shortfall / unit_bytes - 0.25), 0) * unit_bytes
+def _select_rate(rates: Records, gain: float, gain_per_byte: float) -> int:
+    index = 0
+    while index + 1 < len(rates) and gain >= gain_per_byte * rates[index + 1]["break_even_bytes"]:
+        index += 1
+    return index
 
 
 @internal_kernel
@@ -136,123 +181,63 @@ def _grant_tokens(
     targets: Records,
     candidates: Records,
     rates: Records,
-    threshold: float,
-    prices: Prices,
-    remaining_bytes: int,
-) -> int:
-    """Grant an open sender's tokens, rate upgrades and wildcards; return the remaining bytes."""
-    token_bytes = rates[0]["wire_bytes"]
-    for index in range(sender["first_candidate"], sender["end_candidate"]):
-        candidate = candidates[index]
-        while candidate["gain_per_byte_bound"] >= threshold:
-            target, rate_index = targets[candidate["target"]], candidate["rate_index"]
-            current, following = rates[max(rate_index, 0)], rates[rate_index + 1]
-            step_bytes = following["wire_bytes"] - current["wire_bytes"]
-            step_bytes = token_bytes if rate_index == NOT_GRANTED else step_bytes
-            expected_bytes = candidate["detection_probability"] * step_bytes
-            charge = _compute_charge(sender, expected_bytes, step_bytes, prices.header_bytes)
-            min_gain = threshold * step_bytes if charge <= remaining_bytes else np.inf
-            gain = _evaluate_step(
-                target, candidate, sender, current, following, prices.identity_fraction, min_gain
-            )
-            if not gain >= min_gain:
-                candidate["gain_per_byte_bound"] = gain / step_bytes
-                break
-            candidate["rate_index"] += 1
-            candidate["gain"] += gain
-            candidate["gain_per_byte_bound"] = np.inf if rate_index + 2 < len(rates) else 0.0
+    min_gain: float,
+    gain_per_byte: float,
+    max_wire_bytes: float,
+) -> None:
+    """Grant the sender's tokens and wildcards that gain min_gain, within max_wire_bytes."""
+    token_bytes, probability = rates[0]["wire_bytes"], sender["arrival_probability"]
+    for candidate in candidates[sender["first_candidate"] : sender["end_candidate"]]:
+        if candidate["gain"] < min_gain or candidate["rate_index"] != NOT_GRANTED:
+            continue
+        target = targets[candidate["target"]]
+        candidate["gain"] = gain = compute_gain(target, candidate)
+        rate_index = _select_rate(rates, gain, gain_per_byte)
+        added_bytes = candidate["detection_probability"] * rates[rate_index]["wire_bytes"]
+        if probability * gain >= min_gain and sender["wire_bytes"] + added_bytes <= max_wire_bytes:
+            add_information(target, candidate, probability)
+            candidate["rate_index"] = rate_index
             sender["value"] += gain * candidate["detection_probability"]
-            sender["expected_bytes"] += expected_bytes
-            sender["wire_bytes"] += charge
-            remaining_bytes -= charge
-    while sender["wildcard_value"] >= threshold * token_bytes and token_bytes <= remaining_bytes:
-        if sender["expected_bytes"] >= TOKENS_PER_POLE * token_bytes:
-            break
-        charge = _compute_charge(sender, float(token_bytes), token_bytes, prices.header_bytes)
+            sender["wire_bytes"] += added_bytes
+    while (
+        sender["wildcard_value"] >= min_gain
+        and sender["wire_bytes"] + token_bytes <= max_wire_bytes
+    ):
         sender["value"] += sender["wildcard_value"]
         sender["wildcard_value"] *= sender["wildcard_decay"]
-        sender["expected_bytes"] += token_bytes
-        sender["wire_bytes"] += min(charge, remaining_bytes)
-        remaining_bytes -= min(charge, remaining_bytes)
-    return remaining_bytes
+        sender["wire_bytes"] += token_bytes
 
 
 @kernel
-def _find_best_senders(
-    senders: Records,
-    demands: Records,
-    targets: Records,
-    candidates: Records,
-    rate: Record,
-    prices: Prices,
-) -> NDArray[np.int64]:
-    """Return the most valuable pole of each intersection below its floor, or -1."""
-    best_poles = np.full(len(demands), -1)
-    best_surpluses = np.zeros(len(demands))
-    for pole in range(len(senders)):
-        sender = senders[pole]
-        row = sender["intersection_row"]
-        if _get_evidence_probability(sender) > 0 and demands[row]["floor_priority"]:
-            threshold = prices.previous_gain_per_byte
-            surplus = _compute_surplus(
-                sender, targets, candidates, rate, threshold, prices.identity_fraction, True
-            )
-            best_rank = senders[best_poles[row]]["overdue_frames"], best_surpluses[row]
-            if best_poles[row] < 0 or (sender["overdue_frames"], surplus) > best_rank:
-                best_poles[row], best_surpluses[row] = pole, surplus
-    return best_poles
-
-
-@kernel
-def allocate_bytes(
-    senders: Records,
-    demands: Records,
-    targets: Records,
-    candidates: Records,
-    rates: Records,
-    prices: Prices,
-    floor_rows: NDArray[np.int64],
+def grant_tokens(
+    senders: Records, targets: Records, candidates: Records, rates: Records, prices: Prices
 ) -> float:
-    """Fill in senders and candidates, and return the gain per byte of the last sweep.
+    """Divide the budget among the open senders, and return the gain per byte at which it ran out.
 
-    Intersections get their floor in the order of floor_rows.
     The sum of the senders' wire_bytes never exceeds prices.budget_bytes.
     """
-    remaining_bytes = prices.budget_bytes
-    opening_bytes = prices.header_bytes + rates[0]["wire_bytes"]
-    floor_poles = _find_best_senders(senders, demands, targets, candidates, rates[0], prices)
-    for row in floor_rows:
-        pole = floor_poles[row]
-        if pole >= 0 and opening_bytes <= remaining_bytes:
-            _open_sender(senders[pole], demands[row], opening_bytes)
-            senders[pole]["max_wire_bytes"] = demands[row]["max_floor_bytes"]
-            remaining_bytes -= opening_bytes
-
-    threshold = MAX_GAIN_PER_BYTE
-    while remaining_bytes >= rates[0]["wire_bytes"] and threshold > prices.min_gain_per_byte:
-        is_far = threshold > FINE_SWEEP_RANGE * prices.previous_gain_per_byte
-        had_spare_budget = prices.previous_gain_per_byte <= prices.min_gain_per_byte
-        factor = COARSE_THRESHOLD_FACTOR if is_far or had_spare_budget else THRESHOLD_FACTOR
-        threshold = max(threshold * factor, prices.min_gain_per_byte)
+    token_bytes, remaining_bytes = rates[0]["wire_bytes"], float(prices.budget_bytes)
+    # Every upload holds at least one token.
+    min_bytes = prices.header_bytes + token_bytes
+    full_bytes = prices.header_bytes + TOKENS_PER_POLE * rates[-1]["wire_bytes"]
+    for target in targets:
+        for aspect in range(ASPECT_COUNT):
+            target["information"][aspect] = 0
+    for sender in senders:
+        sender["wire_bytes"] = sender["is_open"] * prices.header_bytes
+        remaining_bytes -= sender["is_open"] * min_bytes
+    threshold = _FIRST_THRESHOLD_FACTOR * prices.gain_per_byte
+    while remaining_bytes >= token_bytes and threshold > prices.min_gain_per_byte:
+        is_fine = threshold < _FINE_THRESHOLD_FACTOR * prices.gain_per_byte
+        threshold *= _FINE_STEP if is_fine else _COARSE_STEP
+        threshold = max(threshold, prices.min_gain_per_byte)
         for sender in senders:
-            demand = demands[sender["intersection_row"]]
-            if not sender["is_open"]:
-                if sender["arrival_probability"] == 0 or opening_bytes > remaining_bytes:
-                    continue
-                cost = threshold * prices.header_bytes * prices.upload_cost_factor
-                cost -= demand["presence_value"] * _get_evidence_probability(sender)
-                inputs = sender, targets, candidates, rates[0], threshold, prices.identity_fraction
-                if (
-                    _compute_surplus(*inputs, False) < cost
-                    or _compute_surplus(*inputs, True) < cost
-                ):
-                    continue
-                _open_sender(sender, demand, opening_bytes)
-                remaining_bytes -= opening_bytes
-            allowed_bytes = remaining_bytes
-            if sender["max_wire_bytes"]:
-                allowed_bytes = min(allowed_bytes, sender["max_wire_bytes"] - sender["wire_bytes"])
-            remaining_bytes -= allowed_bytes - _grant_tokens(
-                sender, targets, candidates, rates, threshold, prices, allowed_bytes
-            )
+            if sender["is_open"]:
+                paid_bytes = max(sender["wire_bytes"], min_bytes)
+                limit = min(paid_bytes + remaining_bytes, sender["max_wire_bytes"] or full_bytes)
+                gains = threshold * token_bytes, prices.gain_per_byte
+                _grant_tokens(sender, targets, candidates, rates, *gains, limit)
+                remaining_bytes -= max(sender["wire_bytes"], min_bytes) - paid_bytes
+    for sender in senders:
+        sender["wire_bytes"] = max(sender["wire_bytes"], sender["is_open"] * min_bytes)
     return threshold

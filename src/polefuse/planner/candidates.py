@@ -8,11 +8,24 @@ from numpy.typing import NDArray
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.parameters import SensorPrior
+from polefuse.planner.targets import rotate_covariance
 from polefuse.planner.tracked_tokens import TrackedTokens
-from polefuse.planner.value import CANDIDATE, NOT_GRANTED, Record, Records
+from polefuse.planner.value import (
+    ACROSS,
+    ALONG,
+    APPEARANCE,
+    CANDIDATE,
+    NOT_GRANTED,
+    SPEED,
+    Record,
+    Records,
+    add_information,
+    compute_gain,
+)
 
 _MAX_AGE_FRAMES: Final = 255
 _NO_TARGET: Final = -1
+_CROSSWISE_SPEED_INFORMATION: Final = 0.2  # relative to a radar that looks along the motion
 
 # One per age in frames.
 _DECAY: Final = np.dtype(
@@ -41,24 +54,43 @@ def _clamp_age(age_frames: int) -> int:
 
 
 @internal_kernel
-def _describe_candidate(candidate: Record, token: Record, decays: Records, frame: int) -> None:
+def _describe_candidate(
+    candidate: Record, token: Record, target: Record, decays: Records, frame: int
+) -> None:
     decay = decays[_clamp_age(frame - token["report_frame"])]
     is_present = token["seen_frame"] == token["report_frame"]
     probability = decay["present_probability"] if is_present else decay["return_probability"]
     candidate["detection_probability"] = max(probability, 0.01)
-    candidate["independence"] = decays[_clamp_age(frame - token["sent_frame"])]["independence"]
-    candidate["has_camera"] = token["has_camera"]
-    for component in range(3):
-        candidate["covariance"][component] = token["covariance"][component]
-    candidate["rate_index"], candidate["gain"] = NOT_GRANTED, 0
-    candidate["gain_per_byte_bound"] = np.inf
+    independence = decays[_clamp_age(frame - token["sent_frame"])]["independence"]
+    noise, rotation = token["covariance"], target["direction"].conjugate()
+    along_m2, cross_m2, across_m2 = rotate_covariance(noise[0], noise[1], noise[2], rotation)
+    # A token's error on one axis is partly known from its residual on the other.
+    prior_m2, information = target["variances_m2"], candidate["information"]
+    information[ALONG] = independence * prior_m2[ALONG]
+    information[ALONG] /= along_m2 - cross_m2**2 / (across_m2 + prior_m2[ACROSS])
+    information[ACROSS] = independence * prior_m2[ACROSS]
+    information[ACROSS] /= across_m2 - cross_m2**2 / (along_m2 + prior_m2[ALONG])
+    sight = token["radar_direction"] * rotation
+    crosswise = _CROSSWISE_SPEED_INFORMATION * sight.imag**2
+    information[SPEED] = independence * (sight.real**2 + crosswise)
+    information[APPEARANCE] = independence * token["has_camera"]
+    candidate["rate_index"], candidate["gain"] = NOT_GRANTED, compute_gain(target, candidate)
 
 
 @kernel
 def build_candidates(
-    tracked: TrackedTokens, targets: Records, slot_count: int, decays: Records, frame: int
+    tracked: TrackedTokens,
+    targets: Records,
+    slot_count: int,
+    decays: Records,
+    frame: int,
+    send_probability: float,
 ) -> tuple[Records, NDArray[np.int64]]:
-    """Return the tracked tokens of targets, grouped by pole, and the groups' offsets."""
+    """Return the tracked tokens of targets, grouped by pole, and the groups' offsets.
+
+    Each token adds to its target's information with send_probability, which is 0 unless the poles
+    choose the tokens.
+    """
     target_rows = np.full(slot_count, _NO_TARGET, np.int32)
     for row, target in enumerate(targets):
         target_rows[target["slot"]] = row
@@ -70,7 +102,9 @@ def build_candidates(
                 token, candidate = tracked.tokens[pole, index], candidates[count]
                 candidate["target"], candidate["token_index"] = target_rows[token["slot"]], index
                 if candidate["target"] != _NO_TARGET:
-                    _describe_candidate(candidate, token, decays, frame)
+                    target = targets[candidate["target"]]
+                    _describe_candidate(candidate, token, target, decays, frame)
+                    add_information(target, candidate, send_probability)
                     count += 1
         offsets[pole + 1] = count
     return candidates[:count], offsets

@@ -17,10 +17,15 @@ POLL_INTERVAL_NS: Final = 10 * MILLISECOND_NS
 LATEST_BATCH_NS: Final = LATEST_CLOSE_NS - POLL_INTERVAL_NS // 2
 # A frame may always wait this long: fewer uploads would do more harm than a late failover.
 MIN_LAST_BATCH_NS: Final = 72 * MILLISECOND_NS
+INITIAL_DELAY_NS: Final = 30 * MILLISECOND_NS  # assumed until a datagram has arrived
 # Each millisecond of waiting must bring this fraction of the datagrams.
 WAIT_COST_PER_MS: Final = 0.005
 # A frame is nearly complete with this fraction of the uploads that usually arrive.
 COMPLETE_FRACTION: Final = 0.8
+# A frame waits until its last batch while more than this fraction of the datagrams would be late.
+MAX_LATE_FRACTION: Final = 0.07
+# Per frame. A frame counts at most _LATE_FRACTION_CAP, since it outwaits a sector-wide spike.
+_LATE_SMOOTHING, _LATE_FRACTION_CAP = 0.04, 0.2
 _HISTORY_DECAY: Final = 0.98  # per frame
 # A pole's least delay rises by at most this much per upload, so that a spike hardly moves it.
 _DELAY_DRIFT_NS: Final = MILLISECOND_NS // 2
@@ -42,7 +47,7 @@ def count_arrival(histogram: NDArray[np.float64], delay_ns: int) -> None:
 def update_best_delay_ns(histogram: NDArray[np.float64]) -> int:
     """Age histogram by one frame, and return the delay at which waiting stops paying."""
     total_count, count = histogram.sum(), 0.0
-    best_bin, best_surplus = _ZERO_BIN, -np.inf
+    best_bin, best_surplus = _ZERO_BIN + INITIAL_DELAY_NS // MILLISECOND_NS, -np.inf
     for delay_bin in range(BIN_COUNT):
         count += histogram[delay_bin]
         histogram[delay_bin] *= _HISTORY_DECAY
@@ -50,6 +55,16 @@ def update_best_delay_ns(histogram: NDArray[np.float64]) -> int:
         if 2 * count > total_count and surplus > best_surplus:
             best_bin, best_surplus = delay_bin, surplus
     return (best_bin - _ZERO_BIN) * MILLISECOND_NS
+
+
+@internal_kernel
+def update_late_fraction(late_fraction: float, samples: Records, batch_ns: int) -> float:
+    """Return the moving average of the fraction of a frame's samples that arrive after batch_ns."""
+    late_count = 0
+    for sample in samples:
+        late_count += sample["arrival_ns"] > batch_ns
+    fraction = min(late_count / max(len(samples), 1), _LATE_FRACTION_CAP)
+    return late_fraction + _LATE_SMOOTHING * (fraction - late_fraction)
 
 
 @internal_kernel
@@ -79,7 +94,8 @@ def predict_first_batch_ns(
     batch_ns = last_send_ns + delay_ns
     if slowest_ns > batch_ns:
         batch_ns = slowest_ns + POLL_INTERVAL_NS // 2
-    return min(batch_ns, last_batch_ns)
+    # Closing a few milliseconds before the last batch would lose uploads and save little time.
+    return batch_ns if batch_ns + POLL_INTERVAL_NS < last_batch_ns else last_batch_ns
 
 
 @kernel

@@ -22,9 +22,6 @@ HINT_HEADER: Final = np.dtype(
         ("upload_priority", "u1"),  # of the whole upload, for the close rule of any replica
         ("min_priority", "u1"),  # a token below it is not worth its bytes
         ("base_priority", "u1"),  # of level 0
-        ("novelty_priority", "u1"),  # of a real object that the pole has never sent
-        ("novelty_range_m", "u1"),  # at which that value is halved
-        ("radar_penalty_percent", "u1"),  # of the value of a token without a camera view
         ("max_range_m", "u1"),
         ("age_bonus_percent", "u1"),  # of a token's value, per frame since the token was sent
         ("min_confidence_percent", "u1"),  # of a token that is sent
@@ -33,8 +30,6 @@ HINT_HEADER: Final = np.dtype(
 )
 HINT_HEADER_BYTES: Final = HINT_HEADER.itemsize
 UNLIMITED_RANGE: Final = 255  # as max_range_m
-# A sent token without a priority regains novelty_priority over this many weighted frames.
-UNSENT_STALENESS_FRAMES: Final = 40.0
 SKIP_PERIOD_FRAMES: Final = 12  # whole rotations of 2, 3, 4 or 6 poles
 
 # A summary starts with a prefix that depends on the ranking:
@@ -51,6 +46,7 @@ _UNIT_VALUE_PRIORITY: Final = 160
 _PRIORITIES_PER_OCTAVE: Final = 8
 PRIORITIES_PER_LEVEL: Final = 5
 _MAX_LEVEL: Final = 15
+PRICE_LEVEL: Final = _MAX_LEVEL // 2  # of a token that is just worth sending
 _MIN_VALUE: Final = 2.0 ** (-_UNIT_VALUE_PRIORITY / _PRIORITIES_PER_OCTAVE)
 
 
@@ -62,16 +58,20 @@ def encode_priority(value: float) -> int:
 
 
 @inline_kernel
+def compute_log_value(priority: int) -> float:
+    """Return the natural logarithm of the value that priority stands for."""
+    return (int(priority) - float(_UNIT_VALUE_PRIORITY)) * math.log(2) / _PRIORITIES_PER_OCTAVE
+
+
+@inline_kernel
 def decode_priority(priority: int) -> float:
     """Invert encode_priority."""
-    return math.exp(
-        (int(priority) - float(_UNIT_VALUE_PRIORITY)) * math.log(2) / _PRIORITIES_PER_OCTAVE
-    )
+    return math.exp(compute_log_value(priority))
 
 
 def choose_base_priority(cutoff_value: float) -> int:
     """Return the base_priority that centres the levels on the value of a token that just fits."""
-    return max(encode_priority(cutoff_value) - _MAX_LEVEL // 2 * PRIORITIES_PER_LEVEL, 0)
+    return max(encode_priority(cutoff_value) - PRICE_LEVEL * PRIORITIES_PER_LEVEL, 0)
 
 
 @inline_kernel

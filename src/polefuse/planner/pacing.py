@@ -8,22 +8,25 @@ from numpy.typing import NDArray
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import kernel
 from polefuse.planner.value import Records
+from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES
 
 # Uploads are paced this much faster than the link's estimated rate, so that they can exceed it.
 PACING_GAIN: Final = 1.25
 _EARLY_BUDGET_FRACTION: Final = 0.15
 _MIN_EARLY_BYTES: Final = 400  # a smaller upload would spend too much on its header
+_TYPICAL_TOKEN_COUNT: Final = 16  # of an upload under a repeatable grant
 _NO_POLE: Final = -1
 _EVIDENCE_GROUP, _BEST_GROUP, _LAST_GROUP = range(3)
 
 
-def estimate_window_bytes(byte_limit: int, pole_count: int) -> NDArray[np.int64]:
+def estimate_window_bytes(byte_limit: int, rate: int, pole_count: int) -> NDArray[np.int64]:
     """Return the expected bytes of each pole under repeatable grants of byte_limit.
 
-    A typical pole fills about half of its grant, or of its first datagram. Repeats and missing
-    poles are ignored, so that one pole's change leaves the other send times equal.
+    Repeats and missing poles are ignored, so that one pole's change leaves the other send times
+    equal.
     """
-    return np.full(pole_count, min(byte_limit, MAX_DATAGRAM_WIRE_BYTES) // 2)
+    typical_bytes = DATAGRAM_OVERHEAD_BYTES + _TYPICAL_TOKEN_COUNT * rate
+    return np.full(pole_count, min(byte_limit // 2, MAX_DATAGRAM_WIRE_BYTES // 2, typical_bytes))
 
 
 @kernel
@@ -33,7 +36,7 @@ def demand_early_uploads(demands: Records, budget_bytes: int, frame: int) -> Non
     max_bytes = int(_EARLY_BUDGET_FRACTION * EVIDENCE_WINDOW_FRAMES * mean_bytes)
     for row, demand in enumerate(demands):
         if max_bytes >= _MIN_EARLY_BYTES and (frame + row) % EVIDENCE_WINDOW_FRAMES == 0:
-            demand["floor_priority"] = max(demand["floor_priority"], 1)
+            demand["missing_count"] = max(demand["missing_count"], 1)
             demand["max_floor_bytes"] = max_bytes
 
 

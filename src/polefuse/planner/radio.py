@@ -16,13 +16,16 @@ from polefuse.planner.capacity import (
 )
 from polefuse.planner.close_rule import (
     BIN_COUNT,
+    INITIAL_DELAY_NS,
     LATEST_BATCH_NS,
+    MAX_LATE_FRACTION,
     MIN_LAST_BATCH_NS,
     POLL_INTERVAL_NS,
     count_arrival,
     is_nearly_complete,
     predict_first_batch_ns,
     update_best_delay_ns,
+    update_late_fraction,
     update_min_delay,
 )
 from polefuse.planner.reachability import (
@@ -46,7 +49,15 @@ _RING_FRAMES: Final = _LATE_FRAMES + 1
 _SAMPLES_PER_POLE: Final = 16
 _NO_FRAME: Final = -1
 
-_SECTOR: Final = np.dtype([("newest_frame", "i8"), ("loss", "f8"), ("capacity", CAPACITY)])
+_SECTOR: Final = np.dtype(
+    [
+        ("newest_frame", "i8"),
+        ("loss", "f8"),
+        ("best_delay_ns", "i8"),
+        ("late_fraction", "f8"),  # of the datagrams, if frames closed at best_delay_ns
+        ("capacity", CAPACITY),
+    ]
+)
 _CLOSED_FRAME: Final = np.dtype(
     [
         ("frame", "i8"),
@@ -117,9 +128,10 @@ def _observe_frame(
     for position, closed in enumerate(ring.frames):
         if closed["frame"] <= frame - _LATE_FRAMES and not closed["is_measured"]:
             loss = max(1 - closed["first_datagram_count"] / max(closed["expected_count"], 1), 0.0)
-            update_capacity(
-                sector["capacity"], ring.samples[position][: closed["sample_count"]], loss
-            )
+            samples = ring.samples[position][: closed["sample_count"]]
+            update_capacity(sector["capacity"], samples, loss)
+            batch_ns = closed["last_send_ns"] + sector["best_delay_ns"] + POLL_INTERVAL_NS
+            sector["late_fraction"] = update_late_fraction(sector.late_fraction, samples, batch_ns)
             closed["is_measured"] = True
     _open_frame(ring, links, frame, uploads)
     _add_arrivals(ring, links, histogram, frame, arrivals)
@@ -128,7 +140,10 @@ def _observe_frame(
     update_silence(links, answered, sector["loss"], frame)
     for pole in arrivals.pole_rows:
         evidence_frames[links[pole]["intersection_row"]] = frame
-    return sector["loss"], sector["capacity"]["limit_bytes"], update_best_delay_ns(histogram)
+    sector["best_delay_ns"] = delay_ns = update_best_delay_ns(histogram)
+    if sector["late_fraction"] > MAX_LATE_FRACTION:
+        delay_ns = LATEST_BATCH_NS
+    return sector["loss"], sector["capacity"]["limit_bytes"], delay_ns
 
 
 @kernel
@@ -181,7 +196,7 @@ class RadioEstimate:
         capacity["limit_bytes"], capacity["base_delay_ns"] = np.inf, INITIAL_BASE_DELAY_NS
         capacity["uncongested_loss"] = self._sector["loss"] = INITIAL_LOSS
         self._histogram = np.zeros(BIN_COUNT)
-        self._delay_ns = 0
+        self._delay_ns = INITIAL_DELAY_NS
         closed_frames = np.zeros(_RING_FRAMES, _CLOSED_FRAME)
         closed_frames["frame"], closed_frames["is_measured"] = _NO_FRAME, True
         self._ring = _Ring(

@@ -1,6 +1,6 @@
 """Plans a sector's uploads and decides when its frames close. It performs no I/O."""
 
-from typing import Final, Protocol
+from typing import Final, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +9,7 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import (
     FRAME_PERIOD_NS,
+    GRANT_WINDOW_FRAMES,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
 )
@@ -39,7 +40,7 @@ from polefuse.planner.tracked_tokens import (
     remove_ended_tokens,
 )
 from polefuse.wire.hello import compute_bundle_tag
-from polefuse.wire.plan import Plan
+from polefuse.wire.plan import Plan, select_grants
 from polefuse.wire.reassembly import Arrivals
 from polefuse.wire.sizes import PROTECTION_NONE, compute_upload_wire_bytes
 
@@ -68,6 +69,14 @@ class FusionState(Protocol):
     def pole_weights(self) -> NDArray[np.float32]: ...
     @property
     def newest_frame(self) -> int: ...
+
+
+class _WindowPlan(NamedTuple):
+    """The repeatable grants of `marginal` for all poles, which are planned once for frames."""
+
+    plan: Plan
+    frames: range
+    granted_bytes: int
 
 
 def create_policy(name: str, layout: SectorLayout, bundle: ModelBundle, slot_count: int) -> Policy:
@@ -101,6 +110,7 @@ class SectorPlanner:
         is_marginal = isinstance(policy, MarginalPolicy)
         self._standing_grants = StandingGrants(layout, bundle, self.radio) if is_marginal else None
         self._is_choosing = True  # the newest plan came from the policy, which needs feedback
+        self._window: _WindowPlan | None = None
         self._decoded: tuple[FrameBatch, Summaries] | None = None
 
     def plan_frame(
@@ -140,17 +150,30 @@ class SectorPlanner:
         mode: PlanMode,
     ) -> Plan:
         if self._standing_grants and (
-            plan := self._standing_grants.update_plan(
+            standing_plan := self._standing_grants.update_plan(
                 frame, budget_bytes, link_bytes, is_reachable, self._get_pole_weights(), mode
             )
         ):
             self._is_choosing = False
-            return plan
+            return standing_plan
         self._is_choosing = True
         links, (_, probe_bytes) = self.radio.links, self._probe
+        is_live = is_reachable & ~links["is_silent"]
+        window = self._window
+        if window and not (frame in window.frames and window.granted_bytes <= budget_bytes):
+            window = None
+        if window and is_live.all():
+            return window.plan
         probes, count = select_probes(links, is_reachable, frame, budget_bytes // probe_bytes)
         token_bytes = budget_bytes - count * probe_bytes
-        plan = self._choose_tokens(frame, token_bytes, link_bytes, is_reachable)
+        if not window:
+            plan = self._choose_tokens(frame, token_bytes, link_bytes, is_reachable)
+            if self._standing_grants and plan.is_repeatable.any():
+                frames = range(frame, frame + GRANT_WINDOW_FRAMES)
+                window = _WindowPlan(plan, frames, int(plan.byte_limits.sum()))
+        if window:
+            plan = window.plan if is_live.all() else select_grants(window.plan, is_live)
+        self._window = window
         add_probes(plan, links, probes, frame, self._probe, budget_bytes)
         return plan
 

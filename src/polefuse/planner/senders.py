@@ -7,19 +7,20 @@ from numpy.typing import NDArray
 
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES
 from polefuse.jit import kernel
-from polefuse.planner.allocation import DEMAND, MAX_FLOOR_PRIORITY, SENDER
+from polefuse.planner.allocation import DEMAND, SENDER
 from polefuse.planner.parameters import GrantRules
 from polefuse.planner.value import Records
 
 NEVER: Final = -(2**40)  # a frame number
 # An intersection's own poles get this many grants in every evidence window, so that one lost
 # upload causes no abstain.
-FLOOR_UPLOAD_COUNT: Final = MAX_FLOOR_PRIORITY
+FLOOR_UPLOAD_COUNT: Final = 2
 # The value of discovery stops growing at this many frames since a pole's last upload.
 MAX_DISCOVERY_AGE: Final = 30
 # A pole that fusion excludes sends about this many tokens at this period, from which fusion can
 # correct it or see that it has recovered. So does any pole after MAX_DISCOVERY_AGE without a grant.
 CHECK_TOKEN_COUNT: Final = 20
+CHECK_TOKEN_VALUE: Final = 1.0
 CHECK_PERIOD_FRAMES: Final = 10
 MIN_POLE_WEIGHT: Final = 1e-6
 # Objects that an intersection is assumed to have beyond its slots.
@@ -55,7 +56,7 @@ def build_senders(
     fused_frame, frame = frames
     senders, demands = np.zeros(len(histories), SENDER), np.zeros(len(object_counts), DEMAND)
     for row, demand in enumerate(demands):
-        demand["floor_priority"], demand["granted_frame"] = FLOOR_UPLOAD_COUNT, NEVER
+        demand["missing_count"], demand["granted_frame"] = FLOOR_UPLOAD_COUNT, NEVER
         demand["presence_value"] = rules.abstain_value * (object_counts[row] + UNKNOWN_OBJECT_COUNT)
     for pole, history in enumerate(histories):
         sender, row = senders[pole], history["intersection_row"]
@@ -68,20 +69,20 @@ def build_senders(
         age = min(max(frame - upload_frame, 1), MAX_DISCOVERY_AGE)
         exposure = (object_counts[row] + UNKNOWN_OBJECT_COUNT) * age
         # The count of new tokens is geometric, so wildcard k is used with probability decay**k.
-        decay = 1 - 1 / (1 + rules.novelty_rate * exposure)
+        decay = 1 - 1 / (1 + rules.untracked_token_rate * exposure)
         sender["arrival_probability"], sender["wildcard_decay"] = probability, decay
-        sender["discovery_value"] = rules.discovery_value * probability * exposure * age
-        sender["wildcard_value"] = rules.novelty_value * probability * decay
+        sender["discovery_value"] = rules.upload_age_value * probability * exposure * age
+        sender["wildcard_value"] = rules.untracked_token_value * probability * decay
         period_frames = MAX_DISCOVERY_AGE if sender["is_trusted"] else CHECK_PERIOD_FRAMES
         sender["overdue_frames"] = max(frame - history["granted_frame"] - period_frames + 1, 0)
         if sender["is_trusted"] and history["granted_frame"] > demands[row]["granted_frame"]:
             demands[row]["granted_frame"] = history["granted_frame"]
         if sender["overdue_frames"]:
             sender["wildcard_decay"] = 1 - 2 / CHECK_TOKEN_COUNT
-            sender["wildcard_value"] = 2 * rules.novelty_value
+            sender["wildcard_value"] = CHECK_TOKEN_VALUE
         for granted_frame in (history["granted_frame"], history["earlier_granted_frame"]):
             if 0 < frame - granted_frame < EVIDENCE_WINDOW_FRAMES and sender["is_trusted"]:
-                demands[row]["floor_priority"] = max(demands[row]["floor_priority"] - 1, 0)
+                demands[row]["missing_count"] = max(demands[row]["missing_count"] - 1, 0)
                 demands[row]["presence_value"] *= 1 - arrival_probabilities[pole]
     return senders, demands
 

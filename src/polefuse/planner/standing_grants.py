@@ -12,16 +12,14 @@ from polefuse.jit import kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
-    RANK_BY_CONFIDENCE,
     RANK_BY_VALUE,
-    UNLIMITED_RANGE,
-    UNSENT_STALENESS_FRAMES,
+    choose_base_priority,
     encode_priority,
     get_hint_headers,
 )
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.pacing import estimate_window_bytes, pace_uploads
-from polefuse.planner.parameters import SensorPrior, StandingRules, read_parameters
+from polefuse.planner.parameters import GrantRules, SensorPrior, StandingRules, read_parameters
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.summaries import MAX_SUMMARY_BYTES
@@ -59,15 +57,16 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
     header = np.zeros(1, HINT_HEADER)
     header["query_mask"], header["upload_priority"] = _QUERY_MASK, encode_priority(1.0)
     header["max_range_m"] = read_parameters(SensorPrior, bundle.planner_parameters).max_range_m
-    header["min_confidence_percent"] = round(100 * rules.full_min_confidence)
+    header["ranking"] = RANK_BY_VALUE
     if mode == PlanMode.NORMAL:
-        header["ranking"] = RANK_BY_CONFIDENCE
-        retained_information, min_token_count = rules.full_retained_information, TOKENS_PER_POLE
+        retained_information, min_token_count = (
+            rules.full_retained_information,
+            rules.full_token_count,
+        )
+        value_factor = rules.full_value_factor
         upload_fraction, repeat_loss = 1.0, rules.full_repeat_loss
     else:
-        header["ranking"] = RANK_BY_VALUE
-        header["novelty_priority"] = encode_priority(UNSENT_STALENESS_FRAMES)
-        header["novelty_range_m"] = min(rules.staleness_range_m + 1, UNLIMITED_RANGE)
+        value_factor = rules.shedding_value_factor
         retained_information = rules.shedding_retained_information
         is_minimal = mode == PlanMode.MINIMAL
         min_token_count = (
@@ -77,9 +76,10 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
         upload_fraction, repeat_loss = rules.shedding_upload_fraction, np.inf
     is_sufficient = bundle.rate_noise.retained_information >= retained_information
     rate = int(bundle.rates[is_sufficient].min(initial=bundle.rates[-1]))
-    if mode != PlanMode.NORMAL:
-        min_staleness = rules.shedding_min_staleness + rate * rules.shedding_staleness_per_byte
-        header["min_priority"] = encode_priority(min_staleness)
+    grant_rules = read_parameters(GrantRules, bundle.planner_parameters)
+    price = value_factor * grant_rules.get_min_token_value(rate)
+    header["min_priority"] = encode_priority(price)
+    header["base_priority"] = choose_base_priority(price)
     min_byte_limit = _compute_byte_limit(min_token_count, rate)
     max_byte_limit = _compute_byte_limit(TOKENS_PER_POLE, rate)
     if mode == PlanMode.MINIMAL:
@@ -115,7 +115,7 @@ def _update_copy_counts(
 class StandingGrants:
     """Gives each pole an equal share of wildcards, without priorities.
 
-    PlanMode.NORMAL uses them if the share covers every token, and the other modes to save CPU time.
+    PlanMode.NORMAL uses them if the share holds many tokens, and the other modes to save CPU time.
     A silent pole keeps its grant.
     """
 
@@ -164,7 +164,7 @@ class StandingGrants:
         plan.hints[poles, :HINT_HEADER_BYTES] = terms.hint
         plan.hint_lengths[poles] = HINT_HEADER_BYTES
         get_hint_headers(plan.hints)["skip_mask"] = self._skip_masks
-        expected_bytes = estimate_window_bytes(byte_limit, len(rows))
+        expected_bytes = estimate_window_bytes(byte_limit, terms.rate, len(rows))
         # Half of the intersections get their early upload in even frames, and half in odd ones.
         order = (~self._skip_masks >> rows % 2 & 1).argsort(kind="stable")
         pace_uploads(plan.send_offsets_ns, order, rows, expected_bytes, self._link_bytes, 0)

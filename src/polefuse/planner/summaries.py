@@ -20,8 +20,8 @@ from polefuse.planner.observations import FrameBatch
 from polefuse.planner.value import Record
 
 MAX_SUMMARY_BYTES: Final = 1 + SALIENCE_QUANTILE_COUNT + TOKENS_PER_POLE // 8
-# The value of a typical new candidate, relative to that of a certainly real one.
-_TYPICAL_NOVELTY: Final = 0.2
+# The typical value of the first token of a real object.
+_NOVELTY_VALUE: Final = 0.03
 
 
 class Summaries(NamedTuple):
@@ -51,8 +51,8 @@ def _decode_summary(
         coverage.absent_tokens[pole, index] = is_reported - is_alive
         bit += is_reported
     if header["ranking"] == RANK_BY_VALUE:
-        novelty = _TYPICAL_NOVELTY * decode_priority(header["novelty_priority"])
-        coverage.new_candidates[pole] = novelty / (novelty + decode_priority(content[0]))
+        cutoff_value = decode_priority(content[0])
+        coverage.new_candidates[pole] = _NOVELTY_VALUE / (_NOVELTY_VALUE + cutoff_value)
     else:
         coverage.new_candidates[pole] = (sent_count + 1) / (sent_count + 1 + content[0])
 

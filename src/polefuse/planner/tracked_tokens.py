@@ -1,15 +1,17 @@
 """Which slot each token index of each pole feeds, and how precisely."""
 
+import math
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.codec.measurements import POSITION_COLUMN, XX, XY, YY, Measurements
+from polefuse.codec.measurements import XX, XY, YY, Measurements
 from polefuse.config.layout import SectorLayout
-from polefuse.constants import CAMERA, TOKENS_PER_POLE
+from polefuse.constants import CAMERA, RADAR, TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT, Coverage
 from polefuse.jit import internal_kernel, kernel
+from polefuse.planner.targets import rotate_covariance
 from polefuse.planner.value import Record, Records
 
 # A pole ends a track that it has not seen for this long.
@@ -22,7 +24,8 @@ _TOKEN: Final = np.dtype(
         ("sent_frame", "i8"),  # the newest in which it was received or granted
         ("seen_frame", "i8"),  # the newest in which the pole is known to have had it
         ("report_frame", "i8"),  # the newest in which an upload or a summary covered it
-        ("covariance", "f4", 3),  # of its unquantized position, in sector coordinates
+        ("covariance", "f4", 3),  # of its position, in sector coordinates
+        ("radar_direction", "c8"),  # unit vector of the line of sight; 0 without a radar view
         ("has_camera", "?"),
     ],
     align=True,
@@ -53,17 +56,16 @@ def find_present_tokens(tracked: TrackedTokens) -> NDArray[np.bool_]:
 
 
 @internal_kernel
-def _store_covariance(
-    token: Record, measurements: Measurements, row: int, double_rotation: complex
+def _store_measurement(
+    token: Record, measurements: Measurements, row: int, rotation: complex
 ) -> None:
-    """A covariance's anisotropic part, as a complex number, turns by twice the pole's heading."""
-    covariance = measurements.position_covariance_m2[row]
-    anisotropy = complex((covariance[XX] - covariance[YY]) / 2, covariance[XY]) * double_rotation
-    mean_m2 = (covariance[XX] + covariance[YY]) / 2
-    share = max(1 - measurements.quantization_variances[row, POSITION_COLUMN] / mean_m2, 0.01)
-    token["covariance"][XX] = share * (mean_m2 + anisotropy.real)
-    token["covariance"][XY] = share * anisotropy.imag
-    token["covariance"][YY] = share * (mean_m2 - anisotropy.real)
+    noise, stored = measurements.position_covariance_m2[row], token["covariance"]
+    rotated = rotate_covariance(noise[XX], noise[XY], noise[YY], rotation)
+    stored[XX], stored[XY], stored[YY] = rotated
+    x_m, y_m = measurements.position_xy_m[row, 0], measurements.position_xy_m[row, 1]
+    scale = measurements.modalities[row, RADAR] / math.sqrt(x_m**2 + y_m**2 + 1e-6)
+    token["radar_direction"] = scale * complex(x_m, y_m) * rotation
+    token["has_camera"] = measurements.modalities[row, CAMERA]
 
 
 @kernel
@@ -76,7 +78,7 @@ def record_tokens(
 ) -> None:
     """Add the fused tokens of frame. batch holds their pole rows, token indices and slots."""
     pole_rows, token_indices, token_slots = batch
-    double_rotations = np.exp(2j * tracked.headings_rad)
+    rotations = np.exp(1j * tracked.headings_rad)
     for row, slot in enumerate(token_slots):
         pole, index = pole_rows[row], token_indices[row]
         if slot == NO_SLOT or not measurements.position_covariance_m2[row, XX] < np.inf:
@@ -87,8 +89,18 @@ def record_tokens(
         token["slot"], token["object_id"] = slot, object_ids[slot]
         token["sent_frame"] = max(token["sent_frame"], frame)
         token["seen_frame"] = token["report_frame"] = frame
-        token["has_camera"] = measurements.modalities[row, CAMERA]
-        _store_covariance(token, measurements, row, double_rotations[pole])
+        _store_measurement(token, measurements, row, rotations[pole])
+
+
+@kernel
+def count_seeing_poles(tracked: TrackedTokens, slot_count: int) -> NDArray[np.int8]:
+    """Return [slot]: how many poles last reported that they see it, up to TOKENS_PER_POLE."""
+    counts = np.zeros(slot_count, np.int8)
+    for pole, mask in enumerate(tracked.masks):
+        for index, token in enumerate(tracked.tokens[pole]):
+            if mask >> index & 1 and token["seen_frame"] == token["report_frame"]:
+                counts[token["slot"]] += counts[token["slot"]] < TOKENS_PER_POLE
+    return counts
 
 
 @kernel

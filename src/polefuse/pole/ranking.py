@@ -1,52 +1,86 @@
-"""Values a pole's tokens, from the server's priorities or from the pole's own history."""
+"""Describes a pole's tokens to the network that values them."""
 
 import math
 from typing import Final
 
+import numpy as np
+
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
 from polefuse.jit import internal_kernel
-from polefuse.planner.hints import UNSENT_STALENESS_FRAMES, decode_priority
+from polefuse.planner.hints import PRICE_LEVEL, PRIORITIES_PER_LEVEL, compute_log_value
 from polefuse.planner.value import Record
 
-NO_PRIORITY: Final = -1
+NO_LEVEL: Final = -1
 MAX_AGE_FRAMES: Final = 30
-_MAX_SPEED_CHANGE_M_S: Final = 3.0
-_MAX_STALENESS_SPEED_M_S: Final = 6.0
+# The logarithms of values are centred on this, and divided by LOG_VALUE_SCALE.
+TYPICAL_LOG_VALUE: Final = -4.0
+LOG_VALUE_SCALE: Final = 2.0
+
+# The inputs of the token network, each roughly within -2 to 2.
+TOKEN_FEATURES: Final = np.dtype(
+    [
+        # The grant.
+        *((name, "f4") for name in ("bias", "price", "is_window", "has_levels")),
+        *((name, "f4") for name in ("has_gain", "gain", "is_improbable")),
+        # The token and its track.
+        *((name, "f4") for name in ("confidence", "youth", "variance", "range", "surprise")),
+        *((name, "f4") for name in ("has_camera", "has_radar", "radial_speed", "speed")),
+        ("classes", "f4", CLASS_COUNT),
+        # The change since the pole last sent a token of the track.
+        *((name, "f4") for name in ("is_reported", "novelty", "age", "variance_change")),
+        *((name, "f4") for name in ("camera_change", "radar_change", "speed_change", "deviation")),
+    ],
+    align=True,
+)
+TOKEN_FEATURE_COUNT: Final = TOKEN_FEATURES.itemsize // 4
 
 
 @internal_kernel
-def _compute_local_value(state: Record, header: Record, weights: Record) -> float:
-    """Return the value of a token about which the server has said nothing."""
-    token, value = state.current, decode_priority(header.novelty_priority)
-    if state.is_reported:
-        speed_m_s = min(abs(token.radial_speed_m_s), _MAX_STALENESS_SPEED_M_S)
-        ageing = 1 + weights.staleness_novelty_weight / state.sent_count
-        ageing += weights.staleness_speed_weight * speed_m_s
-        value *= min(ageing * (state.seen_frame - state.sent_frame) / UNSENT_STALENESS_FRAMES, 1.0)
-    value *= 1.0 if token.has_radar else weights.staleness_camera_only_weight
-    value *= 1.0 if token.has_camera else 1 - header.radar_penalty_percent / 100
-    value *= token.view_count / (token.view_count + weights.tentative_view_count)
-    value /= 1 + (token.range_m / header.novelty_range_m) ** weights.range_exponent
-    return float(value * token.confidence**weights.staleness_confidence_exponent)
+def _compress_length(vector: complex) -> float:
+    return min(math.sqrt(math.sqrt(vector.real**2 + vector.imag**2)), 4.0)
 
 
 @internal_kernel
-def compute_token_value(state: Record, priority: int, header: Record, weights: Record) -> float:
-    """Return the value of state.current, 0 without a position. weights has RankingWeights' fields.
+def _scale_level(header: Record, level: int) -> float:
+    log_value = compute_log_value(header.base_priority + level * PRIORITIES_PER_LEVEL)
+    return (log_value - TYPICAL_LOG_VALUE) / LOG_VALUE_SCALE
 
-    priority is the server's for the token's index. It assumes a token like the last one sent.
-    """
+
+@internal_kernel
+def _describe_change(features: Record, state: Record) -> None:
     token, sent = state.current, state.sent
-    if not token.variance_m2 < math.inf:
-        return 0.0
-    if priority == NO_PRIORITY or not state.is_reported:
-        return _compute_local_value(state, header, weights)
-    if priority == 0:
-        return float(weights.low_existence_weight * _compute_local_value(state, header, weights))
-    age = min(state.seen_frame - state.sent_frame, MAX_AGE_FRAMES)
-    value = decode_priority(priority) * (1 + (age - 1) * header.age_bonus_percent / 100)
-    value *= (sent.variance_m2 / token.variance_m2) ** weights.quality_exponent
+    age_frames = min(abs(state.seen_frame - state.sent_frame), MAX_AGE_FRAMES)
+    features.is_reported, features.novelty = 1, 1 / state.sent_count
+    features.age = 3 * age_frames / (age_frames + 4) - 1.5
+    change_m2 = token.variance_m2 - sent.variance_m2
+    features.variance_change = 2 * change_m2 / (token.variance_m2 + sent.variance_m2)
+    features.camera_change = 1.0 * token.has_camera - sent.has_camera
+    features.radar_change = 1.0 * token.has_radar - sent.has_radar
     if token.has_radar and sent.has_radar:
-        change_m_s = min(abs(token.radial_speed_m_s - sent.radial_speed_m_s), _MAX_SPEED_CHANGE_M_S)
-        value *= 1 + weights.speed_innovation_weight * change_m_s**2
-    value *= 1.0 if token.has_radar else weights.camera_only_weight
-    return float(value * (1.0 if token.has_camera else weights.radar_only_weight))
+        features.speed_change = min(abs(token.radial_speed_m_s - sent.radial_speed_m_s), 3.0)
+    predicted_m = sent.position_m + age_frames * FRAME_PERIOD_S * sent.velocity_m_s
+    features.deviation = _compress_length(token.position_m - predicted_m)
+
+
+@internal_kernel
+def describe_token(features: Record, state: Record, level: int, header: Record) -> None:
+    """Fill the zeroed features of state.current, which has a position.
+
+    level is the server's for the token's index. It assumes a token like the last one sent.
+    """
+    token = state.current
+    features.bias, features.is_window = 1, header.min_priority > 0
+    features.price = _scale_level(header, PRICE_LEVEL)
+    if state.is_reported:
+        _describe_change(features, state)
+        features.has_gain, features.is_improbable = level > 0, level == 0
+        features.gain = features.has_gain * _scale_level(header, level)
+    features.confidence, features.youth = 4 * token.confidence - 3, 6 / (2 + token.view_count)
+    features.variance = min(max(math.log(token.variance_m2), -3.0), 3.0)
+    features.range = min(token.range_m, 120.0) / 25 - 1.5
+    features.surprise = math.sqrt(token.surprise)
+    features.has_camera, features.has_radar = token.has_camera, token.has_radar
+    features.radial_speed = math.sqrt(min(abs(token.radial_speed_m_s), 16.0)) / 2
+    features.speed = _compress_length(token.velocity_m_s) / 2
+    for index in range(CLASS_COUNT):
+        features.classes[index] = 2 * token.class_probabilities[index]

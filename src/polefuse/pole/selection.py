@@ -1,17 +1,16 @@
 """Chooses which tokens a pole sends under its grant, and summarizes the others."""
 
+import math
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
-    PRIORITIES_PER_LEVEL,
     RANK_BY_CONFIDENCE,
     RANK_BY_SALIENCE,
     RANK_BY_VALUE,
@@ -22,9 +21,15 @@ from polefuse.planner.hints import (
     get_summary_prefix_bytes,
     read_level,
 )
-from polefuse.planner.parameters import RankingWeights, read_parameters
+from polefuse.planner.networks import Weights, evaluate_network, load_networks
 from polefuse.planner.value import Record, Records
-from polefuse.pole.ranking import MAX_AGE_FRAMES, NO_PRIORITY, compute_token_value
+from polefuse.pole.ranking import (
+    MAX_AGE_FRAMES,
+    NO_LEVEL,
+    TOKEN_FEATURE_COUNT,
+    TOKEN_FEATURES,
+    describe_token,
+)
 from polefuse.pole.tracker import NO_ROW, TOKEN, TrackedView
 from polefuse.wire.grant import Grant
 from polefuse.wire.sizes import (
@@ -34,6 +39,7 @@ from polefuse.wire.sizes import (
 )
 
 _PRECEDENCE_FACTOR: Final = 1e4
+_DATAGRAM_COST: Final = 10.0  # of each datagram after the first, in tokens at min_priority
 
 _TOKEN_STATE: Final = np.dtype(
     [
@@ -46,7 +52,6 @@ _TOKEN_STATE: Final = np.dtype(
     ],
     align=True,
 )
-_WEIGHTS: Final = np.dtype([(name, "f8") for name in RankingWeights._fields])
 
 
 class Selection(NamedTuple):
@@ -83,30 +88,43 @@ def _compute_baseline_score(header: Record, state: Record, is_named: bool) -> fl
 
 
 @kernel
+def _describe_tokens(
+    hint: NDArray[np.uint8], states: Records, indices: NDArray[np.int64]
+) -> NDArray[np.float32]:
+    """Return the token network's inputs [feature, index]; zeros for a token without a position."""
+    header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
+    levels, count = np.full(TOKENS_PER_POLE, NO_LEVEL), 0
+    for index in range(TOKENS_PER_POLE):
+        if header["query_mask"] >> index & 1 and HINT_HEADER_BYTES + count // 2 < len(hint):
+            levels[index], count = read_level(hint, count), count + 1
+    table = np.zeros(len(indices), TOKEN_FEATURES)
+    for row, index in enumerate(indices):
+        if states[index]["current"]["variance_m2"] < math.inf:
+            describe_token(table[row], states[index], levels[index], header)
+            table[row]["has_levels"] = count > 0
+    return table.view(np.float32).reshape(-1, TOKEN_FEATURE_COUNT).T.copy()
+
+
+@kernel
 def _compute_values(
     hint: NDArray[np.uint8],
     states: Records,
     indices: NDArray[np.int64],
     token_rates: NDArray[np.uint16],
-    weights: Record,
+    weights: Weights,
 ) -> NDArray[np.float64]:
     """Return the value of each of indices under hint."""
-    header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
-    priorities, count = np.full(TOKENS_PER_POLE, NO_PRIORITY), 0
-    for index in range(TOKENS_PER_POLE):
-        if header["query_mask"] >> index & 1 and HINT_HEADER_BYTES + count // 2 < len(hint):
-            level, count = read_level(hint, count), count + 1
-            priorities[index] = level and header["base_priority"] + level * PRIORITIES_PER_LEVEL
-    values = np.empty(len(indices))
+    header, values = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], np.zeros(len(indices))
+    if header["ranking"] == RANK_BY_VALUE:
+        log_values = evaluate_network(weights, _describe_tokens(hint, states, indices))[0]
+        for row, index in enumerate(indices):
+            has_position = states[index]["current"]["variance_m2"] < math.inf
+            values[row] = has_position * math.exp(log_values[row])
     for row, index in enumerate(indices):
-        state = states[index]
-        if 100 * state["current"]["confidence"] < header["min_confidence_percent"]:
+        if 100 * states[index]["current"]["confidence"] < header["min_confidence_percent"]:
             values[row] = 0.0
-        elif header["ranking"] == RANK_BY_VALUE:
-            values[row] = compute_token_value(state, priorities[index], header, weights)
-        else:
-            is_named = token_rates[index] > 0
-            values[row] = _compute_baseline_score(header, state, is_named)
+        elif header["ranking"] != RANK_BY_VALUE:
+            values[row] = _compute_baseline_score(header, states[index], token_rates[index] > 0)
     return values
 
 
@@ -215,16 +233,16 @@ def _select_tokens(
     hint: NDArray[np.uint8],
     token_rates: NDArray[np.uint16],
     limits: tuple[int, int, int, int],
-    weights: Records,
+    weights: Weights,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
     indices = _list_candidates(states, tokens, header["max_range_m"], frame)
-    values = _compute_values(hint, states, indices, token_rates, weights[0])
+    values = _compute_values(hint, states, indices, token_rates, weights)
     min_value = decode_priority(header["min_priority"]) if header["min_priority"] else 0.0
     count = _sort_by_value(indices, values, min_value)
     if min_value:
         _, _, wildcard_rate, _ = limits
-        datagram_value = weights[0].datagram_cost * min_value
+        datagram_value = _DATAGRAM_COST * min_value
         count = _count_profitable(
             indices[:count], values, token_rates, wildcard_rate, min_value, datagram_value
         )
@@ -240,12 +258,17 @@ def _build_default_hint() -> NDArray[np.uint8]:
 class TokenSelector:
     """One pole's side of the planner. The hint in each grant says how to rank the tokens."""
 
-    def __init__(self, bundle: ModelBundle) -> None:
-        weights = read_parameters(RankingWeights, bundle.planner_parameters)
-        # Numba finds the type of a record array faster than that of a NamedTuple.
-        self._weights = np.array([tuple(weights)], _WEIGHTS)
+    def __init__(self) -> None:
+        self._weights = load_networks().token
         self._states = np.zeros(TOKENS_PER_POLE, _TOKEN_STATE)
         self._default_hint = _build_default_hint()
+
+    def describe_view(
+        self, frame: int, view: TrackedView, hint: NDArray[np.uint8]
+    ) -> tuple[NDArray[np.int64], NDArray[np.float32]]:
+        """Return the indices of view and their features [feature, index], for fitting."""
+        indices = _list_candidates(self._states, view.tokens, UNLIMITED_RANGE, frame)
+        return indices, _describe_tokens(hint, self._states, indices)
 
     def select_tokens(self, frame: int, view: TrackedView, grant: Grant) -> Selection:
         """Return tokens and a summary within grant, as compute_upload_wire_bytes counts them."""

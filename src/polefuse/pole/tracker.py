@@ -83,6 +83,10 @@ TOKEN: Final = np.dtype(
         ("variance_m2", "f4"),  # summed over both axes; infinite without a position
         ("range_m", "f4"),
         ("radial_speed_m_s", "f4"),
+        ("surprise", "f4"),  # its squared distance from its track, in variances
+        ("position_m", "c8"),  # of its track, like the next two
+        ("velocity_m_s", "c8"),
+        ("class_probabilities", "f4", CLASS_COUNT),
         ("has_camera", "?"),
         ("has_radar", "?"),
     ],
@@ -290,6 +294,9 @@ def _describe_token(
     track.objectness_log_ratio += smoothing * measurements.objectness_log_ratio[row]
     token.confidence = 1 / (1 + math.exp(-object_log_odds - track.objectness_log_ratio))
     token.track_id, token.view_count = track.track_id, track.view_count
+    token.position_m, token.velocity_m_s = track.position_m, track.velocity_m_s
+    for index, probability in enumerate(track.class_probabilities):
+        token.class_probabilities[index] = probability
     covariance = measurements.position_covariance_m2[row]
     token.variance_m2 = covariance[XX] + covariance[YY]
     token.has_camera = measurements.modalities[row, CAMERA]
@@ -362,7 +369,11 @@ def _track_tokens(
     for position, index in enumerate(_update_tracks(tracks, detections, rows, tokens)):
         token, row = tokens[index], rows[position]
         _describe_token(token, tracks[index], measurements, position, object_log_odds)
-        token.salience, token.range_m = salience[row], detections[position].range_m
+        detection = detections[position]
+        token.salience, token.range_m = salience[row], detection.range_m
+        residual_m = (detection.position_m - token.position_m) * detection.direction.conjugate()
+        surprise = residual_m.real**2 / detection.radial_m2
+        token.surprise = min(surprise + residual_m.imag**2 / detection.tangential_m2, _MATCH_GATE)
         for column in range(token_bits.shape[1]):
             ordered_bits[index, column] = token_bits[row, column]
     return ordered_bits, tokens, _is_readable(measurements, salience, rows), _is_saturated(tokens)

@@ -44,7 +44,7 @@ class UploadBuilder:
     """Selects, encodes and packs one pole's tokens."""
 
     def __init__(self, bundle: ModelBundle) -> None:
-        self._bundle, self._selector = bundle, TokenSelector(bundle)
+        self._bundle, self._selector = bundle, TokenSelector()
 
     def build_bodies(self, frame: int, view: TrackedView | None, grant: Grant) -> list[bytes]:
         """Return the data bodies, which are within grant whatever the selector returns.

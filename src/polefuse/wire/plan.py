@@ -42,3 +42,8 @@ def allocate_plan(pole_count: int) -> Plan:
         is_repeatable=np.zeros(pole_count, np.bool_),
         bundle_tags=np.zeros(pole_count, np.int64),
     )
+
+
+def select_grants(plan: Plan, is_selected: NDArray[np.bool_]) -> Plan:
+    """Return a copy of plan that grants nothing to the poles outside the mask is_selected."""
+    return Plan._make((column.T * is_selected).T for column in plan)
