@@ -190,6 +190,8 @@ class TakeoverScheduler:
         close_ns, owner_node = state.close_offset_ns, state.owner.node
         if self._is_retry(frame, state):
             return 0
+        if state.owner == membership.identity:
+            return DEADLINE_NS
         if not self._is_standby(frame, state):
             return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
         if state.is_owner_suspect:

@@ -52,9 +52,7 @@ class CloseTimer:
                 deadline_ns = max(deadline_ns, batch_ns + delay_ns + _RELAY_TIMEOUT_NS)
         if previous_frame < self.collection.frame - 1:
             # Its slots and evidence ages continue from that frame, which is also streamed first.
-            deadline_ns = max(
-                deadline_ns, min(batch_ns + FRAME_PERIOD_NS // 2, self._last_batch_ns)
-            )
+            deadline_ns = max(deadline_ns, self.collection.capture_ns + FRAME_PERIOD_NS // 2)
         return deadline_ns
 
     def check_close(self, time_ns: int, pipeline: SectorPipeline) -> bool:
