@@ -18,9 +18,14 @@ _HELLO_INTERVAL_NS: Final = 3 * FRAME_PERIOD_NS // 2
 def find_next_batch_ns(
     time_ns: int, previous_batch_ns: int, collections: Iterable[FrameCollection], gets_uploads: bool
 ) -> int:
-    """Return the next batch that an open frame needs, or else a time to read the hellos."""
+    """Return the next batch that a peer's open frame needs, or else a time to read the hellos.
+
+    An owner processes its batch when it closes the frame, in the wake-up that reads the relay.
+    """
+    due_ns = previous_batch_ns + _HELLO_INTERVAL_NS
     if not gets_uploads:
-        due_ns = previous_batch_ns + _HELLO_INTERVAL_NS
         return time_ns if time_ns >= due_ns else due_ns + FRAME_PERIOD_NS
-    batches_ns = [item.batch_ns for item in collections if item.batch_ns > previous_batch_ns]
-    return min(batches_ns, default=previous_batch_ns + FRAME_PERIOD_NS)
+    for collection in collections:
+        if previous_batch_ns < collection.batch_ns < due_ns and not collection.is_owned:
+            due_ns = collection.batch_ns
+    return due_ns

@@ -130,8 +130,9 @@ class SectorReplica:
         """
         time_ns = now.monotonic_ns + self.clock_offset_ns
         close_ns = self._proposer.deadline_ns - self.clock_offset_ns
-        self._load.record_timer(min(self._batch_deadline_ns, close_ns), now.monotonic_ns)
-        if now.monotonic_ns >= self._batch_deadline_ns:
+        batch_ns = min(self._batch_deadline_ns, close_ns)
+        self._load.record_timer(batch_ns, now.monotonic_ns)
+        if now.monotonic_ns >= batch_ns:
             self._process_batch(time_ns)
         if now.monotonic_ns >= self._replica.get_deadline_ns():
             self._replica.handle_timer(now)
