@@ -45,6 +45,10 @@ _OLD_FRAME = "TRACKED=OLD_FRAME SEAL_FRAMES=0"
 _PLAN_FRAME = "TRACKED=PLAN_FRAME SEAL_FRAMES=1"
 _NEW_FRAME = "TRACKED=NEW_FRAME SEAL_FRAMES=1"
 _TWO_SEALS = "TRACKED=NO_FRAME SEAL_FRAMES=2 DESTRUCTION"
+_SWAPS = "BALLOTS=2 RESTARTS=0 SWAPS="
+_RETURNING_DISKS = f"{_SWAPS}4 SERIAL"
+_HOST_RECORDS = f"{_SWAPS}3 SERIAL HOST_RECORDS"
+_RESTORE = f"{_SWAPS}2 COPIES RESTORE"
 
 _EXHAUSTIVE_CHECKS = [
     Check("epochs", "new_frame", f"{_NEW_FRAME} DESTRUCTION RESTARTS=1"),
@@ -62,6 +66,9 @@ _EXHAUSTIVE_CHECKS = [
     Check("register", "one_loss", _ONE_LOSS),
     Check("register", "bit_rot", f"{_THREE_BALLOTS} HISTORY BIT_ROT LOSSES=0 RESTARTS=2"),
     Check("register", "bit_rot_and_loss", f"{_BIT_ROT} LOSSES=1"),
+    Check("losses", "returning_disks", _RETURNING_DISKS),
+    Check("losses", "host_records", _HOST_RECORDS),
+    Check("losses", "restore", _RESTORE),
     Check("founding", "two_revisions", ""),
     Check("founding", "two_new_members", "TWO_NEW_MEMBERS"),
     Check("clocks", "one_wrong_clock", ""),
@@ -161,6 +168,14 @@ _REMOVAL_CHECKS = [
     *_remove_each(
         "epochs", f"{_OLD_FRAME} DESTRUCTION RESTARTS=0", "one_result", "successor_votes"
     ),
+    *_remove_each(
+        "losses",
+        _RETURNING_DISKS,
+        "one_result",
+        "uncertain_frames replaced_disk unconfirmed_fence confirmation_held confirmed_fence",
+    ),
+    *_remove_each("losses", _HOST_RECORDS, "one_result", "host_record"),
+    *_remove_each("losses", _RESTORE, "one_result", "restore_in_phase_1"),
     *_remove_each("clocks", "RUNNING_GROUP", "fence_covers_votes", "anchored_clock"),
     *_remove_each(
         "clocks",
@@ -185,6 +200,8 @@ _GOAL_CHECKS = [
     *_reach_each("epochs", f"{_OLD_FRAME} RESTARTS=0", "disk_loss_after_handoff"),
     *_reach_each("register", f"{_BIT_ROT} LOSSES=0", "damaged_frame_restored"),
     *_reach_each("founding", "", "old_founding_wins new_founding_wins"),
+    *_reach_each("losses", _RETURNING_DISKS, "decision_by_replacements decision_after_return"),
+    *_reach_each("losses", _RESTORE, "restored_value lost_value"),
     *_reach_each("clocks", "", "resume_with_wrong_clock"),
 ]
 

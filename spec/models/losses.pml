@@ -24,7 +24,7 @@
 
 mtype = { /* safeguards */
     uncertain_frames, replaced_disk, unconfirmed_fence, confirmation_held, confirmed_fence,
-    host_record, restore_majority, restore_in_phase_1
+    host_record, restore_in_phase_1
 };
 mtype = { /* goals */
     decision_by_replacements, decision_after_return, restored_value, lost_value
@@ -239,8 +239,7 @@ inline count_promise() {
     :: answer ->
         round.sent_value = (round.adopted_value -> round.adopted_value : ballot + 1);
         if
-        :: count > 1 && (!round.adopted_value ||
-                (round.adopted_value != round.majority_value && HAS(restore_majority))) ->
+        :: count > 1 && (!round.adopted_value || round.adopted_value != round.majority_value) ->
             round.sent_value = LOST_VALUE
         :: else
         fi;

@@ -26,6 +26,7 @@ QUICK_IDENTIFIERS = [
     "epochs/without_seal",
     "epochs/without_gate_on_planned_frame",
     "epochs/without_implicit_vote_if_destroyed",
+    "losses/without_uncertain_frames",
     "clocks/running_group",
     "clocks/without_median_clock",
 ]

@@ -38,9 +38,7 @@ def restore_records(
     """Adopt a checkpoint and the records that follow it."""
     for record in completion.records:
         if isinstance(record, EpochsRecord):
-            # Each record lists all epochs. A merge would restore a dropped founding epoch.
-            epochs.clear_epochs()
-            epochs.merge_epochs(record.epochs)
+            learner.restore_epochs(record)
         elif isinstance(record, ManifestRecord):
             learner.restore_manifest(record)
         elif isinstance(record, LossRecord):

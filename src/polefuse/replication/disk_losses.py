@@ -117,7 +117,12 @@ class DiskLosses:
     def is_uncertain(self, frame: int, voted: Mapping[int, LossRecord] = {}) -> bool:
         """Return whether two voters of frame may have lost their votes on it."""
         members = self._membership.epochs.get_members(frame)
-        return sum([self._may_have_lost(node, frame, voted) for node in members]) > 1
+        intact_count = 0
+        for node in members:
+            intact_count += not self._may_have_lost(node, frame, voted)
+            if intact_count == len(members) - 1:
+                return False
+        return bool(members)
 
     def may_decide(
         self, start: int, stop: int, voted: Mapping[int, LossRecord] = {}, may_restore: bool = True
@@ -162,11 +167,11 @@ class DiskLosses:
         if node in membership.target.destroyed_nodes:
             return True
         if node != membership.node:
-            confirmed_frame = record.find_confirmed_frame(node)
+            confirmed_frame = record.find_confirmed_frame(node) if record.confirmations else 0
             if node not in voted and node not in membership.peers:
                 return frame < confirmed_frame
             record = voted.get(node) or membership.peers[node].summary.losses
-            if record.find_confirmed_frame(node) < confirmed_frame:
+            if confirmed_frame and record.find_confirmed_frame(node) < confirmed_frame:
                 return True  # It does not know yet that another disk ran in its place.
         return bool(record.lost_bounds) and frame in FrameSet(record.lost_bounds)
 

@@ -70,7 +70,7 @@ class Heartbeats:
     def receive_heartbeat(self, node: int, message: Heartbeat) -> None:
         """Update the view of the group from node's summary."""
         summary, echo = message.summary, message.echo
-        is_fresh = self._membership.record_heartbeat(node, message).is_fresh
+        is_fresh = self._membership.peers[node].is_fresh
         if not self._membership.epochs.items:
             self._reconfigurer.found_sector()
         elif summary.epoch_checksum != self._membership.epochs.checksum:

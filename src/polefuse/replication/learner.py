@@ -71,6 +71,15 @@ class Learner:
     def durable_manifest(self) -> ManifestRecord:
         return self._writer.durable_manifest
 
+    def restore_epochs(self, record: EpochsRecord) -> None:
+        """Adopt record, which lists all epochs. A merge would restore a dropped founding epoch."""
+        self.discard_founding_epoch()
+        self._membership.epochs.merge_epochs(record.epochs)
+
+    def discard_founding_epoch(self) -> None:
+        """Forget the epochs, so that those of another founding can replace them."""
+        self._membership.epochs.clear_epochs()
+
     def restore_manifest(self, manifest: ManifestRecord) -> None:
         """Adopt the manifest of the vote log."""
         self.stored = FrameSet(manifest.stored_bounds)
@@ -150,8 +159,8 @@ class Learner:
 
         Their proposer may never have learned them, and then only its voters can announce them.
         """
-        frames = range(max(self.stream_frame, self.newest_frame - LIVE_FRAMES), self.newest_frame)
-        if frames and self.stream_frame != NO_FRAME:
+        if NO_FRAME < (start := self.stream_frame) < (stop := self.newest_frame):
+            frames = range(max(start, stop - LIVE_FRAMES), stop)
             request = DecisionRequest([frame for frame in frames if frame not in self.cache])
             self._outbox.send_message(self._membership.list_reachable_peers(), request)
 
@@ -168,6 +177,8 @@ class Learner:
 
     def list_cached_spans(self, start: int, stop: int) -> list[Span]:
         """Return the cached spans that overlap [start, stop)."""
+        if stop == start + 1 and start in self.cache:
+            return [self.cache[start]]
         return [span for span in self.cache.values() if span.start < stop and start < span.stop]
 
     def find_missing_frames(self) -> FrameSet:

@@ -1,11 +1,12 @@
 """One replica's view of its group: the epochs, the target, and what its peers last reported."""
 
+from collections.abc import Mapping
 from typing import Final
 
 import msgspec
 
 from polefuse.constants import REPLICA_COUNT
-from polefuse.replication.epochs import EpochList
+from polefuse.replication.epochs import EpochList, compute_checksum
 from polefuse.replication.limits import (
     MAX_FRAME,
     NEVER_NS,
@@ -38,7 +39,7 @@ class Peer(msgspec.Struct, frozen=True, gc=False):
 
 
 class Membership:
-    """The Reconfigurer sets target, the Learner extends epochs, and Heartbeats records peers."""
+    """What the roles of a replica read. Only the Learner may change epochs."""
 
     def __init__(self, identity: Owner, target: Configuration, timeline: Timeline) -> None:
         self.identity = identity
@@ -46,7 +47,7 @@ class Membership:
         self.target = target
         self.configuration_checksum = 0  # of target
         self.epochs = EpochList()
-        self.peers: dict[int, Peer] = {}
+        self.peers: Mapping[int, Peer] = {}
         self._message_times_ns: dict[int, int] = {}  # of each node's latest message
         self._timeline = timeline
 
@@ -55,10 +56,6 @@ class Membership:
         """Whether no decided epoch has the target's revision yet."""
         epochs = self.epochs.items
         return not epochs or epochs[-1].configuration.revision < self.target.revision
-
-    def record_message(self, node: int) -> None:
-        """Note that a message from node has just arrived."""
-        self._message_times_ns[node] = self._timeline.now.monotonic_ns
 
     def has_sent_since(self, node: int, time_ns: int) -> bool:
         """Return whether a message from node has arrived after time_ns."""
@@ -71,25 +68,6 @@ class Membership:
         return any(
             item.target_checksum == checksum for item in self.get_current_summaries().values()
         )
-
-    def record_heartbeat(self, node: int, message: Heartbeat) -> Peer:
-        """Make message the latest report of node."""
-        summary, echo, now_ns = message.summary, message.echo, self._timeline.now.monotonic_ns
-        samples_ns: tuple[int, ...] = ()
-        round_trip_ns, alive_ns, replaced_ns = NEVER_NS, -NEVER_NS, -NEVER_NS
-        if previous := self.peers.get(node):
-            samples_ns, replaced_ns = previous.round_trips_ns, previous.replaced_ns
-            if previous.summary.incarnation != summary.incarnation:
-                replaced_ns = previous.received_ns
-        # The echo proves that the summary is newer than this incarnation.
-        is_fresh = echo is not None and echo.incarnation == self.identity.incarnation
-        if echo is not None and is_fresh:
-            newest_ns, alive_ns = echo.compute_round_trip_ns(now_ns), echo.monotonic_ns
-            samples_ns = (*samples_ns, newest_ns)[-_ROUND_TRIP_SAMPLE_COUNT:]
-            round_trip_ns = min(samples_ns)
-        peer = Peer(summary, now_ns, is_fresh, samples_ns, round_trip_ns, alive_ns, replaced_ns)
-        self.peers[node] = peer
-        return peer
 
     def is_vote_current(self, node: int, incarnation: int) -> bool:
         """Return whether a vote by that incarnation of node may count outside the voted round.
@@ -166,6 +144,8 @@ class Membership:
 
     def find_voters(self, epoch: Epoch, sealed_members: tuple[int, ...]) -> Voters:
         """Return the voters of epoch. sealed_members are those of this replica's own seal."""
+        if epoch is self.epochs.items[-1] and not self.target.destroyed_nodes:
+            return Voters(epoch.configuration.members)
         summaries = {
             node: summary
             for node, summary in self.get_current_summaries().items()
@@ -176,3 +156,38 @@ class Membership:
         voters = find_voters(epoch, self.epochs.items, self.target, sealed_members)
         # One survivor may have lost its disk, so only both together know every successor.
         return voters if {self.node, *summaries} >= {*voters.members} else Voters(voters.members)
+
+
+class MutableMembership(Membership):
+    """The Replica's own reference, through which it records its inputs."""
+
+    def set_target(self, target: Configuration, site_first_frame: int) -> None:
+        """Adopt the configuration of the site file."""
+        if len(target.members) != REPLICA_COUNT or len(set(target.members)) != REPLICA_COUNT:
+            raise ValueError(
+                f"members must be {REPLICA_COUNT} distinct nodes, got {target.members}"
+            )
+        self.target = target
+        self.configuration_checksum = compute_checksum(Epoch(site_first_frame, target))
+
+    def record_message(self, node: int) -> None:
+        """Note that a message from node has just arrived."""
+        self._message_times_ns[node] = self._timeline.now.monotonic_ns
+
+    def record_heartbeat(self, node: int, message: Heartbeat) -> None:
+        """Make message the latest report of node."""
+        summary, echo, now_ns = message.summary, message.echo, self._timeline.now.monotonic_ns
+        samples_ns: tuple[int, ...] = ()
+        round_trip_ns, alive_ns, replaced_ns = NEVER_NS, -NEVER_NS, -NEVER_NS
+        if previous := self.peers.get(node):
+            samples_ns, replaced_ns = previous.round_trips_ns, previous.replaced_ns
+            if previous.summary.incarnation != summary.incarnation:
+                replaced_ns = previous.received_ns
+        # The echo proves that the summary is newer than this incarnation.
+        is_fresh = echo is not None and echo.incarnation == self.identity.incarnation
+        if echo is not None and is_fresh:
+            newest_ns, alive_ns = echo.compute_round_trip_ns(now_ns), echo.monotonic_ns
+            samples_ns = (*samples_ns, newest_ns)[-_ROUND_TRIP_SAMPLE_COUNT:]
+            round_trip_ns = min(samples_ns)
+        peer = Peer(summary, now_ns, is_fresh, samples_ns, round_trip_ns, alive_ns, replaced_ns)
+        self.peers = {**self.peers, node: peer}

@@ -1,8 +1,6 @@
 """Moves the group to its target configuration: founding, epoch changes and retirement."""
 
-from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.disk_losses import DiskLosses
-from polefuse.replication.epochs import compute_checksum
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import Permit
@@ -16,7 +14,7 @@ from polefuse.replication.limits import (
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Epochs, Seal, Sealed
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.values import NO_FRAME, NO_HISTORY, Configuration, Epoch
+from polefuse.replication.values import NO_FRAME, NO_HISTORY, Epoch
 
 
 class Reconfigurer:
@@ -45,19 +43,11 @@ class Reconfigurer:
         self._sealing_frame = NO_FRAME
         self._sealing_target = self._membership.target
         self._unsealed_nodes: set[int] = set()
-        self.set_target(self._membership.target)
-
-    def set_target(self, target: Configuration) -> None:
-        """Adopt the configuration of the site file."""
-        if len(target.members) != REPLICA_COUNT or len(set(target.members)) != REPLICA_COUNT:
-            raise ValueError(
-                f"members must be {REPLICA_COUNT} distinct nodes, got {target.members}"
-            )
-        self._membership.target = target
         self._seal_lead_frames = 0
-        self._membership.configuration_checksum = compute_checksum(
-            Epoch(self._site_first_frame, target)
-        )
+
+    def observe_target(self) -> None:
+        """Let the change to a new target start without the delays that earlier ones needed."""
+        self._seal_lead_frames = 0
 
     @property
     def target_checksum(self) -> int:
@@ -108,7 +98,7 @@ class Reconfigurer:
         if own and other and own[0].configuration.revision != other[0].configuration.revision:
             if not self._yields_founding(node, message):
                 return
-            self._membership.epochs.clear_epochs()
+            self._learner.discard_founding_epoch()
         self._learner.learn_epochs(other)
 
     def _yields_founding(self, node: int, message: Epochs) -> bool:

@@ -26,7 +26,7 @@ from polefuse.replication.limits import (
     NEVER_NS,
     STARTUP_HEARTBEAT_INTERVAL_NS,
 )
-from polefuse.replication.membership import Membership
+from polefuse.replication.membership import MutableMembership
 from polefuse.replication.outages import OutageFiller
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.ownership import Ownership
@@ -83,7 +83,10 @@ class Replica:
     ) -> None:
         self.identity = identity
         self._timeline = timeline = Timeline(phase_ns, now)
-        self._membership = membership = Membership(identity, target, timeline)
+        self.clock_offset_ns = timeline.clock.offset_ns  # the group's Unix time minus monotonic
+        self._membership = membership = MutableMembership(identity, target, timeline)
+        self._site_first_frame = site_first_frame
+        membership.set_target(target, site_first_frame)
         self._outbox = outbox = Outbox(identity.node, membership.epochs)
         worker_load = worker_load or WorkerLoad()
         self._fence = fence = Fence(timeline, membership)
@@ -278,7 +281,8 @@ class Replica:
 
     def set_target(self, configuration: Configuration) -> None:
         """Request an epoch with configuration. Two members must make the same request."""
-        self._reconfigurer.set_target(configuration)
+        self._membership.set_target(configuration, self._site_first_frame)
+        self._reconfigurer.observe_target()
 
     def apply_permit(self, now: Instant, permit: Permit) -> None:
         """Allow this run what permit states. Repeat it until get_status shows its effect."""
@@ -299,11 +303,6 @@ class Replica:
     def get_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch of frame. Only the three newest epochs keep their payload."""
         return self._membership.epochs.get_epoch(frame)
-
-    @property
-    def clock_offset_ns(self) -> int:
-        """The group's Unix time minus the local monotonic clock."""
-        return self._timeline.clock.offset_ns
 
     @property
     def owner_node(self) -> int | None:
@@ -419,7 +418,9 @@ class Replica:
         previous = self._membership.peers.get(node)
         if previous is None or previous.summary.incarnation != message.summary.incarnation:
             self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.
+        self._membership.record_heartbeat(node, message)
         self._heartbeats.receive_heartbeat(node, message)
+        self.clock_offset_ns = self._timeline.clock.offset_ns
         self._takeovers.reset_deadline()
 
     def _receive_prepare(self, node: int, message: messages.Prepare) -> None:
@@ -464,7 +465,7 @@ class Replica:
         self._learner.learn_span(span)
         self._takeovers.observe_decision(span)
         self._stream_decisions()
-        if is_newest:
+        if is_newest and self._learner.stream_frame < span.start:
             self._learner.request_missed_decisions()
 
     def _stream_decisions(self) -> None:

@@ -24,7 +24,8 @@ class Timeline:
 
     def get_first_live_frame(self) -> int:
         """Return the oldest frame that is still taken over and streamed individually."""
-        return self.get_current_frame() - (LIVE_FRAMES - 1)
+        unix_ns = self.now.monotonic_ns + self.clock.offset_ns
+        return (unix_ns - self.phase_ns) // FRAME_PERIOD_NS - (LIVE_FRAMES - 1)
 
     def get_capture_ns(self, frame: int) -> int:
         """Return the capture time of frame on the monotonic clock."""

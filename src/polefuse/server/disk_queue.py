@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import operator
 import os
 import queue
 import threading
@@ -20,6 +21,7 @@ from polefuse.server.logs import abort_worker
 _MAX_SUBMISSION_NS: Final = 20 * MILLISECOND_NS
 # After such a wait, or a failure, the thread writes the votes for this long.
 _SUSPENSION_NS: Final = 10 * SECOND_NS
+_is_deferrable: Final = operator.attrgetter("is_deferrable")
 
 # Requests of one lane, and the number of inputs before them.
 _Submission = tuple[list[StorageRequest], int]
@@ -114,7 +116,7 @@ class DiskQueue:
         start_ns = time.monotonic_ns()
         is_direct = not self._thread_vote_count and start_ns >= self._resumption_ns
         if is_direct and self._writer.is_open and (write := self._storage.encode_votes(requests)):
-            is_deferred = requests[0].is_deferrable and len(requests) == 1
+            is_deferred = all(map(_is_deferrable, requests))
             event = self._deferrable_event if is_deferred else self._urgent_event
             if self._writer.start_write(*write, event):
                 self._direct_votes, self._is_deferred = requests, is_deferred

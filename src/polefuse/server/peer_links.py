@@ -350,9 +350,10 @@ class PeerLinks:
 
     def _receive_buffers(self, buffers: list[bytes]) -> None:
         now_ns, received = time.monotonic_ns(), []
-        # Without offload, each packet of a block arrives in its own buffer.
-        for _, packets in itertools.groupby(buffers, _get_block_header):
-            received += self._endpoint.receive_packets(now_ns, b"".join(packets))
+        if len(buffers) > 1:  # Without offload, each packet of a block arrives in its own buffer.
+            buffers = [b"".join(item) for _, item in itertools.groupby(buffers, _get_block_header)]
+        for packets in buffers:
+            received += self._endpoint.receive_packets(now_ns, packets)
         self.handle_messages(received)
 
     def remove_connection(self, connection: _Connection) -> None:
