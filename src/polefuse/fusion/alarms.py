@@ -11,8 +11,16 @@ from polefuse.jit import internal_kernel
 _FALSE_ALARM_COST: Final = 2.5
 _BRIEF_HAZARD_VALUE: Final = 0.05
 _MIN_START_SCORE: Final = 0.45
+_MIN_OVERLAP_SCORE: Final = 0.9
 # An alarm ends when the imminence and the last two scores are all below this.
 _HOLD_PROBABILITY: Final = 0.1
+
+
+@internal_kernel
+def may_be_duplicate(pair: Record) -> bool:
+    """Return whether boxes overlap without an earlier alarm, as two slots of one object do."""
+    is_certain = min(pair.score, pair.previous_score) >= _MIN_OVERLAP_SCORE
+    return bool(pair.time_to_collision_s == 0 and not pair.is_alarm and not is_certain)
 
 
 @internal_kernel

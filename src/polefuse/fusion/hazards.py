@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.fusion.alarms import decide_alarm
+from polefuse.fusion.alarms import decide_alarm, may_be_duplicate
 from polefuse.fusion.collision import HAZARD_HORIZON_S, compute_gap
 from polefuse.fusion.delayed_copies import may_be_delayed_copy
 from polefuse.fusion.geometry import compress_value, compute_probability
@@ -212,7 +212,7 @@ def score_pairs(
         members = pair.vehicle_index, pair.other_index
         if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
             pair.score *= _DISTINCT_PROBABILITY
-        pair.is_alarm = decide_alarm(pair)
+        pair.is_alarm = decide_alarm(pair) and not may_be_duplicate(pair)
         hazard_count += pair.score >= MIN_HAZARD_SCORE
         for slot in (slots[pair.vehicle_index], slots[pair.other_index]):
             slot.hazard_forecast = max(slot.hazard_forecast, pair.forecast)
