@@ -45,6 +45,8 @@ _PRIOR_WEIGHT: Final = 0.55
 # A group is ambiguous while an anchor that moves its poles this far is less than this much behind.
 _AMBIGUOUS_SHIFT_M: Final = 1.0
 _DECISIVE_LOG_ODDS: Final = 3.0
+# On that margin, if no second pole confirms the survey: the neighbours' evidence drifts by chance.
+_SINGLE_ANCHOR_FACTOR: Final = 3
 # A standing object adds evidence as if it had this speed.
 _REST_SPEED_M_S: Final = 1.0
 _EVIDENCE_RETENTION: Final = 0.98
@@ -121,10 +123,11 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     """Move all members together if that makes their errors more probable. Overwrites the scene."""
     errors, count, bridge = group.current.errors, group.member_count, state.bridge[0]
     _anchor_latencies(group, state.monitors)
-    smallest_m, largest_m = math.inf, 0.0
+    smallest_m, largest_m, surveyed_count = math.inf, 0.0, 0
     for member in range(count):
         offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
         smallest_m, largest_m = min(smallest_m, abs(offset_m)), max(largest_m, abs(offset_m))
+        surveyed_count += abs(offset_m) < _AMBIGUOUS_SHIFT_M
     all_mask, moved = (1 << count) - 1, bridge.current.errors
     cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
     # Without a member at its surveyed position, the mean of the offsets is uncertain.
@@ -157,7 +160,8 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
             best_anchor, best_gain = anchor, gain
         if shift_m > count * _AMBIGUOUS_SHIFT_M:
             alternative_gain = max(alternative_gain, gain)
-    group.is_ambiguous |= alternative_gain > -_DECISIVE_LOG_ODDS
+    log_odds = _DECISIVE_LOG_ODDS * (1 if surveyed_count > 1 else _SINGLE_ANCHOR_FACTOR)
+    group.is_ambiguous |= alternative_gain > -log_odds
     if best_anchor >= 0:
         _fit_group_to_anchor(group, errors, best_anchor)
         reset_estimate(group.current, group)
