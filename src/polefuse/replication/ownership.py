@@ -192,6 +192,8 @@ class Ownership:
     def choose_next_owner(self, frame: int, is_ready: bool) -> Owner:
         """Return the owner that frame names. If all have failed, the oldest failure wins."""
         late_node = self._owners.get(frame, self._membership.identity).node
+        if late_node != self._membership.node:  # The decision may come after the next proposals.
+            self._record_miss(late_node, frame)
         candidates: list[_Candidate] = []
         has_slow_candidate = False
         for priority, node in enumerate(
@@ -203,8 +205,7 @@ class Ownership:
             elif self._membership.is_reachable(node):
                 summary = self._membership.peers[node].summary
                 owner, health = Owner(node, summary.incarnation), summary.health
-                missed_frame = frame if node == late_node else self._get_open_miss(node, frame)
-                failure_frame = max(health.starved_frame, missed_frame)
+                failure_frame = max(health.starved_frame, self._get_open_miss(node, frame))
                 is_slow = health.is_slow or self._slowness[node].is_active(frame)
             else:
                 continue
@@ -231,5 +232,5 @@ class Ownership:
         """Return the missed frame since which the peer node may receive nothing, or NO_FRAME."""
         missed_frame = self._missed_frames.get(node, NO_FRAME)
         known_stop = max(self._membership.peers[node].summary.known_bounds, default=0)
-        is_suspect = self._slowness[node].is_active(frame)
+        is_suspect = frame == missed_frame or self._slowness[node].is_active(frame)
         return missed_frame if is_suspect and known_stop <= missed_frame else NO_FRAME
