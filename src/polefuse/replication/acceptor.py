@@ -26,7 +26,7 @@ from polefuse.replication.messages import (
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.storage_requests import AcceptRecord, LogRecord, PromiseRecord, SealRecord
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import Ballot, Epoch
+from polefuse.replication.values import Ballot, Epoch, Span
 from polefuse.replication.vote_writer import VoteWriter
 from polefuse.replication.voters import Voters, compute_vote_weight
 
@@ -78,6 +78,22 @@ class Acceptor:
         if (sealed_frame := self.get_sealed_frame()) is not None:
             records.append(SealRecord(sealed_frame, self._sealed_members))
         return records
+
+    def list_accepted_spans(self) -> list[Span]:
+        """Return the accepted values of single frames."""
+        return [
+            record.span
+            for start, stop, _, record in self._votes
+            if stop == start + 1 and isinstance(record, AcceptRecord)
+        ]
+
+    def has_accepted(self, span: Span) -> bool:
+        """Return whether the newest vote on the single frame of span holds its value."""
+        if span.start < self._vote_stop and span.stop == span.start + 1:
+            for start, _, _, record in reversed(self._votes):
+                if start == span.start and isinstance(record, AcceptRecord):
+                    return record.span == span
+        return False
 
     def get_sealed_frame(self) -> int | None:
         """Return the undecided frame that may decide a new epoch."""

@@ -45,6 +45,7 @@ def restore_records(
             losses.record = record
         elif not isinstance(record, FingerprintRecord):
             acceptor.restore_record(record)
+    learner.restore_spans(acceptor.list_accepted_spans())
     losses.add_confirmations(completion.host_confirmations)
     if completion.is_copy or not epochs.items:
         losses.declare_all_votes_lost()

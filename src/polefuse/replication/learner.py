@@ -8,8 +8,8 @@ from polefuse.replication.interface import Decision
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     CACHED_FRAMES,
+    CHECKPOINT_SLACK_NS,
     EPOCH_LEAD_FRAMES,
-    HISTORY_FLUSH_INTERVAL_NS,
     LIVE_FRAMES,
     MAX_UNSTORED_SPANS,
     MIN_RETENTION_FRAMES,
@@ -46,6 +46,7 @@ class Learner:
         self.known = FrameSet()
         self.stored = FrameSet()
         self.damaged = FrameSet()  # decided and once stored, but unreadable
+        self.logged = FrameSet()  # decided with the value of this replica's vote, and not stored
         self.cache: dict[int, Span] = {}  # by start: unstored spans and the newest stored ones
         self.newest_frame = NO_FRAME  # learned by this incarnation
         self.expiry_frame = 0
@@ -58,6 +59,7 @@ class Learner:
         self._fence = fence
         self._writer = writer
         self.stream_frame = NO_FRAME
+        self._saved_logged_bounds: list[int] = []  # of the latest manifest
         self._is_flushing = False
         self._flushed_ns: int | None = None  # None if the next flush is due at once
         self._deleted_segment = 0
@@ -84,10 +86,27 @@ class Learner:
         """Adopt the manifest of the vote log."""
         self.stored = FrameSet(manifest.stored_bounds)
         self.known = FrameSet(manifest.stored_bounds)
+        self.logged = FrameSet(manifest.logged_bounds)
         self.expiry_frame = manifest.expiry_frame
         served_bounds = manifest.served_bounds
         self.service = ServiceRecord(self.stored.bounds if served_bounds is None else served_bounds)
         self._raise_highest_frame()
+
+    def restore_spans(self, accepted_spans: list[Span]) -> None:
+        """Learn again those of the accepted_spans of the vote log that its manifest lists."""
+        for span in accepted_spans:
+            if span.start in self.logged and span.start not in self.known:
+                self.cache[span.start] = span
+                self.known.add_range(span.start, span.stop)
+
+    def save_logged_frames(self) -> None:
+        """Write logged with the next vote, or else with the next call.
+
+        After a power failure of all members, any two can then read the frames that it lists.
+        """
+        self._writer.flush_manifest()
+        if self.logged.bounds != self._saved_logged_bounds:
+            self._writer.defer_manifest(self.build_manifest())
 
     def build_manifest(self) -> ManifestRecord:
         """Return the record from which restore_manifest rebuilds this state."""
@@ -95,7 +114,9 @@ class Learner:
         frames = FrameSet(self.stored.bounds)
         for start, stop in self.damaged.list_ranges():
             frames.add_range(start, stop)
-        return ManifestRecord(frames.bounds, self.expiry_frame, self.service.frames.bounds.copy())
+        served_bounds = self.service.frames.bounds.copy()
+        self._saved_logged_bounds = logged_bounds = self.logged.bounds.copy()
+        return ManifestRecord(frames.bounds, self.expiry_frame, served_bounds, logged_bounds)
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
         """Adopt decided epochs. They reach the vote log before any vote that depends on them."""
@@ -202,8 +223,10 @@ class Learner:
         if self._is_flushing or self._has_flushed_within(RECOVERY_FLUSH_INTERVAL_NS):
             return
         unstored = self.known.subtract(self.stored)
-        is_recovering = self.error or unstored.overlaps(0, self._fence.frame + LIVE_FRAMES)
-        if self._has_flushed_within(HISTORY_FLUSH_INTERVAL_NS) and not is_recovering:
+        is_checkpoint_near = (
+            self._timeline.now.monotonic_ns >= self._writer.checkpoint_ns - CHECKPOINT_SLACK_NS
+        )
+        if not (is_checkpoint_near or self._is_recovering(unstored)):
             return
         entries = [
             HistoryEntry(span.start, span.stop, span.value.outcome)
@@ -233,6 +256,7 @@ class Learner:
         """Record that the history files durably hold each (start, stop) of ranges."""
         for start, stop in ranges:
             self.stored.add_range(start, stop)
+        self.logged = self.logged.subtract(self.stored)
         self._adopt_stored_frames()
         self._trim_cache()
         self._writer.defer_manifest(self.build_manifest())
@@ -272,6 +296,16 @@ class Learner:
             self._deleted_segment = durable_expiry_frame // SEGMENT_FRAMES
             self._outbox.effects.storage_requests.append(DeleteHistory(durable_expiry_frame))
 
+    def _is_recovering(self, unstored: FrameSet) -> bool:
+        """Return whether a disk error, a restart, an outage or a new epoch affects unstored."""
+        first_frames = [epoch.first_frame for epoch in self._membership.epochs.items[-1:]]
+        return bool(
+            self.error
+            or self._writer.is_stalled
+            or unstored.overlaps(0, max([self._fence.frame, *first_frames]) + LIVE_FRAMES)
+            or unstored.subtract(self.service.frames).bounds
+        )
+
     def _has_flushed_within(self, interval_ns: int) -> bool:
         now_ns = self._timeline.now.monotonic_ns
         return self._flushed_ns is not None and now_ns < self._flushed_ns + interval_ns
@@ -303,6 +337,9 @@ class Learner:
                 has_evicted_unstored |= not is_stored
         if has_evicted_unstored:
             self._rebuild_known()
+            # The frames may get other votes again, and the first of those carries this manifest.
+            self.logged = self.logged.subtract(self.logged.subtract(self.known))
+            self._writer.defer_manifest(self.build_manifest())
 
     def _rebuild_known(self) -> None:
         self.known = FrameSet(self.stored.bounds)

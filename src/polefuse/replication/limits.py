@@ -45,7 +45,7 @@ MIN_RETENTION_FRAMES: Final = 30
 assert MIN_RETENTION_FRAMES > EPOCH_LEAD_FRAMES > LIVE_FRAMES + PLAN_HORIZON_FRAMES
 
 CHECKPOINT_INTERVAL_NS: Final = 10 * SECOND_NS
-# A checkpoint runs up to this much early if it can follow a history flush, when few votes remain.
+# History is written this long before a checkpoint is due, which then follows with few votes.
 CHECKPOINT_SLACK_NS: Final = 2 * SECOND_NS
 DISK_RETRY_INTERVAL_NS: Final = SECOND_NS // 2
 DISK_STALL_NS: Final = SECOND_NS
@@ -55,10 +55,7 @@ MAX_UNSTORED_SPANS: Final = 512
 MAX_PENDING_DISK_READS: Final = 1024
 
 CACHED_FRAMES: Final = 32
-# With the heartbeat interval, this bounds the unreadable frames while only two members have
-# returned from a power failure of all three: 2 s.
-HISTORY_FLUSH_INTERVAL_NS: Final = 1400 * MILLISECOND_NS
-# Applies until a replica has stored the frames on which it may have lost votes.
+# History is written before each checkpoint, or at this interval while a recovery waits for it.
 RECOVERY_FLUSH_INTERVAL_NS: Final = SECOND_NS
 SEGMENT_FRAMES: Final = 4096
 MAX_READ_BYTES: Final = 256 * 1024

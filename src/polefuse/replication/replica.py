@@ -391,7 +391,7 @@ class Replica:
         learner.advance_expiry()
         learner.delete_expired_history()
         learner.flush_history()
-        self._writer.flush_manifest()
+        learner.save_logged_frames()
         if self._timeline.now.monotonic_ns >= self._writer.checkpoint_ns:
             self._write_checkpoint()
         self._stream_decisions()
@@ -463,6 +463,8 @@ class Replica:
     def _learn_span(self, span: Span) -> None:
         is_newest = span.start > self._learner.newest_frame
         self._learner.learn_span(span)
+        if self._acceptor.has_accepted(span):
+            self._learner.logged.add_range(span.start, span.stop)
         self._takeovers.observe_decision(span)
         self._stream_decisions()
         if is_newest and self._learner.stream_frame < span.start:

@@ -53,6 +53,8 @@ class ManifestRecord(_Record, frozen=True, tag=5):
     stored_bounds: list[int]
     expiry_frame: int
     served_bounds: list[int] | None = None  # of the ServiceRecord; None in storage format 1
+    # The other frames whose decided value is in the vote log, as their newest vote.
+    logged_bounds: list[int] = []
 
 
 class LossRecord(_Record, frozen=True, tag=6):

@@ -4,6 +4,7 @@ from collections import deque
 
 import msgspec
 
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     CHECKPOINT_INTERVAL_NS,
@@ -33,6 +34,8 @@ class VoteWriter:
         self.durable_manifest = ManifestRecord([], 0)
         self.durable_losses: LossRecord | None = None
         self.checkpoint_ns = timeline.now.monotonic_ns
+        # The sectors of a node start together, but must not write their history together.
+        self._stagger_ns = CHECKPOINT_INTERVAL_NS * timeline.phase_ns // FRAME_PERIOD_NS
         self._timeline = timeline
         self._outbox = outbox
         self._pending: deque[_PendingWrite] = deque()
@@ -92,7 +95,8 @@ class VoteWriter:
         now_ns = self._timeline.now.monotonic_ns
         self.error = error
         if request.is_checkpoint:
-            self.checkpoint_ns = now_ns + CHECKPOINT_INTERVAL_NS
+            self.checkpoint_ns = now_ns + CHECKPOINT_INTERVAL_NS - self._stagger_ns
+            self._stagger_ns = 0
         if error is not None:
             self.checkpoint_ns = min(self.checkpoint_ns, now_ns + DISK_RETRY_INTERVAL_NS)
             return

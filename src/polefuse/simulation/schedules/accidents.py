@@ -170,7 +170,7 @@ class AccidentCluster(Cluster):
         """A result that was delivered before the copies were taken never reads as lost."""
         trace, copy_ns = self.environment.trace, min(self._accident.copy_times_ns.values())
         if self._destroyed_node is not None:
-            # One vote proves nothing, so a survivor must have moved the result to its history.
+            # One vote proves nothing, so a survivor must have recorded the decision.
             copy_ns -= _STORAGE_DELAY_NS
         frames = {
             item.decision.frame
