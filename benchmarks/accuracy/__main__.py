@@ -59,7 +59,7 @@ def main() -> None:
     directory = arguments.output / f"{arguments.intersections}x{arguments.duration_s:g}s"
     directory.mkdir(parents=True, exist_ok=True)
     shard, shard_count = map(int, (arguments.shard or "0/1").split("/"))
-    runs = [(point, seed) for point in list_points() for seed in arguments.seeds]
+    runs = [(point, seed) for seed in arguments.seeds for point in list_points()]
     for point, seed in runs[shard::shard_count]:
         path = directory / point.format_file_name(seed)
         if not path.exists():

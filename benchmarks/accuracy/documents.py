@@ -23,7 +23,7 @@ POLICY_STYLES = {
 PANELS = (
     ("compact", "sent_mbit_s", "Uplink", (0.1, 5)),
     ("compact", "total_mbit_s", "Uplink and downlink", (0.4, 8)),
-    ("dense", "sent_mbit_s", "Uplink", (0.8, 70)),
+    ("dense", "sent_mbit_s", "Uplink", (1.5, 25)),
 )
 PLOTTED_POINT_RANGE = 20
 

@@ -10,15 +10,16 @@ REPORT_SEEDS = (301, 302, 303, 304)
 TUNED_POLICIES = ("filling", "sector_top_k", "rotating")
 BUDGETS_MBIT_S = {
     "compact": (0.125, 0.18, 0.25, 0.35, 0.5, 1, 2, 20),
-    "dense": (1, 2.5, 5, 10, 20),
+    "dense": (2.5, 5, 10, 20),
 }
 # Float16 tokens are the same in both bundles, and need more than 20 Mbit/s to near the ceiling.
-CONFIDENCE_BUDGETS_MBIT_S = (1, 5, 20, 70)
+CONFIDENCE_BUDGETS_MBIT_S = (5, 20)
 HERD_SITES = (("dense", 5), ("compact", 0.5))
 HERD_POLICIES = ("marginal", "sector_top_k")
 RADIO_SITES = (("compact", 20), ("dense", 20), ("compact", 1))
 HALVED_SITES = (("dense", 20), ("compact", 1))
-RATIO_SITES = (*(("compact", budget) for budget in (0.25, 0.5, 1)), ("dense", 5), ("dense", 10))
+RATIO_SITES = [("compact", budget) for budget in (0.25, 0.5, 1, 2)]
+RATIO_SITES += [("dense", budget) for budget in (5, 10, 20)]
 HEADLINE_SITES = (*(("compact", budget) for budget in (20, 1, 0.25)), ("dense", 20), ("dense", 5))
 
 WORLD_KEYS = {

@@ -41,14 +41,13 @@ class GrantRules(NamedTuple):
     min_value_per_byte: NonNegative = 1.1e-4
     upload_cost_factor: Positive = 2.0  # on the bytes of a datagram's header
     min_retained_information: Fraction = 0.7  # of the lowest rate that is granted
-    upgrade_weight: NonNegative = 0.5  # relative gain per relative rise in retained information
-    untracked_token_value: NonNegative = 0.35  # of a pole's best untracked token
-    untracked_token_rate: NonNegative = (
-        0.027  # such tokens per pole, frame and object of its intersection
-    )
+    upgrade_weight: NonNegative = 0.7  # relative gain per relative rise in retained information
+    untracked_token_value: NonNegative = 0.5  # of a pole's best untracked token
+    # Such tokens per pole, frame and object of its intersection.
+    untracked_token_rate: NonNegative = 0.035
     # Of an upload, per object and squared frame since the pole's last one.
-    upload_age_value: NonNegative = 0.0003
-    abstain_value: NonNegative = 4.0  # of avoiding an abstain, per object
+    upload_age_value: NonNegative = 0.0004
+    abstain_value: NonNegative = 6.0  # of avoiding an abstain, per object
     # If an equal share of the budget holds two headers and this many tokens, grants cover windows.
     window_token_count: TokenCount = 11
     window_retained_information: Fraction = 0.85  # of the one rate
