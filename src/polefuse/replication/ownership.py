@@ -53,7 +53,7 @@ class _Candidate(NamedTuple):
 
     is_unready: bool
     failure_frame: int  # of a failure that load does not explain, or NO_FRAME
-    is_cold: bool
+    is_cold: bool  # it is warming up, or has sent nothing for a frame
     is_cpu_bound: bool
     priority: int
     owner: Owner
@@ -212,6 +212,10 @@ class Ownership:
             is_slow |= node in self._distant_nodes
             is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
             is_unready, is_cold = not health.is_ready, frame < health.warm_frame
+            if node not in (self._membership.node, self.owner_node):
+                # A node that has just died looks healthy and idle until its heartbeats time out.
+                since_ns = self._timeline.get_capture_ns(frame - 1)
+                is_cold |= not self._membership.has_sent_since(node, since_ns)
             if not (is_unready or is_cold) and failure_frame == NO_FRAME:
                 if not is_cpu_bound:
                     return owner
