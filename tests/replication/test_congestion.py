@@ -149,3 +149,28 @@ def test_frame_without_a_receiving_standby_and_its_neighbours_are_taken_over_in_
             get_frame(3 * SECOND_NS) + offset, LATEST_CLOSE_NS, receivers=(0,)
         )
     assert count_late_frames(cluster.run_schedule(), 2, 5) == 0
+
+
+@pytest.mark.parametrize("level", [LoadLevel.NORMAL, LoadLevel.OVERLOADED])
+def test_two_survivors_serve_again_whatever_durations_they_have_measured(level):
+    pauses = [build_fault(5, 1, FaultKind.PAUSE, node) for node in (0, 1)]
+    faults = (build_fault(2, 20, FaultKind.CRASH, 2), *pauses)
+    cluster = Cluster(Schedule(1, faults, is_single_fault=False))
+    cluster.environment.run_until(5 * SECOND_NS + FRAME_PERIOD_NS)
+    for process, _ in itertools.product(cluster.processes.values(), range(20)):
+        process.replica._timing.add_duration(SECOND_NS)
+        process.worker_load.level = level
+    cluster.environment.run_until(12 * SECOND_NS)
+    assert count_late_frames(cluster.environment.trace, 9, 11) == 0
+
+
+@pytest.mark.parametrize("crash_s", [5.0, 5.15, 5.3, 5.45])
+def test_slow_owner_does_not_hand_its_sector_to_a_node_that_has_just_died(crash_s):
+    cluster = Cluster(Schedule(1, (build_fault(crash_s, 5, FaultKind.CRASH, 1),)))
+    cluster.environment.run_until(now_ns := round((crash_s + 0.25) * SECOND_NS))
+    cluster.processes[0].replica._ownership.report_overload(get_frame(now_ns))
+    cluster.environment.run_until(9 * SECOND_NS)
+    deliveries = cluster.environment.trace.deliveries
+    nodes = [item.decision.next_owner.node for item in deliveries if item.time_ns > now_ns]
+    assert 1 not in nodes
+    assert nodes[-1] == 2

@@ -212,14 +212,16 @@ class Ownership:
             is_slow |= node in self._distant_nodes
             is_cpu_bound = is_slow or (health.is_busy and has_slow_candidate)
             is_unready, is_cold = not health.is_ready, frame < health.warm_frame
-            if node not in (self._membership.node, self.owner_node):
-                # A node that has just died looks healthy and idle until its heartbeats time out.
-                since_ns = self._timeline.get_capture_ns(frame - 1)
-                is_cold |= not self._membership.has_sent_since(node, since_ns)
             if not (is_unready or is_cold) and failure_frame == NO_FRAME:
-                if not is_cpu_bound:
+                # A node that has just died looks healthy and idle until its heartbeats time out.
+                is_cold = node not in (self._membership.node, self.owner_node) and (
+                    not self._membership.has_sent_since(
+                        node, self._timeline.get_capture_ns(frame - 1)
+                    )
+                )
+                if not (is_cpu_bound or is_cold):
                     return owner
-                has_slow_candidate = True
+                has_slow_candidate |= is_cpu_bound
             candidates.append(
                 _Candidate(is_unready, failure_frame, is_cold, is_cpu_bound, priority, owner)
             )

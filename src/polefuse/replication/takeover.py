@@ -16,7 +16,12 @@ import msgspec
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, LATEST_CLOSE_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import LATEST_PROPOSAL_NS, NEVER_NS, STARTUP_HEARTBEAT_INTERVAL_NS
+from polefuse.replication.limits import (
+    LATEST_PROPOSAL_NS,
+    LIVE_FRAMES,
+    NEVER_NS,
+    STARTUP_HEARTBEAT_INTERVAL_NS,
+)
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Accept, DecisionRequest, Prepare, Promise
 from polefuse.replication.outbox import Outbox
@@ -28,6 +33,8 @@ from polefuse.replication.values import NO_BALLOT, OWNER_BALLOT_NUMBER, Ballot, 
 # Members learn of a founding up to two heartbeats apart. The primary must choose the first frame,
 # since a standby's round would start too late.
 _STANDBY_JOIN_DELAY_NS: Final = 3 * STARTUP_HEARTBEAT_INTERVAL_NS
+# Whatever has been measured, a round starts at this age, while the frame is still live.
+_LAST_TURN_NS: Final = (LIVE_FRAMES - 2) * FRAME_PERIOD_NS
 _NO_OWNER: Final = Owner(-1, 0)
 
 
@@ -67,6 +74,7 @@ class TakeoverScheduler:
         self._timing = timing
         self._frames: dict[int, _OpenFrame] = {}
         self._owner_decision = 0, 0  # the latest frame that its owner decided, and when
+        self._sweep_frame = 0  # during an overload, the frames up to it are taken over together
 
     def reset_deadline(self) -> None:
         """Compute deadline_ns again, because a clock, a peer or the known frames have changed."""
@@ -76,7 +84,7 @@ class TakeoverScheduler:
         """Record when the undecided frame closes, and which nodes receive its uploads."""
         state = self._get_state(frame)
         state.close_offset_ns, state.receivers = close_offset_ns, receivers
-        state.due_offset_ns = self._compute_due_offset_ns(frame, state)
+        state.due_offset_ns = min(self._compute_due_offset_ns(frame, state), _LAST_TURN_NS)
 
     def observe_request(self, frame: int, ballot: Ballot, phase: int) -> None:
         """Give a peer's takeover the time to finish. Retransmissions do not count."""
@@ -112,18 +120,20 @@ class TakeoverScheduler:
 
     def observe_decision(self, span: Span) -> None:
         """Measure the duration of a frame that was just learned, or suspect its owner."""
-        frames, self.deadline_ns = self._frames, 0
-        state = frames.pop(span.start, None)
+        state, self.deadline_ns = self._frames.pop(span.start, None), 0
         if state is None or not state.receivers:
             return
+        now_ns = self._timeline.now.monotonic_ns
         close_ns = self._timeline.get_capture_ns(span.start) + state.close_offset_ns
-        if not (is_taken_over := span.value.author != state.owner):
-            self._owner_decision = span.start, self._timeline.now.monotonic_ns
-        if not is_taken_over or self._membership.has_sent_since(state.owner.node, close_ns):
-            if not state.is_decision_requested:  # That would measure this replica's own timeout.
-                self._timing.add_duration(self._timeline.now.monotonic_ns - close_ns)
-        elif (following := frames.get(span.stop)) and following.owner == state.owner:
-            following.is_owner_suspect, following.due_offset_ns = True, 0
+        if span.value.author == state.owner:
+            self._owner_decision = span.start, now_ns
+        elif not self._membership.has_sent_since(state.owner.node, close_ns):
+            if (following := self._frames.get(span.stop)) and following.owner == state.owner:
+                following.is_owner_suspect, following.due_offset_ns = True, 0
+            return
+        # Like that of a silent owner, a requested decision would measure this replica's timeout.
+        if now_ns > close_ns and not state.is_decision_requested:
+            self._timing.add_duration(now_ns - close_ns)
 
     def take_over_frames(self) -> None:
         """Start the rounds that are due, and set deadline_ns."""
@@ -133,7 +143,7 @@ class TakeoverScheduler:
         while capture_ns < deadline_ns:
             state = self._frames.get(frame)
             due_ns = capture_ns + (state.due_offset_ns if state else LATEST_CLOSE_NS)
-            if due_ns <= now_ns:
+            if due_ns <= now_ns or frame <= self._sweep_frame:
                 due_ns = self._take_over_frame(frame, capture_ns)
             if due_ns < deadline_ns:
                 deadline_ns = due_ns
@@ -159,30 +169,44 @@ class TakeoverScheduler:
         if epoch is None or self._membership.node not in members or frame in self._learner.known:
             return NEVER_NS
         state = self._get_state(frame)
-        due_ns = max(capture_ns + self._compute_due_offset_ns(frame, state), state.hold_ns)
+        if now_ns < state.hold_ns:
+            return state.hold_ns
+        last_turn_ns = self._compute_last_turn_ns(frame, state, members)
+        due_ns = min(capture_ns + self._compute_due_offset_ns(frame, state), last_turn_ns)
         if now_ns < due_ns:
             return due_ns
-        if self._is_congested(frame):
-            return now_ns + FRAME_PERIOD_NS
-        is_first_step = not self._is_retry(frame, state)
-        if is_first_step and not (
-            self._is_standby(frame, state) and self._proposer.has_quorum(frame, state.owner.node)
-        ):
-            if not state.is_decision_requested:
-                state.is_decision_requested = True
-                self._outbox.send_message(
-                    {*members} - {self._membership.node}, DecisionRequest([frame])
-                )
-            if now_ns < due_ns + DEADLINE_NS:
-                return due_ns + DEADLINE_NS
-            is_first_step = False
-        if self._is_round_useful(frame, capture_ns):
-            skipped_nodes = (self._membership.node, state.owner.node) if is_first_step else ()
-            prepare = self._proposer.start_prepare(frame, frame + 1, epoch, skipped_nodes)
-            state.prepare = prepare if is_first_step else None
-            state.hold_ns = now_ns + (self._timing.timeout_ns << state.attempt_count)
-            state.attempt_count += 1
+        if now_ns < last_turn_ns and self._is_congested(frame, state):
+            return min(now_ns + FRAME_PERIOD_NS, last_turn_ns)
+        if not self._is_round_useful(frame, capture_ns):
+            return NEVER_NS
+        skipped_nodes: tuple[int, ...] = ()
+        if not self._is_retry(frame, state):
+            if self._is_standby(frame, state) and self._proposer.has_quorum(
+                frame, state.owner.node
+            ):
+                skipped_nodes = self._membership.node, state.owner.node
+            elif now_ns < (late_ns := min(due_ns + DEADLINE_NS, last_turn_ns)):
+                if not state.is_decision_requested:
+                    state.is_decision_requested = True
+                    peers = {*members} - {self._membership.node}
+                    self._outbox.send_message(peers, DecisionRequest([frame]))
+                return late_ns
+        prepare = self._proposer.start_prepare(frame, frame + 1, epoch, skipped_nodes)
+        state.prepare = prepare if skipped_nodes else None
+        state.hold_ns = now_ns + (self._timing.timeout_ns << state.attempt_count)
+        state.attempt_count += 1
         return NEVER_NS
+
+    def _compute_last_turn_ns(self, frame: int, state: _OpenFrame, members: tuple[int, ...]) -> int:
+        """Return when this replica stops waiting. The reachable member of top priority is first."""
+        timeline, membership = self._timeline, self._membership
+        turn_ns = timeline.get_capture_ns(frame) + _LAST_TURN_NS
+        if next(filter(membership.is_reachable, members)) != membership.node:
+            return turn_ns + FRAME_PERIOD_NS
+        is_due = timeline.now.monotonic_ns >= turn_ns and not self._is_retry(frame, state)
+        if is_due and self._timing.is_overloaded:  # The rounds then share messages and writes.
+            self._sweep_frame = timeline.get_current_frame()
+        return 0 if frame <= self._sweep_frame else turn_ns
 
     def _compute_due_offset_ns(self, frame: int, state: _OpenFrame) -> int:
         """Return the offset from capture at which it is this replica's turn to start a round."""
@@ -203,9 +227,13 @@ class TakeoverScheduler:
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
         return timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
 
-    def _is_congested(self, frame: int) -> bool:
-        """Return whether frame is late although its owner is working through earlier ones."""
-        now_ns = self._timeline.now.monotonic_ns
+    def _is_congested(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether load delays frame, so that another round would only add to the cause."""
+        membership, now_ns = self._membership, self._timeline.now.monotonic_ns
+        if self._timing.is_overloaded and not self._is_retry(frame, state):
+            is_active = membership.has_sent_since(state.owner.node, now_ns - LATEST_PROPOSAL_NS)
+            if is_active or state.owner in (_NO_OWNER, membership.identity):
+                return True
         is_late = self._timeline.get_age_ns(frame) + self._timing.work_ns > DEADLINE_NS
         owned_frame, decision_ns = self._owner_decision
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS

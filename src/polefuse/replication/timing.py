@@ -55,13 +55,17 @@ class FrameTiming:
         return self._median_ns - self.farthest_round_trip_ns
 
     @property
+    def is_overloaded(self) -> bool:
+        return self._load.level is LoadLevel.OVERLOADED
+
+    @property
     def _backlog_ns(self) -> int:
         """The time that a request would wait, which also postpones it: it would only add load."""
-        return DEADLINE_NS if self._load.level is LoadLevel.OVERLOADED else self._queue_ns
+        return DEADLINE_NS if self.is_overloaded else self._queue_ns
 
     def add_duration(self, duration_ns: int) -> None:
         """Record the duration of a frame that its owner decided."""
-        self._durations_ns.append(duration_ns)
+        self._durations_ns.append(min(duration_ns, DEADLINE_NS))
         ordered = sorted(self._durations_ns)
         # A single pause is not a trend.
         self._median_ns, self._high_ns = ordered[_SAMPLE_COUNT // 2], ordered[-2]
