@@ -1,14 +1,16 @@
-"""Calls from kernels to C functions whose arguments are all integers or pointers."""
+"""Calls from kernels to C functions, and back into Python."""
 
 import ctypes
+import functools
 from typing import Any
 
 import llvmlite.binding
 from numba import types
+from numba.core import serialize
 
 
 def declare_function(name: str, function: Any, argument_count: int) -> Any:
-    """Make the ctypes function, which returns an int, callable from kernels.
+    """Make the ctypes function, from integers or pointers to an int, callable from kernels.
 
     Cached machine code refers to it by name, so its address may differ in each process.
     """
@@ -16,3 +18,8 @@ def declare_function(name: str, function: Any, argument_count: int) -> Any:
     llvmlite.binding.add_symbol(symbol, ctypes.cast(function, ctypes.c_void_p).value)
     signature = types.intc(*[types.intp] * argument_count)
     return types.ExternalFunction(symbol, signature)
+
+
+def cache_result_types() -> None:
+    """Spare kernels a Python call for each array that they return. Call it before any kernel."""
+    serialize._numba_unpickle = functools.cache(serialize._numba_unpickle)

@@ -34,6 +34,7 @@ from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.logs import configure_logging, log_error, log_info
+from polefuse.server.native_calls import cache_result_types
 from polefuse.server.network_warm_up import compile_network_kernels
 from polefuse.server.node_context import NodeContext
 from polefuse.server.sector.warm_up import compile_kernels
@@ -186,6 +187,7 @@ def run_node(
     for stop_signal in _STOP_SIGNALS:
         signal.signal(stop_signal, lambda *_: sys.exit(0))
     raise_descriptor_limit()
+    cache_result_types()
     directory = SiteDirectory(site_directory)
     installed = Configuration(directory.load_site(), directory.load_access())
     local_node = installed.site.get_node(node)
