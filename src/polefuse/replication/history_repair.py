@@ -1,7 +1,7 @@
 """Copies missing history from peers, throttled, and scrubs the stored history for corruption."""
 
 import functools
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.frame_set import FrameSet
@@ -22,6 +22,8 @@ from polefuse.replication.storage_requests import ScrubHistory, StorageCompletio
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import NO_FRAME, HistoryEntry
 from polefuse.replication.worker_load import WorkerLoad
+
+_BATCH_INTERVAL_NS: Final = MAX_SCRUB_FRAMES * SCRUB_PAUSE_PER_FRAME_NS
 
 
 class _Message(NamedTuple):
@@ -159,8 +161,7 @@ class Scrubber:
         # A cycle leaves out the frames that are decided during it, which would never run out.
         self._cycle_stop = MAX_FRAME
         # The sectors of a node that has just started neither add to its load nor read together.
-        interval_ns = MAX_SCRUB_FRAMES * SCRUB_PAUSE_PER_FRAME_NS
-        delay_ns = interval_ns + self._membership.identity.incarnation % interval_ns
+        delay_ns = _BATCH_INTERVAL_NS // 4 + membership.identity.incarnation % _BATCH_INTERVAL_NS
         self._scrub_ns = self._batch_ns = self._timeline.now.monotonic_ns + delay_ns
 
     def scrub_batch(self) -> None:
@@ -172,6 +173,7 @@ class Scrubber:
         remaining.remove_range(self._cycle_stop, MAX_FRAME)
         if not remaining.bounds:
             self._frame, self._cycle_stop = 0, self._timeline.get_current_frame()
+            self._scrub_ns = self._batch_ns + _BATCH_INTERVAL_NS  # A short history is no busier.
             return
         start, stop = remaining.list_ranges()[0]
         if self._frame is None:

@@ -68,7 +68,8 @@ READ_HEDGE_NS: Final = 100 * MILLISECOND_NS
 READ_TIMEOUT_NS: Final = 2 * SECOND_NS
 # 64 frames a second, less the wait for periodic work, cover 30 days of history in about 5 days.
 SCRUB_PAUSE_PER_FRAME_NS: Final = SECOND_NS // 64
-MAX_SCRUB_FRAMES: Final = 256
+# Each batch costs the worker several wake-ups, whatever its size.
+MAX_SCRUB_FRAMES: Final = 1024
 # A history process reads, sends and fsyncs this much at a time, so no vote waits behind more.
 BULK_BATCH_BYTES: Final = 1024 * 1024
 SEGMENT_RETRY_INTERVAL_NS: Final = 2 * SECOND_NS
