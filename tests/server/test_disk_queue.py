@@ -84,7 +84,7 @@ def build_vote(frame, byte_count):
 
 
 class RealDisk:
-    """A DiskQueue on directory, whose vote log has space for 500 kB after its checkpoint."""
+    """A DiskQueue on directory, whose vote log has space for 80 kB after its checkpoint."""
 
     def __init__(self, directory):
         file_system, self.batches = LocalFileSystem(directory), asyncio.Queue()

@@ -19,8 +19,8 @@ _encode_batch: Final = msgspec.msgpack.Encoder().encode
 _decode_batch: Final = msgspec.msgpack.Decoder(tuple[int, list[LogRecord]]).decode
 # Follows the last batch. A file whose batches end without it is torn or corrupt.
 _END_MARKER: Final = bytes(RECORD_HEADER_BYTES)
-# A batch that extends its file doubles its size, but adds at most this much.
-_MAX_PREALLOCATED_BYTES: Final = 1 << 20
+# A batch that extends its file also allocates the new size divided by this.
+_GROWTH_DIVISOR: Final = 6
 
 
 class VoteLog:
@@ -100,7 +100,7 @@ class VoteLog:
         end_offset = offset + len(batch)
         padding = _END_MARKER
         if end_offset + RECORD_HEADER_BYTES > self._sizes.get(name, 0):
-            padding = bytes(min(end_offset, _MAX_PREALLOCATED_BYTES))
+            padding += bytes(end_offset // _GROWTH_DIVISOR)
             self._sizes[name] = end_offset + len(padding)
         try:
             self._directory.overwrite(name, offset, batch + padding)
