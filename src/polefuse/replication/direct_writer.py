@@ -74,7 +74,7 @@ class DirectWriter:
             self._descriptor is None
             or not self._start <= offset <= self._stop
             or byte_count > _BUFFER_BYTES
-            or start + byte_count > self._file_bytes
+            or start + byte_count >= self._file_bytes  # The write would hide a truncation.
         ):
             return False
         buffer.move(0, start - self._start, head_bytes)

@@ -143,6 +143,8 @@ class LocalFileSystem:
 
     def overwrite(self, name: str, offset: int, data: bytes) -> None:
         file = self._open_file(self._overwritten_files, name, os.O_DSYNC)
+        if offset and offset + len(data) >= file.min_size:  # The write would hide a truncation.
+            self._confirm_entry(name, file)
         byte_count = os.pwrite(file.descriptor, data, offset)
         while byte_count < len(data):
             byte_count += os.pwrite(file.descriptor, data[byte_count:], offset + byte_count)
