@@ -77,3 +77,12 @@ def test_scarce_probes_reach_silent_poles_in_turn():
     sector.planner.radio.links["is_silent"][::4] = True
     probe_counts = sum(sector.plan_next_frame(3000).byte_limits[::4] > 0 for _ in range(30))
     assert probe_counts.min() >= 1 and np.ptp(probe_counts) <= 1
+
+
+def test_priority_windows_are_planned_once_and_omit_a_silent_pole_at_once():
+    sector = StaticSector(1, "dense")
+    plan = sector.plan_next_frame(10_000)
+    assert plan.is_repeatable.all() and sector.plan_next_frame(10_000) is plan
+    sector.planner.radio.links["is_silent"][0] = True
+    assert sector.plan_next_frame(10_000).is_repeatable.tolist() == [False, True, True, True]
+    assert plan.is_repeatable.all()
