@@ -17,6 +17,7 @@ from polefuse.config.site import HELLO_PERIOD_STEP, HELLO_WIRE_BYTES, MAX_HELLO_
 from polefuse.constants import (
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
+    GRANT_WINDOW_FRAMES,
     IP_UDP_HEADER_BYTES,
     MILLISECOND_NS,
     PLAN_LEAD_FRAMES,
@@ -33,6 +34,7 @@ from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import Selection, TokenSelector
 from polefuse.pole.views import ViewMonitor, take_view
+from polefuse.server.sector.grant_ledger import list_cohort_rows
 from polefuse.simulation.radio.channel import DOWNLINK, ChannelState
 from polefuse.simulation.radio.link import SectorRadio
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
@@ -174,7 +176,19 @@ class Replay:
         return ReplayResult(counts, self.totals, self.close_offsets_ns[WARM_UP_FRAMES:])
 
     def get_plan(self, frame: int) -> Plan:
-        plan = self.plans.pop(frame, None) or allocate_plan(self.layout.pole_count)
+        """Return the grants of frame. A repeatable one has the hint from the plan of its window."""
+        self.plans.pop(frame - GRANT_WINDOW_FRAMES - 1, None)
+        plan = newest = self.plans.get(frame) or allocate_plan(self.layout.pole_count)
+        for window_frame in range(frame - GRANT_WINDOW_FRAMES, frame):
+            window = self.plans.get(window_frame, newest)
+            rows = np.array(list_cohort_rows(window_frame, self.layout.pole_count), np.int64)
+            rows = rows[window.is_repeatable[rows] & newest.is_repeatable[rows]]
+            if window is not newest and len(rows):
+                plan = Plan._make(map(np.copy, plan)) if plan is newest else plan
+                plan.hints[rows], plan.hint_lengths[rows] = (
+                    window.hints[rows],
+                    window.hint_lengths[rows],
+                )
         return exclude_skipping_poles(plan, frame)
 
     def plan_ahead(self, frame: int) -> None:

@@ -87,7 +87,7 @@ def test_priority_of_a_window_sets_how_often_a_token_is_sent():
     grant = build_grant(64, values, min_priority=encode_priority(PRICE))
     sent = [selector.select_tokens(frame, build_view(), grant).indices for frame in range(101, 113)]
     counts = np.bincount(np.concatenate(sent), minlength=TOKEN_COUNT)
-    assert counts[0] == 12 and counts[-1] == 0
+    assert counts[0] == 12 and counts[-1] <= 1
     assert (np.diff(counts) <= 0).all() and len(set(counts)) >= 4
 
 

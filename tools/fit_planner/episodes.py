@@ -44,7 +44,7 @@ class Episode(Replay):
 
     def plan_frame(self, frame, reserved_bytes):
         plan = super().plan_frame(frame, reserved_bytes)
-        if self.mode == PlanMode.NORMAL:
+        if not plan.is_repeatable.any():
             self._allocations[frame] = self.policy.allocation, self.policy.slot_features
         return plan
 

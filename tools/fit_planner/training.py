@@ -83,7 +83,8 @@ def fit_networks(samples: dict[str, np.ndarray]) -> ValueNetworks:
     samples["effect"] = samples["effects"] @ [1, HAZARD_WEIGHT]
     initial, features = create_networks(), samples["token_features"].astype(np.float32)
     fields = features.view(TOKEN_FEATURES)[:, 0]
-    has_gain = fields["has_gain"] > 0
+    # The samples of window grants do not describe their slots, and keep the gain of their hint.
+    has_gain = (fields["has_gain"] > 0) & samples["information"].any(axis=1)
     log_prices = LOG_VALUE_SCALE * fields["price"] + TYPICAL_LOG_VALUE
     prices = np.exp(log_prices)
     names = "slot_features", "effect", "information", "arrived_information", "planned_information"

@@ -38,7 +38,7 @@ class GrantRules(NamedTuple):
 
     # A token below the sum of these two is not worth the server's time and the link's.
     min_token_value: Positive = 0.003
-    min_value_per_byte: NonNegative = 1.1e-4
+    min_value_per_byte: NonNegative = 1.6e-4
     upload_cost_factor: Positive = 2.0  # on the bytes of a datagram's header
     min_retained_information: Fraction = 0.7  # of the lowest rate that is granted
     upgrade_weight: NonNegative = 0.7  # relative gain per relative rise in retained information
@@ -64,7 +64,7 @@ class StandingRules(NamedTuple):
     # They are used if a pole's share holds this many tokens, at the lowest rate that retains this.
     full_token_count: TokenCount = 32
     full_retained_information: Fraction = 0.98
-    full_value_factor: Positive = 2.0  # on the value below which a token is not sent
+    full_value_factor: Positive = 1.9  # on the value below which a token is not sent
     full_repeat_loss: Fraction = 0.25  # a pole that loses more of its uploads repeats them
     # The rest applies while a server sheds load.
     shedding_retained_information: Fraction = 0.85  # of the one rate
