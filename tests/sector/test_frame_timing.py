@@ -5,7 +5,7 @@ import pytest
 
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from polefuse.server.sector.replica import SectorReplica
-from tests.sector.cluster import RADIO_DELAY_NS, list_fused_poles, start_cluster
+from tests.sector.cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
 from tests.sector.shared_workers import SharedWorkers
 from tests.sector.test_ownership import assert_fresh_results
 
@@ -94,15 +94,8 @@ def test_busy_node_that_sends_but_cannot_receive_costs_no_result(faulty_node):
 @pytest.mark.parametrize("stall_ms", [140, 150, 160])
 def test_stalled_owner_does_not_preempt_the_takeover_of_a_distant_standby(monkeypatch, stall_ms):
     cluster = start_distant_cluster(monkeypatch, 60)
-    owner_node, call_later = cluster.owner_node, cluster.call_later
-    end_ns = cluster.now_ns + stall_ms * MILLISECOND_NS
-
-    def delay_owner_messages(delay_ns, function, *arguments):
-        if arguments[1:3] == (SectorReplica.receive_message, owner_node):
-            delay_ns += max(end_ns - cluster.now_ns, 0)
-        call_later(delay_ns, function, *arguments)
-
-    cluster.call_later = delay_owner_messages
+    owner_node, end_ns = cluster.owner_node, cluster.now_ns + stall_ms * MILLISECOND_NS
+    delay_links(cluster, lambda node, _: (node == owner_node) * max(end_ns - cluster.now_ns, 0))
     del cluster.replicas[cluster.settings.members[2]]
     assert len(cluster.run_frames(8)) >= 7
     assert max(cluster.latencies_ns.values()) < DEADLINE_NS
@@ -110,14 +103,60 @@ def test_stalled_owner_does_not_preempt_the_takeover_of_a_distant_standby(monkey
 
 def test_slow_third_member_does_not_make_a_standby_preempt_the_owner():
     cluster = start_cluster()
-    slow_node, call_later = cluster.settings.members[2], cluster.call_later
-
-    def delay_slow_node_messages(delay_ns, function, *arguments):
-        if arguments[1:3] == (SectorReplica.receive_message, slow_node):
-            delay_ns += 140 * MILLISECOND_NS
-        call_later(delay_ns, function, *arguments)
-
-    cluster.call_later = delay_slow_node_messages
+    slow_node = cluster.settings.members[2]
+    delay_links(cluster, lambda node, _: (node == slow_node) * 140 * MILLISECOND_NS)
     for _ in range(100):
         assert all(len(list_fused_poles([item])) == 8 for item in cluster.run_frames(1))
         assert cluster.owner_node == cluster.settings.members[0]
+
+
+def delay_links(cluster, get_delay_ns):
+    """Add get_delay_ns(source, destination) to the delay of each peer message."""
+    call_later = cluster.call_later
+
+    def delay_message(delay_ns, function, *arguments):
+        if arguments[1:2] == (SectorReplica.receive_message,):
+            delay_ns += get_delay_ns(arguments[2], arguments[0].identity.node)
+        call_later(delay_ns, function, *arguments)
+
+    cluster.call_later = delay_message
+
+
+@pytest.mark.parametrize("dead_node", range(3))
+@pytest.mark.parametrize("round_trips_ms", [(10, 30, 30), (10, 60, 60), (60, 30, 10)])
+def test_nodes_at_mixed_distances_meet_the_deadline_through_a_failure_in_a_delay_spike(
+    round_trips_ms, dead_node
+):
+    cluster = Cluster()
+    delay_links(cluster, lambda *nodes: round_trips_ms[sum(nodes) - 1] * MILLISECOND_NS // 2)
+    cluster.run_frames(60)
+    cluster.latencies_ns.clear()
+    cluster.filter_uplink = lambda _: 90 * MILLISECOND_NS
+    cluster.run_frames(2.1)
+    del cluster.replicas[dead_node]
+    outcomes = cluster.run_frames(20)
+    assert len(outcomes) >= 19
+    assert not any(item.abstain_reasons.any() for item in outcomes)
+    assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+
+
+def test_standby_that_stops_receiving_in_a_delay_spike_fuses_nothing():
+    cluster = start_cluster()
+    standby = cluster.settings.members[1]
+    previous_count = cluster.replicas[standby].fused_frame_count
+    cluster.cut_links = {(node, standby) for node in cluster.replicas}
+    cluster.filter_uplink = lambda _: 90 * MILLISECOND_NS
+    assert_fresh_results(cluster, cluster.run_frames(8))
+    assert cluster.replicas[standby].fused_frame_count == previous_count
+    assert max(cluster.latencies_ns.values()) < 180 * MILLISECOND_NS
+
+
+def test_standby_that_learned_frames_late_does_not_shorten_the_wait_for_a_delay_spike():
+    cluster = start_cluster()
+    standby, end_ns = cluster.settings.members[1], cluster.now_ns + 1500 * MILLISECOND_NS
+    delay_links(
+        cluster, lambda _, node: (node == standby and cluster.now_ns < end_ns) * DEADLINE_NS
+    )
+    cluster.run_frames(18)
+    cluster.filter_uplink = lambda _: 100 * MILLISECOND_NS
+    assert all(list_fused_poles([item]) for item in cluster.run_frames(8))
