@@ -55,6 +55,15 @@ class FrameTiming:
         return self._median_ns - self.farthest_round_trip_ns
 
     @property
+    def are_peers_distant(self) -> bool:
+        """Whether the other two members are far from each other, but within the limit."""
+        round_trip_ns = 2 * self._circuit_ns - sum(self.round_trips_ns.values())
+        return (
+            round_trip_ns > DISTANT_ROUND_TRIP_NS
+            and self.farthest_round_trip_ns < MAX_ROUND_TRIP_NS
+        )
+
+    @property
     def is_overloaded(self) -> bool:
         return self._load.level is LoadLevel.OVERLOADED
 

@@ -104,7 +104,8 @@ class ReceiverMonitor:
             standbys = [node for node in nodes if node != owner_node]
             standby = min(standbys, key=self._avoided_nodes.count)
             return tuple([node for node in nodes if node in (owner_node, standby)])
-        return nodes or settings.members
+        # The first receiver other than the owner is the standby.
+        return tuple(sorted(nodes or settings.members, key=self._avoided_nodes.count))
 
     def _count_losses(self, collection: FrameCollection, node: int, loss_count: int) -> None:
         counts = self._loss_counts.setdefault(node, {})
