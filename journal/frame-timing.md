@@ -1,5 +1,7 @@
 # Timing of the frame path
 
+The rules for takeovers in this entry were replaced by [a takeover in two steps](two-step-takeover.md).
+
 **Problem.** Frames closed, and were taken over, at fixed offsets that were tuned for nodes in one rack. The median `compact` result took 89 ms, most of it spent waiting for the last few uploads.
 
 Figures are from virtual time, with 25 intersections unless stated.
