@@ -230,7 +230,8 @@ class PoleAgent:
         self, now: ClockReading, boot: _Boot, pole_row: int, record: GrantRecord
     ) -> None:
         grants, time_ns = self._unspent_grants, self.clock.read_time_ns(now)
-        if not 0 <= record.receivers_frame - self._get_frame(time_ns) <= PLAN_LEAD_FRAMES:
+        # A shed frame, with the plan that it holds, may be decided one frame early.
+        if not 0 <= record.receivers_frame - self._get_frame(time_ns) <= PLAN_LEAD_FRAMES + 1:
             self._hellos.request_hello()  # the group clock may have stepped
         for frame in record.frames:
             if self._claim_frame(frame):

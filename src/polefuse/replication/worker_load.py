@@ -1,6 +1,6 @@
 """The load controller that all replicas of a worker share: see journal/load-shedding.md."""
 
-import statistics
+from collections import deque
 from enum import IntEnum
 from typing import Final
 
@@ -8,6 +8,7 @@ from polefuse.constants import (
     DEADLINE_NS,
     FRAME_PERIOD_NS,
     MILLISECOND_NS,
+    PLAN_HORIZON_FRAMES,
     PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
@@ -39,12 +40,12 @@ _MIN_BACKGROUND_SHARE: Final = 0.05
 # With a backlog, frames are skipped if latency is above the first and heading for the second.
 _TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
-# In each frame period, frame_share falls by the first, or grows by the second times the idle share.
-_DECREASE_FACTOR: Final = 0.8
-_INCREASE_FACTOR: Final = 0.06
-_MIN_IDLE_SHARE: Final = 0.2
-# Late frames cost more than punctual ones, so a backlog past the deadline must end quickly.
-_LATE_DECREASE_FACTOR: Final = 0.4
+# frame_share falls by this factor once for each run of decisions that take over _HIGH_LATENCY_NS,
+# and in each frame period of a backlog until half of the frames are shed.
+_DECREASE_FACTOR: Final = 0.88
+_HIGH_LATENCY_NS: Final = 215 * MILLISECOND_NS
+# It grows by this step in each frame period, and by more the longer no decision has been delayed.
+_INCREASE_STEP: Final = 0.004
 
 
 class WorkerLoad:
@@ -66,11 +67,19 @@ class WorkerLoad:
         self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
         self._latencies_ns: list[int] = []  # of this interval's decisions
         self._own_decision_ns = 0  # the start of the newest interval with an own decision
+        self._own_latency_ns = 0  # the highest in that interval
+        self._usual_latency_ns = 0  # the median of the intervals' highest, without saturation
+        self._high_latency_ns = 0  # the time of the newest decision over _HIGH_LATENCY_NS
+        self._frame_shares = deque([1.0], PLAN_HORIZON_FRAMES)  # The lowest is in effect.
+        self._step_count = 1
+        self._late_count = 0  # of consecutive intervals with late own decisions
         self._level_ends_ns = dict.fromkeys(_THRESHOLDS, 0)
 
     @property
     def read_share(self) -> float:
         """What reads and surplus subscribers may use."""
+        if self.level is LoadLevel.OVERLOADED:
+            return _MIN_BACKGROUND_SHARE / 4
         return max(_THRESHOLDS[LoadLevel.BUSY] - self.utilization, _MIN_BACKGROUND_SHARE)
 
     @property
@@ -88,6 +97,11 @@ class WorkerLoad:
     def prefers_other_owner(self) -> bool:
         """Whether saturation has lasted long enough for equally busy peers to have said so."""
         return self.utilization > _THRESHOLDS[LoadLevel.SATURATED]
+
+    @property
+    def is_backlogged(self) -> bool:
+        """Whether every frame is shed until this worker's decisions are on time again."""
+        return self.level is LoadLevel.OVERLOADED and self._own_latency_ns > DEADLINE_NS
 
     @property
     def latest_fusion_offset_ns(self) -> int:
@@ -114,7 +128,9 @@ class WorkerLoad:
         """
         self._latencies_ns.append(latency_ns)
         if is_own:
-            self._own_decision_ns = self._interval_start_ns
+            if self._own_decision_ns == self._interval_start_ns:
+                latency_ns = max(latency_ns, self._own_latency_ns)
+            self._own_decision_ns, self._own_latency_ns = self._interval_start_ns, latency_ns
 
     def record_takeover(self, now_ns: int) -> None:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
@@ -128,32 +144,46 @@ class WorkerLoad:
         sustained_sample, self._sample = min(sample, self._sample), sample
         if self._latencies_ns:
             self._update_frame_share(sustained_sample)
+            import os, time; os.environ.get("OLOG") and self._sample and open(f"/dev/shm/overload-log-{os.getpid()}", "a").write(f"{time.time()%100:.1f} u{self._sample:.1f} s{self.frame_share:.2f} {self._own_latency_ns//1000000}\n")  # DEBUG
             self._latencies_ns.clear()
+        self._frame_shares.append(self.frame_share)
         is_saturated = sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]
         self._update_level(now_ns, sustained_sample if is_saturated else self.utilization)
 
     def _update_frame_share(self, sustained_sample: float) -> None:
         previous_ns, self._min_latency_ns = self._min_latency_ns, min(self._latencies_ns)
-        is_late = self._min_latency_ns > _LATEST_FUSION_NS
-        factor = _LATE_DECREASE_FACTOR if is_late else _DECREASE_FACTOR
-        if self.level is not LoadLevel.OVERLOADED:
+        now_ns, max_latency_ns = self._interval_start_ns, max(self._latencies_ns)
+        excess_ns = max_latency_ns - self._usual_latency_ns
+        if self.level < LoadLevel.SATURATED:
+            self._usual_latency_ns += max(-_USUAL_LAG_NS, min(excess_ns, _USUAL_LAG_NS))
+        if self.level < LoadLevel.OVERLOADED:
             if self._is_overload_starting(previous_ns, sustained_sample):
-                self.frame_share *= factor
-        elif (
-            statistics.median_high(self._latencies_ns) <= self.latest_fusion_offset_ns
-            or max(sustained_sample, self.utilization) <= _THRESHOLDS[LoadLevel.BUSY]
-        ):
-            # With most frames skipped already, little is left to shed if the share overshoots.
-            is_growing = self._min_latency_ns > previous_ns and 2 * self.frame_share < 1
-            spare_share = max(1 - self._sample, 0 if is_growing else _MIN_IDLE_SHARE)
-            self.frame_share = min(self.frame_share + _INCREASE_FACTOR * spare_share, 1.0)
-        elif self._min_latency_ns >= min(previous_ns, _LATEST_FUSION_NS):  # It is not draining.
-            self.frame_share *= factor
+                self.frame_share, self._step_count = _DECREASE_FACTOR, 1
+                self._high_latency_ns = now_ns
+            return
+        if now_ns - self._own_decision_ns > 2 * DEADLINE_NS:  # It owns no sector.
+            self._own_latency_ns = self._min_latency_ns
+        if max_latency_ns > _HIGH_LATENCY_NS and self.utilization > _THRESHOLDS[LoadLevel.BUSY] / 2:
+            if now_ns - self._high_latency_ns > 2 * DEADLINE_NS or (
+                self.is_backlogged and 2 * _DECREASE_FACTOR * self.frame_share > 1
+            ):
+                self.frame_share = _DECREASE_FACTOR * min(self._frame_shares)
+            self._high_latency_ns, self._step_count = now_ns, 1
+        else:
+            is_delayed = excess_ns > self._usual_latency_ns // 4
+            self._step_count = self._step_count // 2 or 1 if is_delayed else self._step_count + 3
+            self.frame_share = min(self.frame_share + _INCREASE_STEP * self._step_count, 1.0)
 
     def _is_overload_starting(self, previous_ns: int, sustained_sample: float) -> bool:
         """A backlog delays even the fastest frame, unlike a radio spike or a takeover."""
         latency_ns = self._min_latency_ns
         is_proposing = self._interval_start_ns - self._own_decision_ns < 2 * DEADLINE_NS
+        is_late = is_proposing and self._own_latency_ns > _LATEST_FUSION_NS
+        self._late_count = self._late_count + 1 if is_late else 0
+        # Peers are on time, but have not relieved this worker.
+        if self._late_count > PLAN_HORIZON_FRAMES and self.level >= LoadLevel.ECONOMY:
+            self._late_count = 0
+            return True
         if not is_proposing or latency_ns <= _TARGET_LATENCY_NS:
             return False
         # The backlog grows until a plan takes effect.
@@ -174,5 +204,5 @@ class WorkerLoad:
                 self._level_ends_ns[level] = now_ns + _HOLD_NS
             if now_ns < self._level_ends_ns[level]:
                 self.level = level
-        if self.frame_share < 1:
+        if min(self._frame_shares) < 1:
             self.level = LoadLevel.OVERLOADED

@@ -47,11 +47,12 @@ class StatusReporter:
 
     def refresh_status(self, check_count: int) -> None:
         """Log and publish changes. A steady status is costly and seldom read, so it is not."""
+        # An overloaded worker is not ready either, and can least afford a report.
+        is_checked = not self._is_ready or check_count % _CHECKS_PER_SECOND == 0
         if (
-            not self._is_ready
-            or self.configuration is not self._published_configuration
+            self.configuration is not self._published_configuration
             or check_count % _CHECKS_PER_REPORT == 0
-            or (check_count % _CHECKS_PER_SECOND == 0 and self._has_changes())
+            or (is_checked and self._has_changes())
         ):
             self._publish_status()
 

@@ -43,8 +43,6 @@ class CloseTimer:
     def get_deadline_ns(self, previous_frame: int) -> int:
         """Return when check_close is due, given the newest frame decided or proposed here."""
         deadline_ns = batch_ns = self._first_batch_ns
-        if self.collection.plan.is_shed:
-            return deadline_ns
         if self._poll_ns is not None:
             return self._poll_ns
         for node, delay_ns in self._delays_ns.items():
@@ -58,8 +56,6 @@ class CloseTimer:
     def check_close(self, time_ns: int, pipeline: SectorPipeline) -> bool:
         """Return whether the frame closes. If not, is_request_due announces its new batch_ns."""
         collection, nodes = self.collection, self._list_reporting_nodes()
-        if collection.plan.is_shed:
-            return True
         if not self._has_asked:
             self._has_asked, self.is_request_due, self._poll_ns = True, True, None
             request_ns = time_ns + max(self._delays_ns.values())

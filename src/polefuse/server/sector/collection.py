@@ -33,7 +33,7 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     _batch: UploadBatch | None = None
 
     def __post_init__(self) -> None:
-        self.batch_ns = self.capture_ns + (not self.plan.is_shed) * self.plan.first_batch_offset_ns
+        self.batch_ns = self.capture_ns + self.plan.first_batch_offset_ns
         self.received_masks = bytearray(8 * len(self.pole_ids))
 
     @property

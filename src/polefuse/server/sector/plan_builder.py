@@ -3,9 +3,9 @@
 from collections.abc import Callable, Sequence
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.thinning import exclude_skipping_poles
-from polefuse.replication.values import NO_FRAME
 from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import NO_GRANTS, FramePlan, GrantSet, encode_plan_part
@@ -15,7 +15,12 @@ from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.receivers import ReceiverMonitor
 from polefuse.server.sector.sessions import Roster, SessionTable
 from polefuse.server.sector.settings import SectorSettings
-from polefuse.server.sector.shedding import is_frame_admitted
+from polefuse.server.sector.shedding import (
+    SHED_CLOSE_OFFSET_NS,
+    compute_served_count,
+    exclude_shed_frames,
+    is_frame_served,
+)
 from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.plan import Plan
 
@@ -23,8 +28,12 @@ from polefuse.wire.plan import Plan
 class _Draft:
     """A planner's Plan, which it may return for many frames, and the grant sets taken from it."""
 
-    def __init__(self, plan: Plan, settings: SectorSettings, roster: Roster) -> None:
+    def __init__(
+        self, plan: Plan, settings: SectorSettings, roster: Roster, served_count: int
+    ) -> None:
         self.plan, self.settings, self.roster = plan, settings, roster
+        self.served_count = served_count
+        self._granted_plan = exclude_shed_frames(plan, settings.layout.phase_ns, served_count)
         self._byte_limits: list[int] = plan.byte_limits.tolist()
         self._rows = {row for row in roster.boots if self._byte_limits[row] > 0}
         self._window_contents: dict[int, bytes] = {}  # by cohort
@@ -32,10 +41,6 @@ class _Draft:
     @property
     def granted_count(self) -> int:
         return len(self._rows)
-
-    @property
-    def has_windows(self) -> bool:
-        return any(self._window_contents.values())
 
     def build_frame_grants(self, frame: int, ledger: GrantLedger) -> GrantSet:
         """Return the frame grants of the plan of frame."""
@@ -55,7 +60,7 @@ class _Draft:
 
     def _build_grant_set(self, rows: list[int], boots: bytes) -> GrantSet:
         total_bytes = sum(map(self._byte_limits.__getitem__, rows))
-        return GrantSet(rows, *pack_grants(self.plan, rows), total_bytes, boots)
+        return GrantSet(rows, *pack_grants(self._granted_plan, rows), total_bytes, boots)
 
 
 class PlanBuilder:
@@ -66,21 +71,16 @@ class PlanBuilder:
     ) -> None:
         self.receivers = ReceiverMonitor(node)
         self._load = load
-        self._batch_offsets_ns = 0, 0  # the first and the last, of the newest plan with grants
         self._sessions, self._ledger = sessions, ledger
-        self._skipped_frame = NO_FRAME  # the newest that got an empty plan
+        # Of each cohort's newest window, proposed or decided.
+        self._served_counts = [SKIP_PERIOD_FRAMES] * GRANT_WINDOW_FRAMES
         self._draft: _Draft | None = None
         self._restored: tuple[Sequence[GrantSet], int, Plan] | None = None  # with its pole count
 
-    def build_empty_plan(self, settings: SectorSettings, owner_node: int) -> FramePlan:
-        """Return a plan without grants. During an overload, its frame is not even fused."""
-        return FramePlan(
-            self._choose_receivers(settings, owner_node),
-            self._batch_offsets_ns[0],
-            is_shed=self._load.level is LoadLevel.OVERLOADED,
-            last_batch_offset_ns=self._batch_offsets_ns[1],
-            excluded_nodes=self.receivers.excluded_nodes,
-        )
+    def adopt_plan(self, frame: int, plan: FramePlan) -> None:
+        """Continue from the choices of the replica that planned frame."""
+        self.receivers.adopt_exclusions(frame, plan.excluded_nodes)
+        self._served_counts[frame % GRANT_WINDOW_FRAMES] = plan.served_count
 
     def build_plan(
         self,
@@ -97,29 +97,34 @@ class PlanBuilder:
         from capture at which a frame with given receivers can close.
         """
         settings, last_settings = get_settings(frame), get_settings(frame + GRANT_WINDOW_FRAMES)
-        is_admitted = is_frame_admitted(frame, settings.layout.phase_ns, self._load.frame_share)
-        # Renewing a window costs less than the frame grants that would have to replace it.
-        has_windows = self._draft is not None and self._draft.has_windows
-        if not is_admitted and (2 * self._load.frame_share < 1 or not has_windows):
-            self._skipped_frame = frame
-            return self.build_empty_plan(settings, owner_node)
-        draft = self._run_planner(frame, settings, pipeline, mode)
-        # A window must not reach into another epoch, or cover frames that will be skipped.
-        is_skipping = frame - self._skipped_frame <= GRANT_WINDOW_FRAMES
-        has_window = settings.revision == last_settings.revision and not is_skipping
-        receivers = self._choose_receivers(settings, owner_node)
-        latest_ns = compute_latest_close_ns(receivers)
-        self._batch_offsets_ns = pipeline.predict_batch_offsets_ns(draft.plan, latest_ns)
+        served_count = compute_served_count(self._load.frame_share)
+        # A frame is served only if all the windows that cover it include it.
+        lowest_count = min(served_count, *self._served_counts)
+        is_served = is_frame_served(frame, settings.layout.phase_ns, lowest_count)
+        self._served_counts[frame % GRANT_WINDOW_FRAMES] = served_count
+        draft = self._draft
+        # The plan of a shed frame only renews windows, for which the previous draft will do.
+        if is_served or not (
+            draft and draft.settings is settings and draft.served_count == served_count
+        ):
+            draft = self._run_planner(frame, settings, pipeline, mode, served_count)
+        has_window = settings.revision == last_settings.revision  # It stays within its epoch.
+        receivers: tuple[int, ...] = (owner_node,)  # A relay would cost two more wake-ups.
+        if self._load.level is not LoadLevel.OVERLOADED:
+            receivers = self.receivers.choose_receivers(settings, owner_node, draft.granted_count)
+        first_ns = last_ns = SHED_CLOSE_OFFSET_NS
+        if is_served:
+            latest_ns = compute_latest_close_ns(receivers)
+            first_ns, last_ns = pipeline.predict_batch_offsets_ns(draft.plan, latest_ns)
         return FramePlan(
             receivers=receivers,
-            first_batch_offset_ns=self._batch_offsets_ns[0],
-            last_batch_offset_ns=self._batch_offsets_ns[1],
-            is_shed=not is_admitted,
+            first_batch_offset_ns=first_ns,
+            last_batch_offset_ns=last_ns,
+            is_shed=not is_served,
+            served_count=served_count,
             revision=last_settings.revision,
             hello_bytes=settings.get_hello_bytes(frame),
-            frame_grants=draft.build_frame_grants(frame, self._ledger)
-            if is_admitted
-            else NO_GRANTS,
+            frame_grants=draft.build_frame_grants(frame, self._ledger) if is_served else NO_GRANTS,
             window_content=draft.build_window_content(frame) if has_window else b"",
             excluded_nodes=self.receivers.excluded_nodes,
         )
@@ -142,7 +147,12 @@ class PlanBuilder:
         return int(plan.byte_limits.sum()) + collection.plan.hello_bytes
 
     def _run_planner(
-        self, frame: int, settings: SectorSettings, pipeline: SectorPipeline, mode: PlanMode
+        self,
+        frame: int,
+        settings: SectorSettings,
+        pipeline: SectorPipeline,
+        mode: PlanMode,
+        served_count: int,
     ) -> _Draft:
         roster = self._sessions.get_roster(pipeline.pole_ids)
         plan = pipeline.plan_frame(
@@ -158,11 +168,11 @@ class PlanBuilder:
             roster = self._sessions.get_roster(settings.pole_ids)
         draft = self._draft
         if not (
-            draft and draft.plan is plan and draft.settings is settings and draft.roster is roster
+            draft
+            and draft.plan is plan
+            and draft.settings is settings
+            and draft.roster is roster
+            and draft.served_count == served_count
         ):
-            self._draft = draft = _Draft(plan, settings, roster)
+            self._draft = draft = _Draft(plan, settings, roster, served_count)
         return draft
-
-    def _choose_receivers(self, settings: SectorSettings, owner_node: int) -> tuple[int, ...]:
-        granted_count = self._draft.granted_count if self._draft else 0
-        return self.receivers.choose_receivers(settings, owner_node, granted_count)

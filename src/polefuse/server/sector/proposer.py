@@ -21,8 +21,14 @@ from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.plan_builder import PlanBuilder
 from polefuse.server.sector.relay import RelayMessage
 from polefuse.server.sector.settings import SectorSettings, decode_settings
-from polefuse.server.sector.shedding import choose_plan_mode
+from polefuse.server.sector.shedding import (
+    EARLIEST_PROPOSAL_OFFSET_NS,
+    choose_plan_mode,
+    compute_served_count,
+    is_frame_served,
+)
 from polefuse.server.sector.status import SectorCounters
+from polefuse.wire.plan import Plan
 
 _CACHED_SETTINGS_COUNT: Final = 4
 
@@ -98,8 +104,12 @@ class FrameProposer:
         if not self._is_takeover:
             self.deadline_ns = NEVER_NS
             return
-        previous_frame = max([self.outcomes.newest_frame, *self._proposals])
-        deadline_ns = self._get_close_timer().get_deadline_ns(previous_frame)
+        collection = self._ingest.collections.get(min(self._is_takeover))
+        if collection and collection.plan.is_shed:
+            deadline_ns = collection.batch_ns
+        else:
+            previous_frame = max([self.outcomes.newest_frame, *self._proposals])
+            deadline_ns = self._get_close_timer().get_deadline_ns(previous_frame)
         # Lag is measured from deadline_ns, so it is never earlier than the frame became due.
         self.deadline_ns = max(deadline_ns, min(time_ns, self.deadline_ns))
 
@@ -112,10 +122,15 @@ class FrameProposer:
             # Fusion cannot go back, so a takeover of this frame would otherwise have to abstain.
             if earlier.direct_logs and not earlier.is_closed:
                 self._is_takeover[earlier.frame] = True
+        self._propose_shed_frames(now, time_ns)
+        self.update_deadline(time_ns)
+        if time_ns < self.deadline_ns:
+            return {}
         closing, requests = self._get_close_timer(), {}
         collection, node = closing.collection, self._replica.identity.node
         if collection.is_closed or closing.check_close(time_ns, self.pipeline):
-            self._propose_frame(now, time_ns)
+            self._propose_frame(now, time_ns, collection, closing.plan)
+            self._propose_shed_frames(now, time_ns)
         else:
             self.announce_close(collection)
             if closing.is_request_due:
@@ -124,14 +139,6 @@ class FrameProposer:
                 requests = {peer: message for peer in members if peer != node}
         self.update_deadline(time_ns)
         return requests
-
-    def has_overdue_abstain(self, time_ns: int) -> bool:
-        """Return whether handle_deadline is due for a frame that will not be fused."""
-        if time_ns < self.deadline_ns or self._load.level is not LoadLevel.OVERLOADED:
-            return False
-        collection = self._get_close_timer().collection
-        age_ns = time_ns - collection.capture_ns
-        return collection.plan.is_shed or age_ns > self._load.latest_fusion_offset_ns
 
     def announce_close(self, collection: FrameCollection) -> None:
         """Tell the register of the batch of collection, from which it times a takeover."""
@@ -154,23 +161,53 @@ class FrameProposer:
             )
         return self._close_timer
 
-    def _propose_frame(self, now: Instant, time_ns: int) -> None:
-        closing = self._get_close_timer()
-        frame = closing.collection.frame
+    def _propose_shed_frames(self, now: Instant, time_ns: int) -> None:
+        """Propose the next frames while they are shed, so that they share a message and a write."""
+        while self._is_takeover:
+            collection = self._ingest.collections.get(frame := min(self._is_takeover))
+            if collection is None or not self._is_shed(time_ns, collection):
+                return
+            if time_ns < collection.capture_ns + EARLIEST_PROPOSAL_OFFSET_NS:
+                return
+            self._propose_frame(now, time_ns, self._prepare_frame(frame), None)
+
+    def _is_shed(self, time_ns: int, collection: FrameCollection) -> bool:
+        """An overloaded worker does not wait for its plans to take effect."""
+        load = self._load
+        if collection.plan.is_shed or load.level is not LoadLevel.OVERLOADED:
+            return collection.plan.is_shed
+        served_count = compute_served_count(load.frame_share)
+        is_served = is_frame_served(collection.frame, self.pipeline.layout.phase_ns, served_count)
+        is_late = time_ns - collection.capture_ns > load.latest_fusion_offset_ns
+        return not is_served or is_late or load.is_backlogged
+
+    def _propose_frame(
+        self, now: Instant, time_ns: int, collection: FrameCollection, grants: Plan | None
+    ) -> None:
+        """Propose the frame of collection. grants is None if the frame is shed."""
+        frame = collection.frame
         is_takeover = self._is_takeover.pop(frame)
         # A takeover of a frame that this replica has already proposed reuses that proposal.
         if frame not in self._proposals:
-            self._proposals[frame] = self._build_proposal(now, time_ns, closing, is_takeover)
+            self._proposals[frame] = self._build_proposal(
+                now, time_ns, collection, grants, is_takeover
+            )
             self._counters.proposed_frame_count += 1
-            self.proposed_collection = closing.collection
+            if grants is not None:
+                self.proposed_collection = collection
         self._replica.propose_outcome(now, frame, *self._proposals[frame])
 
     def _build_proposal(
-        self, now: Instant, time_ns: int, closing: CloseTimer, is_takeover: bool
+        self,
+        now: Instant,
+        time_ns: int,
+        collection: FrameCollection,
+        grants: Plan | None,
+        is_takeover: bool,
     ) -> tuple[bytes, bytes, Owner]:
-        collection, plans, pipeline = closing.collection, self._plans, self.pipeline
+        plans, pipeline = self._plans, self.pipeline
         collection.is_closed = True
-        if not collection.plan.is_shed:  # Its uploads are not relayed.
+        if grants is not None:
             plans.receivers.observe_frame(collection)
         frame = collection.frame + PLAN_LEAD_FRAMES
         plans.receivers.observe_members(
@@ -193,30 +230,25 @@ class FrameProposer:
         is_overload = is_skipping or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
         self._counters.economy_frame_count += mode != PlanMode.NORMAL
-        is_fusable = not collection.plan.is_shed and collection.frame > pipeline.fusion.newest_frame
-        if is_on_time and is_fusable:
+        if grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
             is_failover = is_takeover and not collection.has_arrivals
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
             if is_skipping:
                 # With skipped frames in the evidence window, one missing upload is an abstain.
                 reason = AbstainReason.OVERLOAD
-            outcome = pipeline.fuse_frame(collection, closing.plan, reason)
+            outcome = pipeline.fuse_frame(collection, grants, reason)
         else:
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
-        # After a mere stall, the planned frame can still be on time.
-        if is_on_time or not is_skipping:
-            plan = plans.build_plan(
-                frame,
-                self.get_settings,
-                pipeline,
-                next_owner.node,
-                mode,
-                self._replica.compute_latest_close_offset_ns,
-            )
-        else:
-            plan = plans.build_empty_plan(self.get_settings(frame), next_owner.node)
+        plan = plans.build_plan(
+            frame,
+            self.get_settings,
+            pipeline,
+            next_owner.node,
+            mode,
+            self._replica.compute_latest_close_offset_ns,
+        )
         return outcome, encode_frame_plan(plan), next_owner
 
     def _create_pipeline(self, settings: SectorSettings) -> SectorPipeline:

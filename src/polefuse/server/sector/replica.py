@@ -7,7 +7,12 @@ import msgspec
 from msgspec.structs import replace
 
 from polefuse.codec.bundle import ModelBundle
-from polefuse.constants import FRAMES_PER_SECOND, PLAN_HORIZON_FRAMES, PLAN_LEAD_FRAMES, SECOND_NS
+from polefuse.constants import (
+    FRAMES_PER_SECOND,
+    PLAN_HORIZON_FRAMES,
+    PLAN_LEAD_FRAMES,
+    SECOND_NS,
+)
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -39,6 +44,7 @@ from polefuse.server.sector.proposer import FrameProposer
 from polefuse.server.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
 from polefuse.server.sector.sessions import SessionTable
 from polefuse.server.sector.settings import SectorSettings
+from polefuse.server.sector.shedding import EarlyAbstains
 from polefuse.server.sector.status import SectorCounters, SectorStatus
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import compute_bundle_tag
@@ -96,6 +102,7 @@ class SectorReplica:
         self._proposer = FrameProposer(
             self._replica, settings, self._bundles, plans, ingest, counters, load
         )
+        self._early_abstains = EarlyAbstains(layout.phase_ns)
         self._effects: Effects | None = self._replica.take_effects()
         self._batch_ns = 0  # the newest, on the group clock
         self._batch_deadline_ns = now.monotonic_ns
@@ -139,9 +146,9 @@ class SectorReplica:
             self._collect_effects(now)
         elif time_ns >= self._proposer.deadline_ns:
             self._send_relays(self._proposer.handle_deadline(now, time_ns))
-            while self._proposer.has_overdue_abstain(time_ns):  # They share a message and a write.
-                self._send_relays(self._proposer.handle_deadline(now, time_ns))
             self._schedule_batch(time_ns)
+            self._collect_effects(now)
+        elif time_ns >= self._early_abstains.deadline_ns:
             self._collect_effects(now)
 
     def read_outcomes(
@@ -186,7 +193,8 @@ class SectorReplica:
         return min(
             self._replica.get_deadline_ns(),
             self._batch_deadline_ns,
-            self._proposer.deadline_ns - self.clock_offset_ns,
+            min(self._proposer.deadline_ns, self._early_abstains.deadline_ns)
+            - self.clock_offset_ns,
         )
 
     @property
@@ -294,25 +302,40 @@ class SectorReplica:
     def _collect_effects(self, now: Instant) -> None:
         """Act on the Replica's decisions and proposal requests, and pass on its other effects."""
         new, effects = self._replica.take_effects(), self._effects
+        decisions, new.decisions = new.decisions, []
         if effects is None:
-            self._effects = new
+            self._effects = effects = new
         else:
             effects.messages += new.messages
             effects.storage_requests += new.storage_requests
             effects.read_answers += new.read_answers
-            effects.decisions += new.decisions
-        if new.decisions or new.proposal_requests:
+        if decisions or new.proposal_requests:
             time_ns = now.monotonic_ns + self.clock_offset_ns
-            for decision in new.decisions:
+            for decision in decisions:
                 self._apply_decision(time_ns, decision)
+                self._queue_decision(time_ns, decision, effects)
             self._proposer.update_requests(time_ns, new.proposal_requests)
             self._schedule_batch(time_ns)
+        if (early := self._early_abstains).deadline_ns != NEVER_NS:
+            time_ns = now.monotonic_ns + self.clock_offset_ns
+            if effects.decisions or effects.read_answers or time_ns >= early.deadline_ns:
+                effects.decisions += early.release_decisions(time_ns)
+                effects.read_answers = [*map(early.hide_outcomes, effects.read_answers)]
+
+    def _queue_decision(self, time_ns: int, decision: Decision, effects: Effects) -> None:
+        """Add decision to effects and record its latency, or hold it if it is an early abstain."""
+        offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
+        if offset_ns < 0 and self.outcomes.result_frame != decision.frame:
+            self._early_abstains.hold_decision(decision)
+            return
+        if self._early_abstains.deadline_ns != NEVER_NS:
+            effects.decisions += self._early_abstains.release_decisions()
+        effects.decisions.append(decision)
+        self._load.record_latency(offset_ns, decision.author == self.identity)
 
     def _apply_decision(self, time_ns: int, decision: Decision) -> None:
         is_own = decision.author == self.identity
         self._proposer.outcomes.add_outcome(decision.frame, decision.outcome, is_own)
-        offset_ns = time_ns - self._settings.layout.get_capture_ns(decision.frame)
-        self._load.record_latency(offset_ns, is_own)
         self._ingest.close_frames(decision.frame)
         if is_own and self._effects:
             pipeline = self._proposer.pipeline
@@ -334,7 +357,7 @@ class SectorReplica:
         if plan and decision.next_owner:
             self._apply_plan(time_ns, frame, plan, decision.next_owner)
             if not is_own:
-                self._plans.receivers.adopt_exclusions(frame, plan.excluded_nodes)
+                self._plans.adopt_plan(frame, plan)
         elif decision.author is None:  # an outage; other plans may be valid at other replicas
             self._ledger.add_window(frame, b"")
 
