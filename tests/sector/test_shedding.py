@@ -1,18 +1,68 @@
 import pytest
 
-from polefuse.constants import MILLISECOND_NS
-from polefuse.server.sector.shedding import is_frame_admitted
+from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from polefuse.replication.interface import ReadStatus
+from polefuse.results.tables import AbstainReason
+from polefuse.server.sector.shedding import is_frame_served
+from polefuse.wire.drops import DropReason
 from tests.sector.cluster import start_cluster
 from tests.sector.shared_workers import SharedWorkers
 
 
-@pytest.mark.parametrize("frame_share", [0.1, 0.5, 0.9, 1.0])
+@pytest.mark.parametrize("served_count", range(13))
 @pytest.mark.parametrize("phase_ms", [0, 37, 99])
-def test_every_sector_gets_its_share_of_any_three_seconds(frame_share, phase_ms):
-    frames = range(17_994_155_116, 17_994_157_116)
-    flags = [is_frame_admitted(frame, phase_ms * MILLISECOND_NS, frame_share) for frame in frames]
-    assert all(flags) == (frame_share == 1)
-    assert all(abs(sum(flags[start : start + 30]) - 30 * frame_share) <= 2 for start in range(1970))
+def test_every_sector_gets_its_count_of_any_twelve_frames(served_count, phase_ms):
+    frames = range(17_994_155_116, 17_994_155_156)
+    flags = [is_frame_served(frame, phase_ms * MILLISECOND_NS, served_count) for frame in frames]
+    assert {sum(flags[start : start + 12]) for start in range(28)} == {served_count}
+    assert all(map(max, flags, flags[1:])) == (served_count >= 6)
+
+
+def run_at_frame_share(cluster, frame_share, frame_count):
+    outcomes = []
+    for _ in range(10 * frame_count):
+        for load in cluster.worker_loads.values():
+            load.frame_share, load._step_count = frame_share, 1
+        outcomes += cluster.run_frames(0.1)
+    return outcomes
+
+
+@pytest.mark.parametrize("served_count", [0, 3, 6, 9])
+def test_poles_upload_for_served_frames_only(served_count):
+    cluster = start_cluster()
+    run_at_frame_share(cluster, served_count / 12, 15)
+    drop_count = cluster.count_drops(DropReason.OVERLOAD, DropReason.UNGRANTED)
+    outcomes = run_at_frame_share(cluster, served_count / 12, 26)[:24]
+    reasons = [reason for item in outcomes for reason in item.abstain_reasons]
+    assert reasons.count(AbstainReason.NONE) == 4 * served_count
+    assert reasons.count(AbstainReason.OVERLOAD) == 4 * (12 - served_count)
+    assert cluster.count_drops(DropReason.OVERLOAD, DropReason.UNGRANTED) == drop_count
+    assert all(0 <= latency_ns < DEADLINE_NS for latency_ns in cluster.latencies_ns.values())
+
+
+def test_shed_frame_is_decided_early_but_cannot_be_read_before_its_capture():
+    cluster = start_cluster()
+    run_at_frame_share(cluster, 0.5, 15)
+    for _ in range(20):
+        cluster.run_frames(0.1)
+        if (frame := cluster.get_status().replica.newest_decided_frame) > cluster.frame:
+            break
+    assert frame == cluster.frame + 1 and frame not in cluster.outcomes
+    assert [item.status for item in cluster.read_frames([frame])] == [ReadStatus.NOT_YET] * 3
+    assert [item.outcomes for item in cluster.read_frames([frame])] == [
+        [cluster.outcomes[frame]]
+    ] * 3
+
+
+def test_owner_that_dies_during_an_overload_is_replaced():
+    cluster = start_cluster()
+    run_at_frame_share(cluster, 0.5, 15)
+    del cluster.replicas[cluster.owner_node]
+    first_frame = cluster.frame
+    outcomes = run_at_frame_share(cluster, 0.5, 40)
+    assert set(range(first_frame, first_frame + 36)) <= cluster.outcomes.keys()
+    assert sum(not item.abstain_reasons.any() for item in outcomes[-12:]) == 6
+    assert max(list(cluster.latencies_ns.values())[-20:]) < DEADLINE_NS
 
 
 def test_busy_standby_makes_the_owner_grant_less():
@@ -31,7 +81,7 @@ def test_busy_standby_makes_the_owner_grant_less():
 # A cost factor of 1.65 saturates three workers, and 1.35 saturates two.
 @pytest.mark.parametrize(
     ("cost_factor", "dead_nodes", "min_result_share"),
-    [(2.0, (), 0.35), (2.6, (), 0.1), (1.7, (0,), 0.4)],
+    [(2.0, (), 0.55), (2.6, (), 0.2), (1.7, (0,), 0.6)],
 )
 def test_overloaded_workers_abstain_on_time_for_the_excess(
     cost_factor, dead_nodes, min_result_share
@@ -43,7 +93,7 @@ def test_overloaded_workers_abstain_on_time_for_the_excess(
     workers.run_frames(40)
     overloaded_frames = workers.run_frames(50)
     workers.set_cost_factor(1.0)
-    recovered_frames = workers.run_frames(50)[35:47]
+    recovered_frames = workers.run_frames(50)[22:47]
     shares = workers.compute_outcome_shares(overloaded_frames)
     assert shares["late"] < 0.05 and shares["result"] > min_result_share
     assert workers.compute_outcome_shares(recovered_frames).keys() == {"result"}

@@ -40,6 +40,8 @@ _MIN_BACKGROUND_SHARE: Final = 0.05
 # With a backlog, frames are skipped if latency is above the first and heading for the second.
 _TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
+# This rounds to every frame, because cheaper plans and routing may be enough.
+_FIRST_FRAME_SHARE: Final = 0.97
 # frame_share falls by this factor once for each run of decisions that take over _HIGH_LATENCY_NS,
 # and in each frame period of a backlog until half of the frames are shed.
 _DECREASE_FACTOR: Final = 0.88
@@ -69,7 +71,7 @@ class WorkerLoad:
         self._own_decision_ns = 0  # the start of the newest interval with an own decision
         self._own_latency_ns = 0  # the highest in that interval
         self._usual_latency_ns = 0  # the median of the intervals' highest, without saturation
-        self._high_latency_ns = 0  # the time of the newest decision over _HIGH_LATENCY_NS
+        self._high_latency_time_ns = 0  # the time of the newest decision over _HIGH_LATENCY_NS
         self._frame_shares = deque([1.0], PLAN_HORIZON_FRAMES)  # The lowest is in effect.
         self._step_count = 1
         self._late_count = 0  # of consecutive intervals with late own decisions
@@ -144,7 +146,6 @@ class WorkerLoad:
         sustained_sample, self._sample = min(sample, self._sample), sample
         if self._latencies_ns:
             self._update_frame_share(sustained_sample)
-            import os, time; os.environ.get("OLOG") and self._sample and open(f"/dev/shm/overload-log-{os.getpid()}", "a").write(f"{time.time()%100:.1f} u{self._sample:.1f} s{self.frame_share:.2f} {self._own_latency_ns//1000000}\n")  # DEBUG
             self._latencies_ns.clear()
         self._frame_shares.append(self.frame_share)
         is_saturated = sustained_sample > _THRESHOLDS[LoadLevel.SATURATED]
@@ -158,20 +159,19 @@ class WorkerLoad:
             self._usual_latency_ns += max(-_USUAL_LAG_NS, min(excess_ns, _USUAL_LAG_NS))
         if self.level < LoadLevel.OVERLOADED:
             if self._is_overload_starting(previous_ns, sustained_sample):
-                self.frame_share, self._step_count = _DECREASE_FACTOR, 1
-                self._high_latency_ns = now_ns
+                self.frame_share, self._step_count = _FIRST_FRAME_SHARE, 1
             return
         if now_ns - self._own_decision_ns > 2 * DEADLINE_NS:  # It owns no sector.
             self._own_latency_ns = self._min_latency_ns
         if max_latency_ns > _HIGH_LATENCY_NS and self.utilization > _THRESHOLDS[LoadLevel.BUSY] / 2:
-            if now_ns - self._high_latency_ns > 2 * DEADLINE_NS or (
+            if now_ns - self._high_latency_time_ns > 2 * DEADLINE_NS or (
                 self.is_backlogged and 2 * _DECREASE_FACTOR * self.frame_share > 1
             ):
                 self.frame_share = _DECREASE_FACTOR * min(self._frame_shares)
-            self._high_latency_ns, self._step_count = now_ns, 1
+            self._high_latency_time_ns, self._step_count = now_ns, 1
         else:
             is_delayed = excess_ns > self._usual_latency_ns // 4
-            self._step_count = self._step_count // 2 or 1 if is_delayed else self._step_count + 3
+            self._step_count = (self._step_count + 1) // 2 if is_delayed else self._step_count + 3
             self.frame_share = min(self.frame_share + _INCREASE_STEP * self._step_count, 1.0)
 
     def _is_overload_starting(self, previous_ns: int, sustained_sample: float) -> bool:
