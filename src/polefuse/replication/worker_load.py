@@ -178,7 +178,7 @@ class WorkerLoad:
         """A backlog delays even the fastest frame, unlike a radio spike or a takeover."""
         latency_ns = self._min_latency_ns
         is_proposing = self._interval_start_ns - self._own_decision_ns < 2 * DEADLINE_NS
-        is_late = is_proposing and self._own_latency_ns > _LATEST_FUSION_NS
+        is_late = is_proposing and self._own_latency_ns > DEADLINE_NS
         self._late_count = self._late_count + 1 if is_late else 0
         # Peers are on time, but have not relieved this worker.
         if self._late_count > PLAN_HORIZON_FRAMES and self.level >= LoadLevel.ECONOMY:
