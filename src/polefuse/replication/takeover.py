@@ -171,6 +171,8 @@ class TakeoverScheduler:
         state = self._get_state(frame)
         if now_ns < state.hold_ns:
             return state.hold_ns
+        if self._timing.is_overloaded and self._has_active_proposer(frame, state):
+            return now_ns + FRAME_PERIOD_NS
         last_turn_ns = self._compute_last_turn_ns(frame, state, members)
         due_ns = min(capture_ns + self._compute_due_offset_ns(frame, state), last_turn_ns)
         if now_ns < due_ns:
@@ -227,13 +229,22 @@ class TakeoverScheduler:
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
         return timing.compute_takeover_offset_ns(close_ns, owner_node, timeout_ns)
 
+    def _has_active_proposer(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether a round would preempt a replica that is only waiting for CPU time.
+
+        If that replica never commits frame, a later frame has no owner, and is taken over.
+        """
+        membership, (ballot, _) = self._membership, state.progress
+        node = state.owner.node if ballot == NO_BALLOT else ballot.node
+        if node == membership.node:
+            return state.owner == membership.identity and not self._is_retry(frame, state)
+        return membership.has_sent_since(node, self._timeline.now.monotonic_ns - LATEST_PROPOSAL_NS)
+
     def _is_congested(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether load delays frame, so that another round would only add to the cause."""
-        membership, now_ns = self._membership, self._timeline.now.monotonic_ns
-        if self._timing.is_overloaded and not self._is_retry(frame, state):
-            is_active = membership.has_sent_since(state.owner.node, now_ns - LATEST_PROPOSAL_NS)
-            if is_active or state.owner in (_NO_OWNER, membership.identity):
-                return True
+        now_ns = self._timeline.now.monotonic_ns
+        if self._timing.is_overloaded and state.owner is _NO_OWNER and not state.attempt_count:
+            return True
         is_late = self._timeline.get_age_ns(frame) + self._timing.work_ns > DEADLINE_NS
         owned_frame, decision_ns = self._owner_decision
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS

@@ -42,11 +42,11 @@ _TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
 # This rounds to every frame, because cheaper plans and routing may be enough.
 _FIRST_FRAME_SHARE: Final = 0.97
-# frame_share falls by this factor once for each run of decisions that take over _HIGH_LATENCY_NS,
-# and in each frame period of a backlog until half of the frames are shed.
+# While decisions take over _HIGH_LATENCY_NS, frame_share falls by this factor once per plan
+# horizon. During a backlog it falls in each frame period, until half of the frames are shed.
 _DECREASE_FACTOR: Final = 0.88
 _HIGH_LATENCY_NS: Final = 215 * MILLISECOND_NS
-# It grows by this step in each frame period, and by more the longer no decision has been delayed.
+# It grows by one to two steps per frame period, and by more the longer no decision has been delayed.
 _INCREASE_STEP: Final = 0.004
 
 
@@ -71,7 +71,7 @@ class WorkerLoad:
         self._own_decision_ns = 0  # the start of the newest interval with an own decision
         self._own_latency_ns = 0  # the highest in that interval
         self._usual_latency_ns = 0  # the median of the intervals' highest, without saturation
-        self._high_latency_time_ns = 0  # the time of the newest decision over _HIGH_LATENCY_NS
+        self._decrease_ns = 0  # when frame_share last fell
         self._frame_shares = deque([1.0], PLAN_HORIZON_FRAMES)  # The lowest is in effect.
         self._step_count = 1
         self._late_count = 0  # of consecutive intervals with late own decisions
@@ -164,15 +164,18 @@ class WorkerLoad:
         if now_ns - self._own_decision_ns > 2 * DEADLINE_NS:  # It owns no sector.
             self._own_latency_ns = self._min_latency_ns
         if max_latency_ns > _HIGH_LATENCY_NS and self.utilization > _THRESHOLDS[LoadLevel.BUSY] / 2:
-            if now_ns - self._high_latency_time_ns > 2 * DEADLINE_NS or (
+            if now_ns - self._decrease_ns > PLAN_HORIZON_FRAMES * FRAME_PERIOD_NS or (
                 self.is_backlogged and 2 * _DECREASE_FACTOR * self.frame_share > 1
             ):
                 self.frame_share = _DECREASE_FACTOR * min(self._frame_shares)
-            self._high_latency_time_ns, self._step_count = now_ns, 1
+                self._decrease_ns = now_ns
+            self._step_count = 1
         else:
             is_delayed = excess_ns > self._usual_latency_ns // 4
             self._step_count = (self._step_count + 1) // 2 if is_delayed else self._step_count + 3
-            self.frame_share = min(self.frame_share + _INCREASE_STEP * self._step_count, 1.0)
+            self.frame_share = min(
+                self.frame_share + _INCREASE_STEP * (self._step_count + self.frame_share), 1.0
+            )
 
     def _is_overload_starting(self, previous_ns: int, sustained_sample: float) -> bool:
         """A backlog delays even the fastest frame, unlike a radio spike or a takeover."""
