@@ -150,7 +150,7 @@ def test_saturated_workers_that_meet_their_deadlines_stop_abstaining():
 
 def test_overloaded_workers_abstain_on_time_and_recover():
     cluster = start_cluster(bundle="dense")
-    normal_bytes, outcomes = run_overload(cluster, upload_lag_ms=30, frame_lag_ms=175)
+    normal_bytes, outcomes = run_overload(cluster, upload_lag_ms=30, frame_lag_ms=160)
     assert {item.abstain_reasons[0] for item in outcomes[-30:]} == {
         AbstainReason.NONE,
         AbstainReason.OVERLOAD,

@@ -44,7 +44,7 @@ from polefuse.server.sector.proposer import FrameProposer
 from polefuse.server.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
 from polefuse.server.sector.sessions import SessionTable
 from polefuse.server.sector.settings import SectorSettings
-from polefuse.server.sector.shedding import EarlyAbstains
+from polefuse.server.sector.shedding import RELEASE_SLACK_NS, EarlyAbstains
 from polefuse.server.sector.status import SectorCounters, SectorStatus
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import compute_bundle_tag
@@ -318,7 +318,8 @@ class SectorReplica:
             self._schedule_batch(time_ns)
         if (early := self._early_abstains).deadline_ns != NEVER_NS:
             time_ns = now.monotonic_ns + self.clock_offset_ns
-            if effects.decisions or effects.read_answers or time_ns >= early.deadline_ns:
+            is_due = time_ns >= early.deadline_ns - RELEASE_SLACK_NS
+            if is_due or effects.decisions or effects.read_answers:
                 effects.decisions += early.release_decisions(time_ns)
                 effects.read_answers = [*map(early.hide_outcomes, effects.read_answers)]
 

@@ -20,7 +20,9 @@ from polefuse.wire.plan import Plan
 EARLIEST_PROPOSAL_OFFSET_NS: Final = EARLIEST_VOTE_NS + 10 * MILLISECOND_NS
 # Unless the previous frame has carried it, it is due as soon as it can carry the next one.
 SHED_CLOSE_OFFSET_NS: Final = EARLIEST_PROPOSAL_OFFSET_NS + FRAME_PERIOD_NS
-_LATEST_RELEASE_OFFSET_NS: Final = DEADLINE_NS - 45 * MILLISECOND_NS
+_LATEST_RELEASE_OFFSET_NS: Final = DEADLINE_NS - 60 * MILLISECOND_NS
+# For this long before that, any wake-up publishes the frame, because timers lag in an overload.
+RELEASE_SLACK_NS: Final = 50 * MILLISECOND_NS
 # Each position's rank. The lowest ranks are served, so a higher count only adds frames. From
 # half of the frames, no two shed frames are adjacent.
 _RANKS: Final = (0, 6, 4, 10, 2, 8, 3, 7, 1, 11, 5, 9)
