@@ -207,7 +207,9 @@ class FrameProposer:
     ) -> tuple[bytes, bytes, Owner]:
         plans, pipeline = self._plans, self.pipeline
         collection.is_closed = True
-        if grants is not None:
+        is_skipping = self._load.level is LoadLevel.OVERLOADED
+        # In an overload, uploads are missing because their grants were late.
+        if grants is not None and not is_skipping:
             plans.receivers.observe_frame(collection)
         frame = collection.frame + PLAN_LEAD_FRAMES
         plans.receivers.observe_members(
@@ -220,11 +222,10 @@ class FrameProposer:
         next_owner = self._replica.choose_next_owner(
             now,
             collection.frame,
-            plans.receivers.is_starved and not is_takeover,
+            plans.receivers.is_starved and not (is_takeover or is_skipping),
             load.prefers_other_owner and not is_takeover,
         )
         is_on_time = time_ns - collection.capture_ns <= load.latest_fusion_offset_ns
-        is_skipping = load.level is LoadLevel.OVERLOADED
         has_busy_peer = self._replica.has_busy_peer(collection.frame, collection.plan.receivers)
         mode = choose_plan_mode(load.level, has_busy_peer)
         is_overload = is_skipping or collection.plan.is_shed
