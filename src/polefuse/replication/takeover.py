@@ -207,7 +207,7 @@ class TakeoverScheduler:
             return turn_ns + FRAME_PERIOD_NS
         is_due = timeline.now.monotonic_ns >= turn_ns and not self._is_retry(frame, state)
         if is_due and self._timing.is_overloaded:  # The rounds then share messages and writes.
-            self._sweep_frame = timeline.get_current_frame()
+            self._sweep_frame = timeline.get_current_frame() + 1
         return 0 if frame <= self._sweep_frame else turn_ns
 
     def _compute_due_offset_ns(self, frame: int, state: _OpenFrame) -> int:
@@ -236,6 +236,11 @@ class TakeoverScheduler:
         """
         membership, (ballot, _) = self._membership, state.progress
         node = state.owner.node if ballot == NO_BALLOT else ballot.node
+        if node == _NO_OWNER.node:  # This replica may be committing the value that names it.
+            return (
+                self._proposer.has_round(frame - PLAN_LEAD_FRAMES, frame - PLAN_LEAD_FRAMES + 1)
+                and frame > self._sweep_frame
+            )
         if node == membership.node:
             return state.owner == membership.identity and not self._is_retry(frame, state)
         return membership.has_sent_since(node, self._timeline.now.monotonic_ns - LATEST_PROPOSAL_NS)
