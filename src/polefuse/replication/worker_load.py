@@ -46,7 +46,7 @@ _FIRST_FRAME_SHARE: Final = 0.97
 # horizon. During a backlog it falls in each frame period, until half of the frames are shed.
 _DECREASE_FACTOR: Final = 0.88
 _HIGH_LATENCY_NS: Final = 200 * MILLISECOND_NS
-# It grows by one to two steps per frame period, and by more the longer no decision has been delayed.
+# It grows by one to two steps per frame period, and faster the longer nothing has been delayed.
 _INCREASE_STEP: Final = 0.004
 
 
