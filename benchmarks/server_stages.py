@@ -61,7 +61,6 @@ STAGES = {
         "server.api.live_subscriber:render_events",
         "server.api.live_subscriber:split_outcome",
     ],
-    "decode outcome": ["server.api.live_subscriber:decode_rows"],
     "send events": ["server.api.live_feed:LiveFeed.publish_outcome"],
     "dispatch": ["server.sector_driver:SectorDriver._run_step"],
     "scheduler, start disk threads": [

@@ -18,6 +18,7 @@ from polefuse.config.topology import ReplicaUrl, SectorRoute
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.results.packing import pack_abstain
 from polefuse.results.rendering import render_results
+from polefuse.results.row_records import OUTCOME_STREAM_TYPE, PACKED_STREAM_TYPES, ROW_STREAM_TYPE
 from polefuse.results.row_stream import split_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.application import build_application
@@ -69,11 +70,15 @@ class ReplicaServer:
 
 
 @asynccontextmanager
-async def connect_client(token):
+async def connect_client(token, packed=False):
     split_outcome(build_outcome([0]), 0)  # compiles the kernels before any timeout runs
     render_results(build_outcome([0]), 0)
     replica = ReplicaServer()
-    async with replica.server, Client(replica.url, token) as client, AsyncExitStack() as stack:
+    async with (
+        replica.server,
+        Client(replica.url, token, packed=packed) as client,
+        AsyncExitStack() as stack,
+    ):
         replica.set_intersections(0, [0, 1, 2])
         replica.set_intersections(1, [9])
         stack.callback(asyncio.create_task(replica.publish_frames()).cancel)
@@ -100,11 +105,11 @@ async def wait_for_events(event_lists, count):
         await asyncio.sleep(0.01)
 
 
-@pytest.mark.parametrize("binary", [False, True])
+@pytest.mark.parametrize(("binary", "packed"), [(False, False), (True, False), (True, True)])
 @pytest.mark.parametrize("token", ["unlimited", "limited"])
-def test_later_subscription_joins_the_stream_without_a_gap(binary, token):
+def test_later_subscription_joins_the_stream_without_a_gap(binary, packed, token):
     async def subscribe_in_turn():
-        async with connect_client(token) as (replica, _, subscribe):
+        async with connect_client(token, packed) as (replica, _, subscribe):
             await wait_for_events([first := subscribe(0, binary)], 2)
             await wait_for_events([first, second := subscribe(2, binary)], 12)
             assert replica.drivers[0].feed.subscriber_count == 1
@@ -155,3 +160,25 @@ def test_sector_stream_has_only_the_intersections_of_its_token(token, path, expe
                 return error.http_status
 
     assert asyncio.run(read_intersections()) == expected
+
+
+@pytest.mark.parametrize(
+    ("token", "accept", "expected"),
+    [
+        ("unlimited", PACKED_STREAM_TYPES, OUTCOME_STREAM_TYPE),
+        ("unlimited", ROW_STREAM_TYPE, ROW_STREAM_TYPE),
+        ("limited", PACKED_STREAM_TYPES, ROW_STREAM_TYPE),
+        ("limited", OUTCOME_STREAM_TYPE, "HTTP 406"),
+    ],
+)
+def test_limited_token_never_gets_a_whole_outcome(token, accept, expected):
+    async def read_media_type():
+        async with connect_client(token) as (replica, client, _):
+            url = f"{replica.url}/v1/sectors/0/results"
+            try:
+                async with client.connection.open_response(url, {"Accept": accept}) as response:
+                    return response.content_type
+            except ConnectionError as error:
+                return str(error)
+
+    assert expected in asyncio.run(read_media_type())

@@ -45,15 +45,6 @@ def test_words_do_not_depend_on_uninitialized_memory():
         assert results[0] == results[1]
 
 
-def test_proposer_reads_the_same_rows_as_other_replicas():
-    packed = pack_outcome(build_outcome())
-    cached = decode_rows(packed)
-    pack_outcome(build_outcome(seed=1))
-    decoded = decode_rows(packed)
-    assert decoded is not cached and decoded[:2] == cached[:2]
-    assert [table.tobytes() for table in decoded[2:]] == [table.tobytes() for table in cached[2:]]
-
-
 def test_any_changed_byte_or_truncation_is_refused():
     packed = pack_outcome(build_outcome(intersection_count=1))
     for position in range(len(packed)):

@@ -108,3 +108,11 @@ def test_surplus_subscribers_get_only_spare_time_and_replace_those_that_leave():
         assert feed.skipped_event_count == 994 + 995
 
     asyncio.run(publish_frames())
+
+
+def test_only_recent_published_frames_are_kept_for_rereads():
+    feed = LiveFeed()
+    for frame in (5, 6, 100, 305, 320):
+        feed.publish_outcome(frame, b"%d" % frame)
+    outcomes = {frame: item for frame in range(-1, 700) if (item := feed.get_recent_outcome(frame))}
+    assert outcomes == {100: b"100", 305: b"305", 320: b"320"}

@@ -18,6 +18,7 @@ from polefuse.client.event_stream import (
     GAP_EVENT,
     RESULT_EVENT,
     iterate_events,
+    load_packed_format,
 )
 from polefuse.client.shared_streams import SharedStreams
 from polefuse.client.subscription import Gap, Subscription, Unavailable
@@ -32,11 +33,21 @@ class Client:
 
     urls are the base URLs of one or more nodes; the client finds the others. token is a bearer
     token, and ca_path is the site's ca.pem, which https URLs need.
+
+    With packed, a program that follows a third or more of a sector receives its stored outcomes: a
+    third of the bytes, and no decoding on the server. It is off by default because the decoder
+    needs Numba, which this call then loads or compiles. See journal/live-streams.md.
     """
 
     def __init__(
-        self, urls: str | Sequence[str], token: str, ca_path: Path | str | None = None
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        ca_path: Path | str | None = None,
+        *,
+        packed: bool = False,
     ) -> None:
+        self._binary_format = load_packed_format() if packed else BINARY_FORMAT
         self.connection = Connection([urls] if isinstance(urls, str) else urls, token, ca_path)
         self._get_shared_streams = functools.cache(
             functools.partial(SharedStreams, self.connection)
@@ -76,7 +87,7 @@ class Client:
         Without binary, the same results arrive as Server-Sent Events, at five times the size. Use
         that behind a proxy that buffers other media types.
         """
-        stream_format = BINARY_FORMAT if binary else EVENT_FORMAT
+        stream_format = self._binary_format if binary else EVENT_FORMAT
         subscription = Subscription(
             self.connection, intersection, stream_format, self._get_shared_streams
         )

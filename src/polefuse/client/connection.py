@@ -96,12 +96,20 @@ class Connection:
         await self._session.close()
 
     @asynccontextmanager
+    async def open_response(
+        self, url: str, headers: Mapping[str, str] | None = None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Request url and provide a successful response."""
+        async with self._session.get(url, headers=headers, allow_redirects=False) as response:
+            await _raise_for_status(response)
+            yield response
+
+    @asynccontextmanager
     async def open_stream(
         self, url: str, headers: Mapping[str, str] | None = None
     ) -> AsyncIterator[aiohttp.StreamReader]:
         """Request url and provide the body of a successful response."""
-        async with self._session.get(url, headers=headers, allow_redirects=False) as response:
-            await _raise_for_status(response)
+        async with self.open_response(url, headers) as response:
             yield response.content
 
     async def fetch_body(self, url: str) -> bytes:

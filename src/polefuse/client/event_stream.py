@@ -1,12 +1,15 @@
 """Parsing of the result streams that a node sends."""
 
+import functools
 from collections.abc import AsyncIterable, AsyncIterator, Callable
 from typing import Final, NamedTuple
 
 import msgspec
-from aiohttp import StreamReader
+from aiohttp import ClientResponse
 
 from polefuse.results.row_records import (
+    OUTCOME_STREAM_TYPE,
+    PACKED_STREAM_TYPES,
     ROW_STREAM_TYPE,
     iterate_records,
     parse_record,
@@ -18,12 +21,14 @@ from polefuse.results.schema import Result, parse_result
 RESULT_EVENT: Final = b"message"
 GAP_EVENT: Final = b"gap"
 
+RecordIterator = Callable[[AsyncIterable[bytes]], AsyncIterator[bytes]]
+
 
 class StreamFormat(NamedTuple):
     """iterate_results yields each copy's frame and content; only the first copy is parsed."""
 
     media_type: str
-    iterate_results: Callable[[StreamReader], AsyncIterator[tuple[int, bytes]]]
+    iterate_results: Callable[[ClientResponse], AsyncIterator[tuple[int, bytes]]]
     parse_intersection: Callable[[bytes], int]
     parse_result: Callable[[bytes], Result]
 
@@ -50,8 +55,11 @@ async def iterate_result_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tu
             yield int(event_id), data
 
 
-async def _iterate_result_records(content: StreamReader) -> AsyncIterator[tuple[int, bytes]]:
-    async for record in iterate_records(content.iter_any()):
+async def _iterate_result_records(
+    response: ClientResponse, iterate_packed: RecordIterator = iterate_records
+) -> AsyncIterator[tuple[int, bytes]]:
+    iterate = iterate_packed if response.content_type == OUTCOME_STREAM_TYPE else iterate_records
+    async for record in iterate(response.content.iter_any()):
         yield parse_record_frame(record), record
 
 
@@ -64,8 +72,21 @@ def _parse_event_intersection(data: bytes) -> int:
 
 
 EVENT_FORMAT: Final = StreamFormat(
-    "text/event-stream", iterate_result_events, _parse_event_intersection, parse_result
+    "text/event-stream",
+    lambda response: iterate_result_events(response.content),
+    _parse_event_intersection,
+    parse_result,
 )
 BINARY_FORMAT: Final = StreamFormat(
     ROW_STREAM_TYPE, _iterate_result_records, parse_record_intersection, parse_record
 )
+
+
+@functools.cache
+def load_packed_format() -> StreamFormat:
+    """Return a BINARY_FORMAT that also accepts stored outcomes. Only this loads Numba."""
+    from polefuse.results.row_stream import compile_outcome_decoder, iterate_outcome_records
+
+    compile_outcome_decoder()
+    iterate = functools.partial(_iterate_result_records, iterate_packed=iterate_outcome_records)
+    return BINARY_FORMAT._replace(media_type=PACKED_STREAM_TYPES, iterate_results=iterate)

@@ -114,11 +114,11 @@ class SharedStreams:
         if len(stream.intersections) == 1:
             path = f"/v1/intersections/{ids}/results"
         headers = {"Accept": self._format.media_type}
-        async with self._connection.open_stream(base_url + path, headers) as content:
+        async with self._connection.open_response(base_url + path, headers) as response:
             stream.opened.set_result(None)
             for item in replaced:
                 asyncio.get_running_loop().call_later(_OVERLAP_S, item.task.cancel)
-            async for frame, data in self._format.iterate_results(content):
+            async for frame, data in self._format.iterate_results(response):
                 intersection = self._format.parse_intersection(data)
                 stream.receive_times_s[intersection] = time.monotonic()
                 self.newest_frames[base_url] = frame

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import internal_kernel
+from polefuse.results.row_types import Rows
 
 Text = NDArray[np.uint8]
 Ranges = NDArray[np.int64]  # [chunk, 3]: intersection ID, start and end
@@ -47,6 +48,12 @@ def write_text(buffer: Text, end: int, text: Text) -> int:
     for index in range(len(text)):
         buffer[np.uint64(end + index)] = text[np.uint64(index)]
     return end + len(text)
+
+
+@internal_kernel
+def write_rows(buffer: Text, end: int, rows: Rows) -> int:
+    """Append the bytes of rows."""
+    return write_text(buffer, end, rows.view(np.uint8))
 
 
 @internal_kernel

@@ -114,20 +114,26 @@ def _choose_code(values: NDArray[np.int64], counts: NDArray[np.int64]) -> tuple[
 @internal_kernel
 def _read_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: Any) -> None:
     row_bytes, offset, sign_bit = field["row_bytes"], field["offset"], field["sign_bit"]
-    for byte in range(field["byte_count"]):
-        for row in range(len(values)):
-            part = np.int64(content[np.uint64(row * row_bytes + offset + byte)]) << 8 * byte
-            values[row] = part ^ (values[row] if byte else sign_bit)
+    byte_count = field["byte_count"]
+    for row in range(len(values)):
+        value = 0
+        for byte in range(_MAX_FIELD_BYTES):  # A constant count lets the compiler unroll the loop.
+            if byte < byte_count:
+                value |= (
+                    int(np.int64(content[np.uint64(row * row_bytes + offset + byte)])) << 8 * byte
+                )
+        values[row] = value ^ sign_bit
 
 
 @internal_kernel
 def _write_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: Any) -> None:
     row_bytes, offset, sign_bit = field["row_bytes"], field["offset"], field["sign_bit"]
-    for byte in range(field["byte_count"]):
-        for row in range(len(values)):
-            content[np.uint64(row * row_bytes + offset + byte)] = (
-                values[row] ^ sign_bit
-            ) >> 8 * byte
+    byte_count = field["byte_count"]
+    for row in range(len(values)):
+        value = values[row] ^ sign_bit
+        for byte in range(_MAX_FIELD_BYTES):
+            if byte < byte_count:
+                content[np.uint64(row * row_bytes + offset + byte)] = value >> 8 * byte
 
 
 @internal_kernel

@@ -16,7 +16,14 @@ from polefuse.results.row_types import (
     OutcomeRows,
     Rows,
 )
-from polefuse.results.rows import cache_rows, decode_rows, encode_rows
+from polefuse.results.rows import (
+    Encoding,
+    allocate_words,
+    decode_rows,
+    encode_all_tables,
+    encode_rows,
+    finish_outcome,
+)
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
     SIGMA_STEP_CM,
@@ -113,6 +120,7 @@ def _group_tokens(tokens: TokenTable, results: Rows, poles: Rows, rows: Rows) ->
             if tokens.pole_ids[index] != previous_pole:
                 previous_pole, previous_index = tokens.pole_ids[index], 0
                 poles[pole_count]["pole"] = previous_pole
+                poles[pole_count]["token_count"] = 0
                 results[result_index]["pole_count"] += 1
                 pole_count += 1
             poles[pole_count - 1]["token_count"] += 1
@@ -124,14 +132,18 @@ def _group_tokens(tokens: TokenTable, results: Rows, poles: Rows, rows: Rows) ->
 
 
 @kernel
-def _fill_rows(
+def _encode_outcome(
     columns: tuple[NDArray[np.int64], NDArray[np.uint8], NDArray[np.int64], NDArray[np.bool_]],
     tables: tuple[ObjectTable, HazardTable, TokenTable],
-    rows: tuple[Rows, ...],
-) -> tuple[int, int, int, int]:
-    """Fill rows, in the order of ROW_DTYPES; return the row counts of all but the results."""
+    words: bytearray,
+) -> Encoding:
+    """Convert columns and tables to fixed-point rows, and pass those to encode_all_tables."""
     intersection_ids, abstain_reasons, evidence_ages_ms, is_incomplete = columns
-    results, objects, hazards, poles, tokens = rows
+    results = np.zeros(len(intersection_ids), RESULT_ROW)
+    objects = np.empty(tables[0].offsets[-1], OBJECT_ROW)
+    hazards = np.empty(tables[1].offsets[-1], HAZARD_ROW)
+    poles = np.empty(tables[2].offsets[-1], POLE_ROW)
+    tokens = np.empty(tables[2].offsets[-1], TOKEN_ROW)
     for index, result in enumerate(results):
         result["intersection"] = intersection_ids[index]
         result["abstain_reason"] = abstain_reasons[index]
@@ -140,44 +152,34 @@ def _fill_rows(
     object_count = _quantize_objects(tables[0], results, objects)
     hazard_count = _quantize_hazards(tables[1], results, hazards)
     pole_count, token_count = _group_tokens(tables[2], results, poles, tokens)
-    return object_count, hazard_count, pole_count, token_count
+    rows = objects[:object_count], hazards[:hazard_count], poles[:pole_count], tokens[:token_count]
+    return encode_all_tables((results, *rows), words)
 
 
 def pack_outcome(outcome: SectorOutcome) -> bytes:
     """Return the stored form of outcome. An abstain keeps no objects, hazards or tokens."""
-    results = np.zeros(len(outcome.intersection_ids), RESULT_ROW)
-    for table in (outcome.objects, outcome.hazards, outcome.tokens):
-        if len(table.offsets) != len(results) + 1:
+    result_count = len(outcome.intersection_ids)
+    objects, hazards, tokens = tables = outcome.objects, outcome.hazards, outcome.tokens
+    for table in tables:
+        if len(table.offsets) != result_count + 1:
             raise ValueError(
                 f"{type(table).__name__}.offsets has length {len(table.offsets)}, "
-                f"expected {len(results) + 1}"
+                f"expected {result_count + 1}"
             )
-    objects = np.zeros(outcome.objects.offsets[-1], OBJECT_ROW)
-    hazards = np.zeros(outcome.hazards.offsets[-1], HAZARD_ROW)
-    poles = np.zeros(outcome.tokens.offsets[-1], POLE_ROW)
-    tokens = np.zeros(outcome.tokens.offsets[-1], TOKEN_ROW)
-    object_count, hazard_count, pole_count, token_count = _fill_rows(
-        (
-            outcome.intersection_ids,
-            outcome.abstain_reasons,
-            outcome.evidence_age_ms,
-            outcome.is_incomplete,
-        ),
-        (outcome.objects, outcome.hazards, outcome.tokens),
-        (results, objects, hazards, poles, tokens),
+    words = allocate_words(
+        RESULT_ROW.itemsize * result_count
+        + OBJECT_ROW.itemsize * objects.offsets.item(-1)
+        + HAZARD_ROW.itemsize * hazards.offsets.item(-1)
+        + (POLE_ROW.itemsize + TOKEN_ROW.itemsize) * tokens.offsets.item(-1)
     )
-    rows = OutcomeRows(
-        outcome.model_hash,
-        outcome.phase_ns,
-        results,
-        objects[:object_count],
-        hazards[:hazard_count],
-        poles[:pole_count],
-        tokens[:token_count],
+    columns = (
+        outcome.intersection_ids,
+        outcome.abstain_reasons,
+        outcome.evidence_age_ms,
+        outcome.is_incomplete,
     )
-    packed = encode_rows(rows)
-    cache_rows(packed, rows)
-    return packed
+    encoding = _encode_outcome(columns, tables, words)
+    return finish_outcome(outcome.model_hash, outcome.phase_ns, words, encoding)
 
 
 def pack_abstain(

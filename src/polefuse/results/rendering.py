@@ -7,7 +7,7 @@ Each _write kernel appends to buffer[:end] and returns the new end. Indices and 
 unsigned, which spares Numba's corrections for negative indices and floor division.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, Final
 
 import numpy as np
@@ -17,14 +17,13 @@ from polefuse.jit import internal_kernel, kernel
 from polefuse.results.chunks import (
     CHUNK_HEADER_BYTES,
     Chunks,
-    Ranges,
     Text,
     close_chunk,
     encode_text,
     write_text,
 )
 from polefuse.results.row_types import OutcomeRows, Rows
-from polefuse.results.rows import decode_rows
+from polefuse.results.rows import decode_all_tables, parse_header
 from polefuse.results.tables import (
     CORRELATION_STEP_COUNT,
     SIGMA_STEP_CM,
@@ -102,6 +101,8 @@ _TENTHS, _HUNDREDTHS, _THOUSANDTHS, _TEN_THOUSANDTHS = np.arange(1, 5)
 _MAX_ROW_BYTES: Final = 256
 _MAX_TOKEN_BYTES: Final = 12
 _ALL_INTERSECTIONS: Final = -1
+# The buffer, the text before and after each result, frame, capture_time_ms and intersection ID.
+_Request = tuple[Text, bytes, bytes, int, int, int]
 
 
 @internal_kernel
@@ -241,20 +242,13 @@ def _write_arrays(
 
 @kernel
 def _render_rows(
-    results: Rows,
-    objects: Rows,
-    hazards: Rows,
-    poles: Rows,
-    tokens: Rows,
-    prefix: Text,
-    suffix: Text,
-    frame: int,
-    capture_time_ms: int,
-    intersection: int,
-    buffer: Text,
-    ranges: Ranges,
-) -> int:
-    """Write one chunk per selected result, between prefix and suffix, and return their count."""
+    tables: tuple[Rows, Rows, Rows, Rows, Rows], request: _Request
+) -> list[tuple[int, int, int]]:
+    """Write one chunk per selected result of OutcomeRows.tables; return the ranges of Chunks."""
+    results, objects, hazards, poles, tokens = tables
+    buffer, prefix_bytes, suffix_bytes, frame, capture_time_ms, intersection = request
+    ranges = np.empty((len(results), 3), np.int64)
+    prefix, suffix = np.frombuffer(prefix_bytes, np.uint8), np.frombuffer(suffix_bytes, np.uint8)
     end = count = 0
     for result in results:
         own_objects, objects = objects[: result["object_count"]], objects[result["object_count"] :]
@@ -270,26 +264,37 @@ def _render_rows(
             count += 1
         for pole in own_poles:
             tokens = tokens[pole["token_count"] :]
-    return count
+    return [(item[0], item[1], item[2]) for item in ranges[:count]]
 
 
-def render_events(rows: OutcomeRows, frame: int, intersection: int = _ALL_INTERSECTIONS) -> Chunks:
-    """Return the Server-Sent Event of each result, or of intersection's only."""
-    model_hash, phase_ns, results, objects, hazards, poles, tokens = rows
-    buffer = np.empty(
-        len(results) * (2 * _MAX_ROW_BYTES + len(model_hash))
-        + (len(objects) + len(hazards) + len(poles)) * _MAX_ROW_BYTES
-        + len(tokens) * _MAX_TOKEN_BYTES,
-        np.uint8,
+@kernel
+def _render_outcome(
+    packed: bytes, word_count: int, row_counts: tuple[int, ...], request: _Request
+) -> list[tuple[int, int, int]]:
+    return _render_rows(decode_all_tables(packed, word_count, row_counts), request)
+
+
+def _build_request(
+    model_hash: bytes, phase_ns: int, row_counts: Sequence[int], frame: int, intersection: int
+) -> _Request:
+    """row_counts begins with that of the results and ends with that of the tokens."""
+    result_count, *other_counts, token_count = row_counts
+    max_bytes = (
+        result_count * (2 * _MAX_ROW_BYTES + len(model_hash))
+        + sum(other_counts) * _MAX_ROW_BYTES
+        + token_count * _MAX_TOKEN_BYTES
     )
-    ranges = np.empty((len(results), 3), np.int64)
+    suffix = b'],"model_hash":"%b"}%b' % (model_hash, _EVENT_END)
     capture_time_ms = (frame * FRAME_PERIOD_NS + phase_ns) // MILLISECOND_NS
-    prefix = np.frombuffer(_EVENT_START % frame, np.uint8)
-    suffix = np.frombuffer(b'],"model_hash":"%b"}%b' % (model_hash.encode(), _EVENT_END), np.uint8)
-    count = _render_rows(
-        *rows.tables, prefix, suffix, frame, capture_time_ms, intersection, buffer, ranges
-    )
-    return Chunks(buffer.data, ranges[:count].tolist())
+    buffer = np.empty(max_bytes, np.uint8)
+    return buffer, _EVENT_START % frame, suffix, frame, capture_time_ms, intersection
+
+
+def render_events(packed: bytes, frame: int, intersection: int = _ALL_INTERSECTIONS) -> Chunks:
+    """Return the Server-Sent Event of each result of a stored outcome, or of intersection's."""
+    model_hash, phase_ns, word_count, row_counts = parse_header(packed)
+    request = _build_request(model_hash, phase_ns, row_counts, frame, intersection)
+    return Chunks(request[0].data, _render_outcome(packed, word_count, row_counts, request))
 
 
 def format_result_event(frame: int, result: bytes) -> bytes:
@@ -297,17 +302,22 @@ def format_result_event(frame: int, result: bytes) -> bytes:
     return _EVENT_START % frame + result + _EVENT_END
 
 
-def render_decoded(rows: OutcomeRows, frame: int, intersection: int) -> dict[int, bytes]:
-    """Return the JSON of intersection, or of all intersections if it is -1, by ID."""
-    events = render_events(rows, frame, intersection)
+def _extract_results(events: Chunks, frame: int) -> dict[int, bytes]:
     return events.extract_contents(len(_EVENT_START % frame), len(_EVENT_END))
+
+
+def render_decoded(rows: OutcomeRows, frame: int) -> dict[int, bytes]:
+    """Like render_results, for an outcome that is not packed."""
+    model_hash, row_counts = rows.model_hash.encode(), list(map(len, rows.tables))
+    request = _build_request(model_hash, rows.phase_ns, row_counts, frame, _ALL_INTERSECTIONS)
+    return _extract_results(Chunks(request[0].data, _render_rows(rows.tables, request)), frame)
 
 
 def render_results(packed: bytes, frame: int) -> dict[int, bytes]:
     """Return one line of JSON per intersection ID of the stored outcome of frame."""
-    return render_decoded(decode_rows(packed), frame, _ALL_INTERSECTIONS)
+    return _extract_results(render_events(packed, frame), frame)
 
 
 def render_result(packed: bytes, frame: int, intersection: int) -> bytes | None:
     """Return one intersection's line of JSON, or None if the outcome does not cover it."""
-    return render_decoded(decode_rows(packed), frame, intersection).get(intersection)
+    return _extract_results(render_events(packed, frame, intersection), frame).get(intersection)

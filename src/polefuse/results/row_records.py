@@ -3,9 +3,10 @@
 docs/api.md specifies the records. row_stream.py writes them.
 """
 
+import functools
 import itertools
 import struct
-from collections.abc import AsyncIterable, AsyncIterator, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any, Final
 
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MILLISECOND_NS
@@ -20,6 +21,10 @@ from polefuse.results.tables import (
 )
 
 ROW_STREAM_TYPE: Final = "application/vnd.polefuse.rows.v2"
+# Each record is a frame and a whole sector's stored outcome, which only row_stream.py can decode.
+OUTCOME_STREAM_TYPE: Final = "application/vnd.polefuse.outcomes.v1"
+# The Accept header that lets the node choose the smaller of the two.
+PACKED_STREAM_TYPES: Final = f"{OUTCOME_STREAM_TYPE}, {ROW_STREAM_TYPE}"
 RECORD_SIZE: Final = struct.Struct("<I")  # of the record that follows
 RECORD_HEADER: Final = struct.Struct("<qIB")  # frame, phase_ns, length of the model hash
 
@@ -30,6 +35,10 @@ _RESULT, _OBJECT, _HAZARD, _POLE, _TOKEN = (
 _REASON_NAMES: Final = tuple(reason.name.lower() if reason else None for reason in AbstainReason)
 _FLAG_VALUES: Final = (False, True, None)
 _KIND_NAMES: Final = tuple(kind.name.lower() for kind in HazardKind)
+# By the value of a one-byte field.
+_SIZES_M: Final = tuple(size_dm / 10 for size_dm in range(256))
+_VARIANCES_M2: Final = tuple((steps * SIGMA_STEP_CM) ** 2 / 10_000 for steps in range(256))
+_COVARIANCE_STEP_CM2: Final = SIGMA_STEP_CM**2 / CORRELATION_STEP_COUNT
 
 
 async def iterate_records(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
@@ -78,17 +87,20 @@ def _parse_tables(record: bytes) -> Result:
     ((intersection, reason, age_ms, object_count, hazard_count, pole_count, incomplete),) = (
         read_table(_RESULT, 1)
     )
-    objects = list(map(_build_object, read_table(_OBJECT, object_count)))
+    objects = _build_objects(read_table(_OBJECT, object_count))
     hazards = [
         Hazard(
             a_id, b_id, _KIND_NAMES[kind], score_permille / 1000, time_cs / 100, _FLAG_VALUES[alarm]
         )
         for a_id, b_id, kind, score_permille, time_cs, alarm in read_table(_HAZARD, hazard_count)
     ]
-    tokens = [
-        _build_tokens(pole, list(read_table(_TOKEN, token_count)))
-        for pole, token_count in read_table(_POLE, pole_count)
-    ]
+    tokens = []
+    for pole, token_count in read_table(_POLE, pole_count):
+        start, offset = offset, offset + _TOKEN.size * token_count
+        indices = list(itertools.accumulate(record[start : offset : _TOKEN.size]))
+        tokens.append(
+            PoleTokens(pole, indices, list(_build_rate_parser(token_count)(record, start)))
+        )
     if offset != len(record):
         raise ValueError(f"record of frame {frame} has {len(record)} bytes, expected {offset}")
     return Result(
@@ -106,26 +118,31 @@ def _parse_tables(record: bytes) -> Result:
     )
 
 
-def _build_object(row: tuple[int, ...]) -> DetectedObject:
-    object_id, class_index, score_permille, x_cm, y_cm, vx_cm_s, vy_cm_s, heading_centirad = row[:8]
-    length_dm, width_dm, sigma_x_steps, sigma_y_steps, correlation_steps = row[8:]
-    sigma_x_cm, sigma_y_cm = sigma_x_steps * SIGMA_STEP_CM, sigma_y_steps * SIGMA_STEP_CM
-    xy_cm2 = int(sigma_x_cm * sigma_y_cm * correlation_steps / CORRELATION_STEP_COUNT)
-    return DetectedObject(
-        object_id,
-        CLASS_NAMES[class_index],
-        score_permille / 1000,
-        x_cm / 100,
-        y_cm / 100,
-        vx_cm_s / 100,
-        vy_cm_s / 100,
-        heading_centirad / 100,
-        length_dm / 10,
-        width_dm / 10,
-        (sigma_x_cm * sigma_x_cm / 10_000, xy_cm2 / 10_000, sigma_y_cm * sigma_y_cm / 10_000),
-    )
+def _build_objects(rows: Iterable[tuple[int, ...]]) -> list[DetectedObject]:
+    """Convert rows of OBJECT_ROW, whose field names give their units."""
+    return [
+        DetectedObject(
+            key,
+            CLASS_NAMES[kind],
+            score / 1000,
+            x / 100,
+            y / 100,
+            vx / 100,
+            vy / 100,
+            heading / 100,
+            _SIZES_M[length],
+            _SIZES_M[width],
+            (
+                _VARIANCES_M2[sigma_x],
+                int(sigma_x * sigma_y * rho * _COVARIANCE_STEP_CM2) / 10_000 if rho else 0.0,
+                _VARIANCES_M2[sigma_y],
+            ),
+        )
+        for key, kind, score, x, y, vx, vy, heading, length, width, sigma_x, sigma_y, rho in rows
+    ]
 
 
-def _build_tokens(pole: int, rows: list[tuple[int, ...]]) -> PoleTokens:
-    indices = itertools.accumulate([index_step for index_step, _ in rows])
-    return PoleTokens(pole, list(indices), [rate for _, rate in rows])
+@functools.cache
+def _build_rate_parser(token_count: int) -> Callable[[bytes, int], tuple[int, ...]]:
+    """Return a function that reads the rates of token_count rows of TOKEN_ROW at an offset."""
+    return struct.Struct("<" + "xH" * token_count).unpack_from

@@ -7,13 +7,13 @@ from typing import Final
 import numpy as np
 
 from polefuse.constants import CLASS_COUNT
-from polefuse.jit import internal_kernel, kernel
+from polefuse.jit import kernel
 from polefuse.results.chunks import (
     CHUNK_HEADER_BYTES,
     CHUNK_TRAILER_BYTES,
     Chunks,
-    Text,
     close_chunk,
+    write_rows,
     write_text,
 )
 from polefuse.results.rendering import render_decoded
@@ -24,25 +24,18 @@ from polefuse.results.row_types import (
     OBJECT_ROW,
     POLE_ROW,
     RESULT_ROW,
+    ROW_DTYPES,
     TOKEN_ROW,
     OutcomeRows,
     Rows,
 )
-from polefuse.results.rows import count_table_bytes, decode_all_tables, parse_header
+from polefuse.results.rows import count_table_bytes, decode_all_tables, encode_rows, parse_header
 from polefuse.results.tables import AbstainReason, HazardKind
-
-# A sector's history without rendering: each record is a frame and its stored outcome.
-OUTCOME_STREAM_TYPE: Final = "application/vnd.polefuse.outcomes.v1"
 
 _FRAME: Final = struct.Struct("<q")
 _SIZE_BYTES: Final = RECORD_SIZE.size
 _FRAMING_BYTES: Final = CHUNK_HEADER_BYTES + _SIZE_BYTES + CHUNK_TRAILER_BYTES
 _MAX_FRAME: Final = 2**36  # the capture time must fit in 64 bits
-
-
-@internal_kernel
-def _write_rows(buffer: Text, end: int, rows: Rows) -> int:
-    return write_text(buffer, end, rows.view(np.uint8))
 
 
 @kernel
@@ -60,11 +53,11 @@ def _write_records(
             token_count += pole["token_count"]
         start, record_start = end, end + CHUNK_HEADER_BYTES + _SIZE_BYTES
         end = write_text(buffer, record_start, header)
-        end = _write_rows(buffer, end, results[index : index + 1])
-        end, objects = _write_rows(buffer, end, objects[:object_count]), objects[object_count:]
-        end, hazards = _write_rows(buffer, end, hazards[:hazard_count]), hazards[hazard_count:]
-        end, poles = _write_rows(buffer, end, poles[:pole_count]), poles[pole_count:]
-        end, tokens = _write_rows(buffer, end, tokens[:token_count]), tokens[token_count:]
+        end = write_rows(buffer, end, results[index : index + 1])
+        end, objects = write_rows(buffer, end, objects[:object_count]), objects[object_count:]
+        end, hazards = write_rows(buffer, end, hazards[:hazard_count]), hazards[hazard_count:]
+        end, poles = write_rows(buffer, end, poles[:pole_count]), poles[pole_count:]
+        end, tokens = write_rows(buffer, end, tokens[:token_count]), tokens[token_count:]
         for byte in range(_SIZE_BYTES):
             buffer[start + CHUNK_HEADER_BYTES + byte] = (end - record_start) >> 8 * byte
         end = close_chunk(buffer, start, end, result["intersection"], ranges[index])
@@ -92,6 +85,18 @@ async def iterate_outcomes(chunks: AsyncIterable[bytes]) -> AsyncIterator[tuple[
     """Yield each frame and stored outcome of a response body of OUTCOME_STREAM_TYPE."""
     async for record in iterate_records(chunks):
         yield _FRAME.unpack_from(record)[0], record[_FRAME.size :]
+
+
+async def iterate_outcome_records(chunks: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
+    """Like iterate_records for ROW_STREAM_TYPE, but for a response body of OUTCOME_STREAM_TYPE."""
+    async for frame, packed in iterate_outcomes(chunks):
+        for record in split_outcome(packed, frame).extract_contents(_SIZE_BYTES).values():
+            yield record
+
+
+def compile_outcome_decoder() -> None:
+    """Compile the kernels of iterate_outcome_records, or load them from the cache."""
+    split_outcome(encode_rows(OutcomeRows("", 0, *(np.zeros(0, row) for row in ROW_DTYPES))), 0)
 
 
 def render_record(record: bytes) -> bytes:
@@ -126,4 +131,4 @@ def render_record(record: bytes) -> bytes:
     ):
         raise ValueError(f"record of frame {frame} has an invalid length, frame or enumeration")
     rows = OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)
-    return render_decoded(rows, frame, intersection)[intersection]
+    return render_decoded(rows, frame)[intersection]

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import kernel
+from polefuse.results.chunks import write_rows
 from polefuse.results.column_code import (
     MIN_WORD_COUNT,
     compute_max_word_count,
@@ -29,6 +30,8 @@ from polefuse.results.row_types import (
 )
 
 FORMAT_VERSION: Final = 3
+# Whether any row is not an abstain, the word count, and the stored row counts.
+Encoding = tuple[bool, int, tuple[int, ...]]
 
 # Results and hazards are stored first, so that a replica's status needs to decode nothing else.
 _STORED_DTYPES: Final = (RESULT_ROW, HAZARD_ROW, OBJECT_ROW, POLE_ROW, TOKEN_ROW)
@@ -48,19 +51,43 @@ _CHECKSUM: Final = struct.Struct("<I")
 _CHECKSUM_RESIDUE: Final = zlib.crc32(_CHECKSUM.pack(zlib.crc32(b"")))
 
 
-def encode_rows(rows: OutcomeRows) -> bytes:
-    """Return the stored form of rows."""
-    tables = rows.results, rows.hazards, rows.objects, rows.poles, rows.tokens
-    row_counts, model_hash = tuple(map(len, tables)), rows.model_hash.encode("ascii")
-    content = np.frombuffer(b"".join(map(np.ndarray.tobytes, tables)), np.uint8)
-    words = np.empty(compute_max_word_count(len(content), len(_STORED_FIELDS)), np.uint64)
-    word_count = encode_tables(content, _STORED_FIELDS, row_counts, words)
-    has_result = 0 in rows.results["abstain_reason"].tobytes()
-    header = _HEADER.pack(
-        FORMAT_VERSION, has_result, len(model_hash), rows.phase_ns, word_count, *row_counts
+def allocate_words(table_bytes: int) -> bytearray:
+    """Return the output of encode_all_tables for tables of at most table_bytes in total."""
+    return bytearray(_WORD_BYTES * compute_max_word_count(table_bytes, len(_FIELD_NAMES)))
+
+
+@kernel
+def encode_all_tables(tables: tuple[Rows, Rows, Rows, Rows, Rows], words: bytearray) -> Encoding:
+    """Write OutcomeRows.tables to words, and return the values that finish_outcome needs."""
+    results, objects, hazards, poles, tokens = tables
+    row_counts = len(results), len(hazards), len(objects), len(poles), len(tokens)
+    content = np.empty(
+        results.nbytes + hazards.nbytes + objects.nbytes + poles.nbytes + tokens.nbytes, np.uint8
     )
-    packed = header + words[:word_count].tobytes() + model_hash
+    end = write_rows(content, write_rows(content, 0, results), hazards)
+    write_rows(content, write_rows(content, write_rows(content, end, objects), poles), tokens)
+    word_count = encode_tables(content, _STORED_FIELDS, row_counts, np.frombuffer(words, np.uint64))
+    has_result = False
+    for result in results:
+        has_result |= result["abstain_reason"] == 0
+    return has_result, word_count, row_counts
+
+
+def finish_outcome(model_hash: str, phase_ns: int, words: bytearray, encoding: Encoding) -> bytes:
+    """Return the stored outcome, given what encode_all_tables wrote and returned."""
+    has_result, word_count, row_counts = encoding
+    header = _HEADER.pack(
+        FORMAT_VERSION, has_result, len(model_hash), phase_ns, word_count, *row_counts
+    )
+    packed = b"".join((header, words[: _WORD_BYTES * word_count], model_hash.encode("ascii")))
     return packed + _CHECKSUM.pack(zlib.crc32(packed))
+
+
+def encode_rows(rows: OutcomeRows) -> bytes:
+    """Return the stored form of rows, whose tables are contiguous."""
+    words = allocate_words(sum(table.nbytes for table in rows.tables))
+    encoding = encode_all_tables(rows.tables, words)
+    return finish_outcome(rows.model_hash, rows.phase_ns, words, encoding)
 
 
 def has_any_result(packed: bytes) -> bool:
@@ -137,19 +164,8 @@ def decode_results_and_hazards(packed: bytes) -> list[Rows]:
     return _decode_tables(packed, 2)[2]
 
 
-_cached_rows: list[tuple[bytes, OutcomeRows]] = []
-
-
-def cache_rows(packed: bytes, rows: OutcomeRows) -> None:
-    """Let decode_rows(packed) return rows, so that a proposer need not decode its own outcome."""
-    _cached_rows[:] = [(packed, rows)]
-
-
 def decode_rows(packed: bytes) -> OutcomeRows:
-    """Invert encode_rows. Callers share the arrays and must not modify them."""
-    for cached_packed, rows in _cached_rows:
-        if packed == cached_packed:
-            return rows
+    """Invert encode_rows."""
     model_hash, phase_ns, tables = _decode_tables(packed, len(_STORED_DTYPES))
     results, hazards, objects, poles, tokens = tables
     return OutcomeRows(model_hash, phase_ns, results, objects, hazards, poles, tokens)

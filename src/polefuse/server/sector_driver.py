@@ -129,6 +129,7 @@ class SectorDriver:
     def configure_sector(self, site: Site, sector: Sector) -> None:
         """Start the replica, or give it a new target configuration."""
         self._sector = sector
+        self.feed.set_retention(site.retention_frames)
         self._peers.update((peer.node, peer) for peer in sector.replicas + sector.retiring)
         if site.revision != self._revision:
             self._revision = site.revision

@@ -101,7 +101,7 @@ class RadioSettings(_Table, frozen=True):
 
 
 class SubscriberSettings(_Table, frozen=True):
-    stream: Literal["sse", "binary"] = "binary"  # the live stream under the real clock
+    stream: Literal["sse", "binary", "packed"] = "binary"  # the live stream under the real clock
     connections: Literal["per_intersection", "per_sector"] = "per_intersection"
     replicas: Literal["pair", "all"] = "pair"  # "pair" follows the client's policy
 

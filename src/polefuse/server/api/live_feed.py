@@ -1,6 +1,7 @@
 """Fan-out of a sector's newly decided results to its live subscribers."""
 
 import asyncio
+import functools
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 from typing import Final
@@ -11,8 +12,10 @@ from polefuse.server.api.live_subscriber import FrameMessages, LiveSubscriber
 # An intersection's first subscribers get every frame at once, whatever the load. Streams of one
 # intersection and streams of several each have this quota, so that neither displaces the other.
 PROTECTED_SUBSCRIBER_COUNT: Final = 4
-# A replay that has caught up reads from these frames instead of from the history.
-_RECENT_FRAME_COUNT: Final = 3
+# Rereads of these frames need neither the replica nor a disk thread. They take 2.5 MB.
+_RECENT_FRAME_COUNT: Final = 300
+# Replays that have caught up share the JSON of these frames.
+_RENDERED_FRAME_COUNT: Final = 3
 
 
 class LiveFeed:
@@ -33,8 +36,10 @@ class LiveFeed:
         self._acquire_slice: Callable[[], Awaitable[None]]
         self._surplus_task: asyncio.Task[None] | None = None
         self._surplus_messages: FrameMessages | None = None  # that _surplus_task has yet to start
-        self._recent_outcomes: dict[int, bytes] = {}
-        self._recent_results: dict[int, dict[int, bytes]] = {}
+        # Frames and their outcomes, by frame modulo the length.
+        self._recent_outcomes: list[tuple[int, bytes | None]] = [(-1, None)] * _RECENT_FRAME_COUNT
+        self._recent_frame_count = _RECENT_FRAME_COUNT
+        self._render_results = functools.lru_cache(_RENDERED_FRAME_COUNT)(render_results)
         self._published: asyncio.Event | None = None  # exists while a replay waits
 
     @property
@@ -74,11 +79,11 @@ class LiveFeed:
         if frame <= self.newest_frame:
             return
         self.newest_frame = frame
-        self._recent_outcomes[frame] = outcome
-        if len(self._recent_outcomes) > _RECENT_FRAME_COUNT:
-            oldest_frame = next(iter(self._recent_outcomes))
-            del self._recent_outcomes[oldest_frame]
-            self._recent_results.pop(oldest_frame, None)
+        self._recent_outcomes[frame % _RECENT_FRAME_COUNT] = frame, outcome
+        if self._published is not None:
+            self._wake_replays()
+        if not (self._protected or self._surplus):
+            return
         messages = FrameMessages(frame, outcome)
         self.skipped_event_count += messages.send_messages(self._protected)
         if self._surplus:
@@ -86,7 +91,6 @@ class LiveFeed:
             self._surplus_messages = messages
             if self._surplus_task is None or self._surplus_task.done():
                 self._surplus_task = asyncio.create_task(self._serve_surplus())
-        self._wake_replays()
 
     async def _serve_surplus(self) -> None:
         while messages := self._surplus_messages:
@@ -103,11 +107,25 @@ class LiveFeed:
             self._published.set()
             self._published = None
 
+    def set_retention(self, retention_frames: int) -> None:
+        """Leave frames that may have expired to the replica."""
+        self._recent_frame_count = min(_RECENT_FRAME_COUNT, retention_frames // 2)
+
+    def get_recent_outcome(self, frame: int) -> bytes | None:
+        """Return the outcome of frame if it was published recently."""
+        stored_frame, outcome = self._recent_outcomes[frame % _RECENT_FRAME_COUNT]
+        return (
+            outcome
+            if stored_frame == frame > self.newest_frame - self._recent_frame_count
+            else None
+        )
+
     def get_recent_results(self, frame: int) -> dict[int, bytes] | None:
         """Return the JSON by intersection ID if frame is one of the last published."""
-        if frame not in self._recent_results and frame in self._recent_outcomes:
-            self._recent_results[frame] = render_results(self._recent_outcomes[frame], frame)
-        return self._recent_results.get(frame)
+        outcome = self.get_recent_outcome(frame)
+        if outcome is None or frame <= self.newest_frame - _RENDERED_FRAME_COUNT:
+            return None
+        return self._render_results(outcome, frame)
 
     async def wait_for_publication(self) -> None:
         """Return after the next publish_outcome, or when the feed closes."""

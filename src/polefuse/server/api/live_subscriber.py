@@ -6,8 +6,7 @@ from typing import Final
 
 from polefuse.results.chunks import CHUNK_HEADER_BYTES, CHUNK_TRAILER_BYTES
 from polefuse.results.rendering import render_events
-from polefuse.results.row_stream import split_outcome
-from polefuse.results.rows import decode_rows
+from polefuse.results.row_stream import format_outcome_record, split_outcome
 
 # A subscriber with this much unsent data, beyond its socket buffer, skips frames.
 _MAX_UNSENT_BYTES: Final = 32 << 10
@@ -22,9 +21,18 @@ class LiveSubscriber:
     """A connection whose response headers have been sent.
 
     intersections holds the IDs that it gets; None stands for all. is_chunked is false for HTTP/1.0.
+    With is_packed, a binary stream carries whole stored outcomes instead.
     """
 
-    __slots__ = ("chunk_key", "intersections", "is_binary", "is_chunked", "next_frame", "transport")
+    __slots__ = (
+        "chunk_key",
+        "intersections",
+        "is_binary",
+        "is_chunked",
+        "is_packed",
+        "next_frame",
+        "transport",
+    )
 
     def __init__(
         self,
@@ -32,9 +40,10 @@ class LiveSubscriber:
         intersections: Sequence[int] | None,
         is_chunked: bool,
         is_binary: bool,
+        is_packed: bool = False,
     ) -> None:
         self.transport, self.intersections = transport, intersections
-        self.is_chunked, self.is_binary = is_chunked, is_binary
+        self.is_chunked, self.is_binary, self.is_packed = is_chunked, is_binary, is_packed
         self.next_frame: int | None = None
         # The intersection whose chunk is the whole message, which then needs no copy.
         self.chunk_key = None
@@ -73,6 +82,9 @@ class FrameMessages:
             if subscriber.next_frame != frame:
                 subscriber.report_gap(frame)
             subscriber.next_frame = next_frame
+            if subscriber.is_packed:
+                subscriber.send_content(format_outcome_record(frame, self._outcome))
+                continue
             chunks = self._chunks[subscriber.is_binary] or self._render_chunks(subscriber.is_binary)
             if subscriber.chunk_key is None:
                 keys = filter(chunks.__contains__, subscriber.intersections or chunks)
@@ -87,6 +99,6 @@ class FrameMessages:
         if is_binary:
             buffer, ranges = split_outcome(self._outcome, self.frame)
         else:
-            buffer, ranges = render_events(decode_rows(self._outcome), self.frame)
+            buffer, ranges = render_events(self._outcome, self.frame)
         chunks = self._chunks[is_binary] = {key: buffer[start:end] for key, start, end in ranges}
         return chunks

@@ -9,8 +9,7 @@ from polefuse.config.configuration import Configuration
 from polefuse.config.topology import ReplicaUrl, SectorRoute, Topology
 from polefuse.config.votes import Proposal, Vote
 from polefuse.replication.interface import Permit
-from polefuse.results.row_records import ROW_STREAM_TYPE
-from polefuse.results.row_stream import OUTCOME_STREAM_TYPE
+from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.schema import Result
 from polefuse.server.sector.trace import FrameTrace
 from polefuse.server.status import NodeStatus

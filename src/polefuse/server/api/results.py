@@ -15,8 +15,8 @@ from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.results.rendering import format_result_event, render_result, render_results
-from polefuse.results.row_records import ROW_STREAM_TYPE
-from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, format_outcome_record
+from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
+from polefuse.results.row_stream import format_outcome_record
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.live_subscriber import LiveSubscriber, format_gap_event
 from polefuse.server.api.responses import ApiError, build_json_response
@@ -30,6 +30,7 @@ _EVENT_STREAM_HEADERS: Final = {
 }
 # Linux would otherwise queue megabytes of stale results for a subscriber that stopped reading.
 _LIVE_SEND_BUFFER_BYTES: Final = 64 << 10  # per intersection
+_ROW_TO_OUTCOME_SIZE_RATIO: Final = 3
 _MAX_INTEGER_DIGITS: Final = 30
 _MAX_TRACE_COUNT: Final = 300
 _READ_BATCH_FRAMES: Final = 64
@@ -59,6 +60,17 @@ def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> Ap
         message = f"frame {frame} {description}; the loss ends before frame {stop_frame}"
         return ApiError(http_status, message, next_frame=stop_frame)
     return ApiError(http_status, f"frame {frame} {description}")
+
+
+def _select_binary_type(accept: str, may_pack: bool) -> str | None:
+    """Return the media type of a live stream, or None for Server-Sent Events."""
+    offered = [OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE] if may_pack else [ROW_STREAM_TYPE]
+    accepted = [text.strip() for text in accept.split(",")]
+    media_type = next(filter(accepted.__contains__, offered), None)
+    if media_type is None and accept.startswith("application/vnd.polefuse."):
+        message = f"Accept is {accept:.200}, but this node sends {' or '.join(offered)}"
+        raise ApiError(HTTPStatus.NOT_ACCEPTABLE, message)
+    return media_type
 
 
 class ResultEndpoints:
@@ -104,11 +116,14 @@ class ResultEndpoints:
         """Answer with one saved result."""
         intersection, route = self._find_route(request)
         frame = _parse_integer("frame", request.match_info["frame"])
-        answer = await self._read_outcomes(self._find_driver(route), frame, frame)
-        if answer.status != ReadStatus.FOUND:
-            raise _build_read_error(answer.status, frame, answer.stop_frame)
+        driver = self._find_driver(route)
+        if (outcome := driver.feed.get_recent_outcome(frame)) is None:
+            answer = await self._read_outcomes(driver, frame, frame)
+            if answer.status != ReadStatus.FOUND:
+                raise _build_read_error(answer.status, frame, answer.stop_frame)
+            outcome = answer.outcomes[0]
         await self._throttle.acquire_slice()
-        if (result := render_result(answer.outcomes[0], frame, intersection)) is None:
+        if (result := render_result(outcome, frame, intersection)) is None:
             raise _build_read_error(ReadStatus.BEFORE_START, frame)
         return build_json_response(result)
 
@@ -217,20 +232,27 @@ class ResultEndpoints:
         driver = self._find_sector_driver(request)
         for key in itertools.filterfalse(is_served, ids):
             raise ApiError(HTTPStatus.NOT_FOUND, f"sector {sector} has no intersection {key}")
-        return await self._stream_live(request, driver, ids or None)
+        is_smaller = not ids or len(ids) * _ROW_TO_OUTCOME_SIZE_RATIO >= len(
+            driver.intersection_ids
+        )
+        return await self._stream_live(request, driver, ids or None, is_smaller and not scope)
 
     async def _stream_live(
-        self, request: web.Request, driver: SectorDriver, ids: list[int] | None
+        self,
+        request: web.Request,
+        driver: SectorDriver,
+        ids: list[int] | None,
+        may_pack: bool = False,
     ) -> web.StreamResponse:
-        """Stream the intersections ids. None stands for all, even those that are added later."""
+        """Stream the intersections ids. None stands for all, even those that are added later.
+
+        With may_pack, a subscriber that accepts stored outcomes gets the whole sector's.
+        """
         current_ids = ids or driver.intersection_ids
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
-        media_type = request.headers.get("Accept", "")
-        if is_binary := media_type.rpartition(".")[0] == ROW_STREAM_TYPE.rpartition(".")[0]:
-            if media_type != ROW_STREAM_TYPE:
-                message = f"Accept is {media_type}, but this node sends {ROW_STREAM_TYPE}"
-                raise ApiError(HTTPStatus.NOT_ACCEPTABLE, message)
-            response.content_type = ROW_STREAM_TYPE
+        media_type = _select_binary_type(request.headers.get("Accept", ""), may_pack)
+        if media_type:
+            response.content_type = media_type
         await response.prepare(request)
         if (transport := request.transport) is None:
             return response
@@ -239,7 +261,9 @@ class ResultEndpoints:
             socket.SOL_SOCKET, socket.SO_SNDBUF, _LIVE_SEND_BUFFER_BYTES * len(current_ids)
         )
         is_chunked = request.version >= HttpVersion11
-        subscriber = LiveSubscriber(transport, ids, is_chunked, is_binary)
+        subscriber = LiveSubscriber(
+            transport, ids, is_chunked, bool(media_type), media_type == OUTCOME_STREAM_TYPE
+        )
         driver.feed.add_subscriber(subscriber, current_ids, self._throttle.acquire_slice)
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.

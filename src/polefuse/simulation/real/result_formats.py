@@ -7,8 +7,14 @@ from typing import NamedTuple
 import msgspec
 
 from polefuse.results.rendering import render_results
-from polefuse.results.row_records import ROW_STREAM_TYPE, iterate_records, parse_record_frame
-from polefuse.results.row_stream import OUTCOME_STREAM_TYPE, iterate_outcomes, render_record
+from polefuse.results.row_records import (
+    OUTCOME_STREAM_TYPE,
+    PACKED_STREAM_TYPES,
+    ROW_STREAM_TYPE,
+    iterate_records,
+    parse_record_frame,
+)
+from polefuse.results.row_stream import iterate_outcomes, render_record
 from polefuse.simulation.recording.results import compute_digest
 
 # A frame, and the digests of some of its results by intersection.
@@ -91,3 +97,4 @@ RESULT_FORMATS = {
         _iterate_outcome_digests,
     ),
 }
+RESULT_FORMATS["packed"] = RESULT_FORMATS["binary"]._replace(live_media_type=PACKED_STREAM_TYPES)

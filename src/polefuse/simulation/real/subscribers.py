@@ -17,6 +17,8 @@ from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelec
 from polefuse.config.topology import SectorRoute
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
+from polefuse.results.row_records import OUTCOME_STREAM_TYPE
+from polefuse.results.row_stream import iterate_outcome_records
 from polefuse.simulation.real.fault_board import FaultBoard
 from polefuse.simulation.real.node_api import NodeApi
 from polefuse.simulation.real.recorder import Delivery, RecorderQueue
@@ -169,7 +171,9 @@ class _SectorSubscribers:
     ) -> None:
         node, newest_messages = endpoint.node, self._newest_messages[intersection]
         blocked_ns, chunks = 0, response.content.iter_chunked(_READ_BYTES)
-        async for message in self._format.iterate_messages(chunks):
+        is_packed = response.content_type == OUTCOME_STREAM_TYPE
+        iterate_messages = iterate_outcome_records if is_packed else self._format.iterate_messages
+        async for message in iterate_messages(chunks):
             while self._is_blocked(intersection, node, received_ns := self._read_time_ns()):
                 await asyncio.sleep(_BLOCKED_POLL_INTERVAL_S)
                 blocked_ns = received_ns
