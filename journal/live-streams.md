@@ -25,16 +25,36 @@ warm and 11 µs cold, and was dropped.
 In pairs of simultaneous runs of `bolinas` with 100 intersections, the single kernel saved 1.2% and 0.9%
 of all server CPU time. `subscribers.connections = "per_sector"` saved a further 4.9% and 6.2%.
 
-Rereads are no cheaper. One costs about 1 ms in a cold wake-up that passes through aiohttp, a disk
-thread and the decoder. Halving that would probably take an HTTP parser of our own.
+## Two replicas instead of three
 
-## Must all three replicas publish?
+We first rejected a silent third replica, assuming that its stream would have to stay open and start
+without a gap. That was wrong. After any single fault the two healthy replicas decide and publish, so
+any two streams include one that is on time, and the third only restores redundancy. The choice belongs
+to the subscriber, and the server needs no mechanism. The cost is up to 3 s on one stream after a fault.
 
-A silent third replica would save a third of the figures above: about 4% of server CPU time with a
-stream per intersection, and 2% with one per sector. The owner and the voting standby learn a decision
-first, so either covers the other's failure. However, those roles move with every takeover and every
-third vote, and a subscriber may be cut off from any node. The third stream would have to stay open and
-start without a gap. That is too much mechanism for 2%, so all three publish.
+## One call per direction
+
+Median CPU time in µs for 25 results with random values, warm and after an 8 ms sleep:
+
+| | Before | After |
+|---|---|---|
+| Pack: one kernel instead of two, and one pass per field instead of per byte | 146, 442 | 76, 281 |
+| Decode and render one result in one kernel | 81, 358 | 69, 276 |
+| The same for all results, as Server-Sent Events need | 162, 469 | 95, 295 |
+| The client parses one record | 65, 231 | 19, 134 |
+
+Writing whole fields in the decoder, instead of one pass per byte, was dropped: splitting took 62 and
+231 µs instead of 54 and 174. A compiled send loop was not built. It could save about 70 µs, but only
+without TLS, which means only on loopback.
+
+Rereads of the last 30 s now come from the published outcomes, without the replica or a disk thread.
+They still decode the whole sector, because a column with two widths has no random access.
+
+## Stored outcomes on the wire
+
+A sector's rows take 23 kB per frame and its stored outcome 8 kB, which the server can send without
+decoding it. The client decodes it with the server's kernel. That is optional, because a subscriber
+would otherwise have to load Numba and compile on its first start.
 
 ## Protected subscribers
 

@@ -128,12 +128,11 @@ def _read_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: A
 @internal_kernel
 def _write_column(values: NDArray[np.int64], content: NDArray[np.uint8], field: Any) -> None:
     row_bytes, offset, sign_bit = field["row_bytes"], field["offset"], field["sign_bit"]
-    byte_count = field["byte_count"]
-    for row in range(len(values)):
-        value = values[row] ^ sign_bit
-        for byte in range(_MAX_FIELD_BYTES):
-            if byte < byte_count:
-                content[np.uint64(row * row_bytes + offset + byte)] = value >> 8 * byte
+    for byte in range(field["byte_count"]):
+        for row in range(len(values)):
+            content[np.uint64(row * row_bytes + offset + byte)] = (
+                values[row] ^ sign_bit
+            ) >> 8 * byte
 
 
 @internal_kernel
