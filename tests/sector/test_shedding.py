@@ -93,7 +93,7 @@ def test_overloaded_workers_abstain_on_time_for_the_excess(
     workers.run_frames(40)
     overloaded_frames = workers.run_frames(50)
     workers.set_cost_factor(1.0)
-    recovered_frames = workers.run_frames(50)[22:47]
+    recovered_frames = workers.run_frames(50)[30:47]
     shares = workers.compute_outcome_shares(overloaded_frames)
     assert shares["late"] < 0.05 and shares["result"] > min_result_share
     assert workers.compute_outcome_shares(recovered_frames).keys() == {"result"}

@@ -187,8 +187,12 @@ class WorkerLoad:
         if self._late_count > PLAN_HORIZON_FRAMES and self.level >= LoadLevel.ECONOMY:
             self._late_count = 0
             return True
-        is_past_plan = is_late and self._own_latency_ns > PLAN_LEAD_FRAMES * FRAME_PERIOD_NS
-        if is_past_plan and sustained_sample > _THRESHOLDS[LoadLevel.ECONOMY]:
+        is_past_plan = self._own_latency_ns > PLAN_LEAD_FRAMES * FRAME_PERIOD_NS
+        if (
+            self._late_count > 1
+            and is_past_plan
+            and sustained_sample > _THRESHOLDS[LoadLevel.ECONOMY]
+        ):
             return True  # Later frames already lack their grants and their owner.
         if not is_proposing or latency_ns <= _TARGET_LATENCY_NS:
             return False
