@@ -160,3 +160,12 @@ def test_standby_that_learned_frames_late_does_not_shorten_the_wait_for_a_delay_
     cluster.run_frames(18)
     cluster.filter_uplink = lambda _: 100 * MILLISECOND_NS
     assert all(list_fused_poles([item]) for item in cluster.run_frames(8))
+
+
+def test_last_of_three_distant_members_stays_the_standby_through_a_delay_spike(monkeypatch):
+    cluster = start_distant_cluster(monkeypatch, 60)
+    primary, _, last = cluster.settings.members
+    cluster.filter_uplink = lambda _: 90 * MILLISECOND_NS
+    for _ in range(6):
+        cluster.run_frames(1)
+        assert cluster.get_status().receivers == (primary, last)

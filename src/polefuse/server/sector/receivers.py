@@ -108,9 +108,13 @@ class ReceiverMonitor:
         return tuple(sorted(nodes or settings.members, key=self._avoided_nodes.count))
 
     def _count_losses(self, collection: FrameCollection, node: int, loss_count: int) -> None:
+        is_taken_over = collection.owner_node == node != self._node
+        plan, offset_ns = collection.plan, collection.batch_ns - collection.capture_ns
+        is_spike = plan.first_batch_offset_ns < plan.last_batch_offset_ns <= offset_ns
+        if is_spike and not is_taken_over:  # Its uploads may have arrived after its last relay.
+            return
         counts = self._loss_counts.setdefault(node, {})
         counts[collection.frame] = loss_count
-        is_taken_over = collection.owner_node == node != self._node
         is_last_standby = bool(self._excluded_frames.keys() - {node, self._node})
         frame_count = _LAST_STANDBY_FRAME_COUNT if is_last_standby else _FAILURE_FRAME_COUNT
         is_lasting = is_taken_over or len(counts) >= frame_count
