@@ -28,7 +28,7 @@ class CloseTimer:
         delays_ns: Mapping[int, int],
         relayed_batches_ns: Mapping[int, int],
     ) -> None:
-        self.collection, self.plan = collection, plan
+        self._node, self.collection, self.plan = node, collection, plan
         self._has_standby = collection.owner_node == node and bool(delays_ns)
         self._delays_ns, self._relayed_batches_ns = delays_ns, relayed_batches_ns
         self._first_batch_ns = collection.batch_ns
@@ -65,7 +65,7 @@ class CloseTimer:
                 return False
             self._delays_ns, nodes = {}, []
         # A receiver that delivers nothing while the others are complete has lost its poles.
-        source_count = len(collection.relaying_nodes) + bool(collection.direct_logs)
+        source_count = len(collection.find_delivering_nodes(self._node))
         share = min(source_count / len(collection.plan.receivers), 1.0)
         delay_ns = max([POLL_INTERVAL_NS // 2, *self._delays_ns.values()])
         latest_ns = self._last_batch_ns + delay_ns

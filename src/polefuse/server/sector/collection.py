@@ -28,7 +28,7 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     received_masks: bytearray = msgspec.field(default_factory=bytearray)
     # The parts of log that came from poles.
     direct_logs: list[bytes] = msgspec.field(default_factory=list)
-    relaying_nodes: set[int] = msgspec.field(default_factory=set)  # through which an upload came
+    _relaying_nodes: set[int] = msgspec.field(default_factory=set)
     _taken_bytes: int = 0
     _batch: UploadBatch | None = None
 
@@ -40,6 +40,20 @@ class FrameCollection(msgspec.Struct, eq=False, gc=False):
     def has_arrivals(self) -> bool:
         """Whether log has grown since the last take_batch."""
         return len(self.log) > self._taken_bytes
+
+    def add_direct_log(self, log: bytes) -> None:
+        """Append uploads that came from poles."""
+        self.direct_logs.append(log)
+        self.log += log
+
+    def add_relayed_log(self, node: int, log: bytes) -> None:
+        """Append uploads that came through the replica on node."""
+        self._relaying_nodes.add(node)
+        self.log += log
+
+    def find_delivering_nodes(self, local_node: int) -> set[int]:
+        """Return the nodes through which an upload has come to the replica on local_node."""
+        return self._relaying_nodes | ({local_node} if self.direct_logs else set())
 
     def find_heard_poles(self, plan: Plan) -> NDArray[np.bool_]:
         """Return, per pole, whether any of its data has arrived."""

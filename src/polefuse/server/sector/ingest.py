@@ -126,8 +126,7 @@ class Ingest:
             self.relayed_batches_ns[node] = message.batch_ns
         for frame, log in message.logs.items():
             if log and (collection := self.collections.get(frame)):
-                collection.relaying_nodes.add(node)
-                collection.log += log
+                collection.add_relayed_log(node, log)
         for hello in message.hellos:
             if is_current_hello(hello, self._get_frame(time_ns)):
                 self._sessions.apply_hello(hello)
@@ -160,8 +159,7 @@ class Ingest:
             else:
                 self._counters.drop_counts[DROP_REASONS[verdict]] += 1
         if log := buffer[:log_bytes].tobytes():
-            collection.direct_logs.append(log)
-            collection.log += log
+            collection.add_direct_log(log)
 
     def _receive_hello(
         self, arrival_ns: int, time_ns: int, datagram: bytes, address: Address

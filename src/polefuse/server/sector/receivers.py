@@ -51,7 +51,7 @@ class ReceiverMonitor:
     def observe_frame(self, collection: FrameCollection) -> None:
         """Count the uploads of a closing frame that went to a receiver that delivered none."""
         frame, receivers = collection.frame, collection.plan.receivers
-        delivering = collection.relaying_nodes | ({self._node} if collection.direct_logs else set())
+        delivering = collection.find_delivering_nodes(self._node)
         for node in delivering.intersection(self._loss_counts):
             entries = self._loss_counts.pop(node).items()
             if recent := {key: item for key, item in entries if frame - key < _LOSS_MEMORY_FRAMES}:

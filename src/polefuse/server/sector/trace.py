@@ -80,7 +80,7 @@ class TraceRing:
 
     def record_proposal(self, collection: FrameCollection, start_ns: int, end_ns: int) -> None:
         """Record that this replica closed, fused and proposed collection between the two times."""
-        delivering = collection.relaying_nodes | ({self._node} if collection.direct_logs else set())
+        delivering = collection.find_delivering_nodes(self._node)
         self._proposals[collection.frame] = (
             min({*collection.plan.receivers} - delivering, default=_ABSENT),
             len(collection.log),
