@@ -65,6 +65,19 @@ def test_chunk_carries_the_unchunked_message(is_binary):
     assert chunked.content == b"%08x\r\n%b\r\n" % (len(plain.content), plain.content)
 
 
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_frames_that_are_published_together_share_a_write(is_chunked):
+    contents = []
+    for has_more in (False, True):
+        feed = LiveFeed()
+        transport = subscribe(feed, is_chunked=is_chunked)
+        feed.publish_outcome(10, OUTCOME, has_more)
+        assert bool(transport.content) != has_more
+        feed.publish_outcome(11, OUTCOME)
+        contents.append(transport.content)
+    assert contents[0] == contents[1]
+
+
 def test_frames_only_increase():
     feed = LiveFeed()
     transport = subscribe(feed)

@@ -278,9 +278,11 @@ class SectorDriver:
         """
         start_ns = time.monotonic_ns()
         unapplied, self._unapplied_effects = self._unapplied_effects, []
+        decisions: list[Decision] = []
         for effects in unapplied:
-            for decision in effects.decisions:
-                self._publish_decision(decision)
+            decisions += effects.decisions
+        for decision in decisions:
+            self._publish_decision(decision, decision is not decisions[-1])
         if datagrams := self._replica.take_datagrams():
             self._pole_socket.send_batch(datagrams)
         requests: list[StorageRequest] = []
@@ -303,8 +305,8 @@ class SectorDriver:
         self._load.record_work(self._work_start_ns, end_ns)
         self._work_start_ns = 0
 
-    def _publish_decision(self, decision: Decision) -> None:
-        self.feed.publish_outcome(decision.frame, decision.outcome)
+    def _publish_decision(self, decision: Decision, has_more: bool) -> None:
+        self.feed.publish_outcome(decision.frame, decision.outcome, has_more)
         offset_ns = self._replica.clock_offset_ns
         end_ns, collection = (
             time.monotonic_ns() + offset_ns,

@@ -74,8 +74,11 @@ class LiveFeed:
             self._protected[subscriber] = self._surplus.pop(subscriber)
             self._protected_counts.update(keys)
 
-    def publish_outcome(self, frame: int, outcome: bytes) -> None:
-        """Send the decided outcome of frame, unless a later frame has been published."""
+    def publish_outcome(self, frame: int, outcome: bytes, has_more: bool = False) -> None:
+        """Send the decided outcome of frame, unless a later frame has been published.
+
+        With has_more, the caller must publish a later frame at once, and the two share a write.
+        """
         if frame <= self.newest_frame:
             return
         self.newest_frame = frame
@@ -85,7 +88,7 @@ class LiveFeed:
         if not (self._protected or self._surplus):
             return
         messages = FrameMessages(frame, outcome)
-        self.skipped_event_count += messages.send_messages(self._protected)
+        self.skipped_event_count += messages.send_messages(self._protected, has_more)
         if self._surplus:
             self.skipped_event_count += len(self._surplus) if self._surplus_messages else 0
             self._surplus_messages = messages

@@ -26,6 +26,7 @@ class LiveSubscriber:
 
     __slots__ = (
         "chunk_key",
+        "deferred",
         "intersections",
         "is_binary",
         "is_chunked",
@@ -45,16 +46,24 @@ class LiveSubscriber:
         self.transport, self.intersections = transport, intersections
         self.is_chunked, self.is_binary, self.is_packed = is_chunked, is_binary, is_packed
         self.next_frame: int | None = None
+        self.deferred = b""  # sent with the next write
         # The intersection whose chunk is the whole message, which then needs no copy.
         self.chunk_key = None
         if is_chunked and intersections is not None and len(intersections) == 1:
             self.chunk_key = intersections[0]
 
-    def send_content(self, content: bytes) -> None:
+    def send_content(self, content: bytes, has_more: bool = False) -> None:
         """Write content as one chunk. An empty chunk would end the response."""
-        if content:
-            chunk = b"%x\r\n%b\r\n" % (len(content), content) if self.is_chunked else content
-            self.transport.write(chunk)
+        if content and self.is_chunked:
+            content = b"%x\r\n%b\r\n" % (len(content), content)
+        self.send_chunk(content, has_more)
+
+    def send_chunk(self, chunk: bytes | memoryview, has_more: bool) -> None:
+        """Write chunk, or with has_more, defer it until the next call."""
+        self.deferred += chunk
+        if self.deferred and not has_more:
+            self.transport.write(self.deferred)
+            self.deferred = b""
 
     def report_gap(self, frame: int) -> None:
         """Send the range of frames that this subscriber has missed before frame."""
@@ -69,7 +78,7 @@ class FrameMessages:
         self.frame, self._outcome = frame, outcome
         self._chunks: list[dict[int, memoryview]] = [{}, {}]  # by is_binary and intersection ID
 
-    def send_messages(self, subscribers: Iterable[LiveSubscriber]) -> int:
+    def send_messages(self, subscribers: Iterable[LiveSubscriber], has_more: bool = False) -> int:
         """Write once to each of subscribers, and return how many were too slow to get it."""
         frame, next_frame, skipped_count = self.frame, self.frame + 1, 0
         for subscriber in subscribers:
@@ -83,13 +92,15 @@ class FrameMessages:
                 subscriber.report_gap(frame)
             subscriber.next_frame = next_frame
             if subscriber.is_packed:
-                subscriber.send_content(format_outcome_record(frame, self._outcome))
+                subscriber.send_content(format_outcome_record(frame, self._outcome), has_more)
                 continue
             chunks = self._chunks[subscriber.is_binary] or self._render_chunks(subscriber.is_binary)
             if subscriber.chunk_key is None:
                 keys = filter(chunks.__contains__, subscriber.intersections or chunks)
                 contents = [chunks[key][CHUNK_HEADER_BYTES:-CHUNK_TRAILER_BYTES] for key in keys]
-                subscriber.send_content(b"".join(contents))
+                subscriber.send_content(b"".join(contents), has_more)
+            elif has_more or subscriber.deferred:
+                subscriber.send_chunk(chunks.get(subscriber.chunk_key, b""), has_more)
             elif chunk := chunks.get(subscriber.chunk_key):
                 # A queued view would keep the whole sector's buffer alive.
                 transport.write(bytes(chunk) if unsent_bytes else chunk)
