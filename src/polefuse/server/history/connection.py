@@ -1,8 +1,10 @@
 """The blocking mutual-TLS connection over which a history process fetches one segment."""
 
+import contextlib
 import socket
 import ssl
 import struct
+import sys
 from collections.abc import Iterable
 from typing import Annotated, Final, TypeVar
 
@@ -15,6 +17,10 @@ from polefuse.server.peer_listener import HISTORY_PREAMBLE
 _TIMEOUT_S: Final = 10.0
 _HEADER: Final = struct.Struct("<I")  # payload size
 _MAX_PAYLOAD_BYTES: Final = 32 << 20
+_TCP_INFO: Final = struct.Struct("68xI76xI")  # Linux's tcpi_rtt and tcpi_min_rtt, in microseconds
+_SO_MAX_PACING_RATE: Final = 47  # Linux; the socket module lacks it
+# Bytes per second. A batch that left in one burst would delay the frames' packets behind it.
+_MAX_SEND_RATE: Final = 25_000_000
 _Message = TypeVar("_Message")
 _Frame = Annotated[int, msgspec.Meta(ge=0, le=MAX_FRAME)]
 
@@ -44,6 +50,14 @@ class HistoryConnection:
             if any(name == ("DNS", format_peer_name(node)) for name in names):
                 return node
         raise OSError(f"the certificate of {names} belongs to no node of the site")
+
+    def measure_queueing_delay_s(self) -> float:
+        """Return the smoothed round trip minus the shortest one, or 0 if the system has neither."""
+        information = bytes(_TCP_INFO.size)
+        if sys.platform == "linux":
+            information = self._stream.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        smoothed_us, shortest_us = _TCP_INFO.unpack(information.ljust(_TCP_INFO.size, b"\0"))
+        return float(smoothed_us - (shortest_us or smoothed_us)) / 1e6
 
     def send_message(self, message: object) -> int:
         """Send message, and return its size in bytes."""
@@ -83,4 +97,7 @@ def open_connection(node: int, address: tuple[str, int], tls: ssl.SSLContext) ->
 def accept_connection(stream: socket.socket, tls: ssl.SSLContext) -> HistoryConnection:
     """Complete the handshake on stream, whose preamble has been read."""
     stream.settimeout(_TIMEOUT_S)
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):  # A sandbox may lack the option.
+            stream.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, _MAX_SEND_RATE)
     return HistoryConnection(tls.wrap_socket(stream, server_side=True))

@@ -33,9 +33,14 @@ from polefuse.server.tls import TlsContexts
 
 # Scrubbing a byte takes this share of the CPU time of sending it.
 _SCRUB_COST: Final = 0.25
-# A pause of this share of each batch's duration leaves a slow link or disk idle 30% of the time.
-_PAUSE_FACTOR: Final = 0.3 / 0.7
-_MAX_PAUSE_S: Final = 0.25
+# Each fetch has one batch in flight, so several are needed to overlap round trips with writes.
+_MAX_CONCURRENT_FETCHES: Final = 3
+# A pause of this share of each write's duration leaves a slow disk idle 30% of the time.
+_WRITE_PAUSE_FACTOR: Final = 0.3 / 0.7
+# A source pauses for this multiple of the queueing delay, so all copies on a link yield to frames.
+_QUEUE_PAUSE_FACTOR: Final = 16
+_TOLERATED_QUEUEING_S: Final = 0.010
+_MAX_PAUSE_S: Final = 2.0
 
 
 class ReplicaFiles(NamedTuple):
@@ -70,8 +75,8 @@ class JobExecutor:
         self._node = node
         self._environment = environment
         self._pacer = pacer
-        # A single batch in flight for each worker bounds the queues that votes must pass.
-        self._fetch_lock = threading.Lock()
+        self._fetch_semaphore = threading.Semaphore(_MAX_CONCURRENT_FETCHES)
+        self._write_lock = threading.Lock()  # A vote waits behind one batch per worker at most.
 
     def execute_request(
         self, job: RequestJob, is_cancelled: Callable[[], bool]
@@ -79,7 +84,7 @@ class JobExecutor:
         """Return the completion of job.request."""
         request, files = job.request, self._open_files(job.replica)
         if isinstance(request, FetchSegment):
-            with self._fetch_lock:
+            with self._fetch_semaphore, self._write_lock:
                 return self._fetch_segment(job, request, files, is_cancelled)
         start_s = time.monotonic()
         intact_stop, byte_count = files.verify_frames(request.start, request.stop)
@@ -100,6 +105,8 @@ class JobExecutor:
                 size = connection.send_message(read_batch(files, request.start, request.stop))
                 self._pacer.wait_after_batch(start_s, size)
                 request = connection.receive_message(BatchRequest)
+                excess_s = max(connection.measure_queueing_delay_s() - _TOLERATED_QUEUEING_S, 0)
+                time.sleep(min(_QUEUE_PAUSE_FACTOR * excess_s, _MAX_PAUSE_S))
 
     def _fetch_segment(
         self,
@@ -111,25 +118,33 @@ class JobExecutor:
         tls = TlsContexts(self._node, job.credentials).peer_client
         subject = PEER_PROTOCOL_VERSION, job.replica.location.sector, job.replica.history_id
         connections: dict[int, HistoryConnection] = {}
-        start_s = time.monotonic()
+        write_start_s = time.monotonic()
 
-        def fetch_batch(node: int, frame: int) -> list[HistoryEntry]:
-            nonlocal start_s
+        def request_batch(node: int, frame: int) -> list[HistoryEntry]:
             self._check_link(node)
             if node not in job.addresses or is_cancelled():
                 raise OSError("the node has left the site, or this replica has stopped")
             if node not in connections:
                 connections[node] = open_connection(node, job.addresses[node], tls)
                 stack.callback(connections[node].close)
+            start_s = time.monotonic()
             connection = connections.pop(node)  # After a failure, it is not used again.
             connection.send_message(BatchRequest(*subject, frame, request.stop))
             entries = connection.receive_message(list[HistoryEntry])
             connections[node] = connection
-            # The duration includes the write of the previous batch.
-            pause_s = min(_PAUSE_FACTOR * (time.monotonic() - start_s), _MAX_PAUSE_S)
-            self._pacer.wait_after_batch(start_s, sum(len(e.outcome) for e in entries), pause_s)
-            start_s = time.monotonic()
+            self._pacer.wait_after_batch(start_s, sum(len(entry.outcome) for entry in entries))
             return entries
+
+        def fetch_batch(node: int, frame: int) -> list[HistoryEntry]:
+            """Let other fetches write during the request."""
+            nonlocal write_start_s
+            time.sleep(min(_WRITE_PAUSE_FACTOR * (time.monotonic() - write_start_s), _MAX_PAUSE_S))
+            self._write_lock.release()
+            try:
+                return request_batch(node, frame)
+            finally:
+                self._write_lock.acquire()
+                write_start_s = time.monotonic()
 
         with contextlib.ExitStack() as stack:
             return stage_segment(files, request, fetch_batch)
