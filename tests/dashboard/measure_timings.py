@@ -59,7 +59,7 @@ def main():
         start_cluster(Path(output_directory)) as cluster,
         launch_browser() as browser,
     ):
-        for sector_count in (1, 200):
+        for sector_count in (1, 540):
             page = open_page(browser)
             if sector_count > 1:
                 route_large_site(page, sector_count)
