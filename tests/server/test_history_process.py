@@ -155,7 +155,7 @@ def test_nothing_is_copied_between_the_wrong_replicas(tmp_path, fault, message):
     assert list(transfer.target.path.iterdir()) == []
 
 
-@pytest.mark.parametrize(("copy_share", "expected_rate"), [(0.7, 140e6), (0.15, 30e6), (0, 2e6)])
+@pytest.mark.parametrize(("copy_share", "expected_rate"), [(0.7, 420e6), (0.05, 30e6), (0, 2e6)])
 def test_rate_follows_the_share_of_the_worker(copy_share, expected_rate):
     (pacer := Pacer()).set_copy_share(copy_share)
     times_s = [pacer.charge_bytes(50.0, 1e6) for _ in range(100)]
@@ -186,7 +186,7 @@ def test_empty_node_copies_segments_despite_corruption_and_killed_processes(tmp_
         corrupt_frame(LocalFileSystem(replica.path), start + -start % SEGMENT_FRAMES + node)
 
     def is_caught_up():
-        (sector,) = cluster.fetch_status("n2")["sectors"] or [None]
+        (sector,) = cluster.fetch_status("n2").get("sectors") or [None]
         status = sector and sector["state"]["replica"]
         return status and status["is_ready"] and not status["missing_frame_count"]
 

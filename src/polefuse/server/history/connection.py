@@ -20,7 +20,7 @@ _MAX_PAYLOAD_BYTES: Final = 32 << 20
 _TCP_INFO: Final = struct.Struct("68xI76xI")  # Linux's tcpi_rtt and tcpi_min_rtt, in microseconds
 _SO_MAX_PACING_RATE: Final = 47  # Linux; the socket module lacks it
 # Bytes per second. A batch that left in one burst would delay the frames' packets behind it.
-_MAX_SEND_RATE: Final = 25_000_000
+_MAX_SEND_RATE: Final = 40_000_000
 _Message = TypeVar("_Message")
 _Frame = Annotated[int, msgspec.Meta(ge=0, le=MAX_FRAME)]
 

@@ -5,8 +5,9 @@ import threading
 import time
 from typing import Final
 
-# Bytes per second that a whole core sends or receives; see journal/history-process.md.
-_RATE_PER_SHARE: Final = 200e6
+# Bytes per second. That is more than a core copies, since the process yields its core to the
+# worker at once. The limit is for the kernel's share; see journal/history-process.md.
+_RATE_PER_SHARE: Final = 600e6
 # Twice the rate at which twelve sectors produce history, so that every copy ends.
 _MIN_RATE: Final = 2e6
 
