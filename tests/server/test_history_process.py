@@ -4,6 +4,7 @@ import contextlib
 import socket
 import struct
 import threading
+import time
 from datetime import timedelta
 
 import psutil
@@ -32,6 +33,7 @@ from polefuse.replication.storage_requests import (
 from polefuse.replication.values import Configuration, Epoch
 from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.environment import NodeEnvironment
+from polefuse.server.history.connection import HistoryConnection
 from polefuse.server.history.jobs import JobExecutor, ReplicaFiles, RequestJob, ServeJob
 from polefuse.server.history.pacer import Pacer
 from polefuse.server.peer_listener import HISTORY_PREAMBLE
@@ -160,6 +162,26 @@ def test_rate_follows_the_share_of_the_worker(copy_share, expected_rate):
     (pacer := Pacer()).set_copy_share(copy_share)
     times_s = [pacer.charge_bytes(50.0, 1e6) for _ in range(100)]
     assert 100e6 / (times_s[-1] - 50) == pytest.approx(expected_rate)
+
+
+@pytest.mark.parametrize(("queueing_s", "expected_pause_s"), [(0.005, 0), (0.06, 0.8), (5, 2)])
+def test_source_pauses_while_the_link_has_a_queue(
+    tmp_path, monkeypatch, queueing_s, expected_pause_s
+):
+    transfer, pauses_s = Transfer(tmp_path), []
+    receiver = threading.current_thread()
+
+    def record_pause(duration_s):
+        if threading.current_thread() is not receiver:
+            pauses_s.append(duration_s)
+
+    epochs = EpochsRecord([Epoch(START, Configuration(1, (0, 1, 2), 1, 1, b""), 7)])
+    open_storage(transfer.source, WriteVotes([epochs], True), WriteHistory(ENTRIES))
+    monkeypatch.setattr(HistoryConnection, "measure_queueing_delay_s", lambda _: queueing_s)
+    monkeypatch.setattr(Pacer, "charge_bytes", lambda *_: 0)
+    monkeypatch.setattr(time, "sleep", record_pause)
+    assert transfer.fetch_segment().intact_stop == STOP
+    assert max(pauses_s) == pytest.approx(expected_pause_s)
 
 
 @pytest.mark.processes

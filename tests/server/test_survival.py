@@ -1,9 +1,13 @@
+import os
+import sys
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from polefuse.config.topology import build_topology
 from polefuse.server.admin.survival import forecast_losses
+from polefuse.server.cores import measure_core_seconds
 from polefuse.server.rate_meter import RateMeter
 from tests.config.sites import build_test_site
 from tests.config.test_zones import build_zoned_nodes
@@ -37,7 +41,7 @@ def forecast_by_name(nodes, primary_share):
 
 
 @pytest.mark.parametrize(
-    ("primary_share", "percent", "survives"), [(0.1, 36, True), (0.25, 90, False)]
+    ("primary_share", "percent", "survives"), [(0.1, 36, True), (0.2, 72, False), (0.25, 90, False)]
 )
 def test_survivors_of_a_zone_have_three_primaries_and_three_standbys(
     primary_share, percent, survives
@@ -56,3 +60,11 @@ def test_rate_covers_only_the_last_ten_seconds():
     meter = RateMeter()
     rates = [meter.measure_rate(time_s, max(0, time_s - 20) / 2) for time_s in range(31)]
     assert (rates[0], rates[20], rates[25], rates[30]) == (0, 0, 0.25, 0.5)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux pins workers")
+def test_pinned_worker_counts_other_work_and_steal_on_its_core(monkeypatch):
+    times = SimpleNamespace(user=50, system=20, irq=1, softirq=6, steal=13, nice=30, idle=900)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {1})
+    monkeypatch.setattr(psutil, "cpu_times", lambda **_: [None, times])
+    assert measure_core_seconds() == 90

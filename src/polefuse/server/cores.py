@@ -2,7 +2,10 @@
 
 import os
 import sys
+import time
 from collections.abc import Sequence
+
+import psutil
 
 from polefuse.config.site import Node
 from polefuse.errors import InputError
@@ -25,3 +28,16 @@ def pin_process(core: int) -> None:
     """Restrict this thread, and the threads that it starts, to core."""
     if sys.platform == "linux":
         os.sched_setaffinity(0, {core})
+
+
+def measure_core_seconds() -> float:
+    """Return the busy time of a pinned process's core, or else the CPU time of the process.
+
+    The former includes interrupts, other programs and steal, which took a third of a VM's time
+    in journal/separate-machines.md. It excludes the user time of low-priority processes.
+    """
+    if sys.platform == "linux" and len(cores := os.sched_getaffinity(0)) == 1:
+        (core,) = cores
+        for times in psutil.cpu_times(percpu=True)[core : core + 1]:  # A container may hide it.
+            return float(times.user + times.system + times.irq + times.softirq + times.steal)
+    return time.process_time()

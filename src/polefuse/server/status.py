@@ -57,7 +57,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     pid: int
     is_ready: bool
     usage: ProcessUsage
-    cpu_share: float  # of one core in the last 10 s
+    cpu_share: float  # of one core in the last 10 s; if pinned, with all other work on that core
     peer_sent_bytes: int
     peer_dropped_message_count: int
     peer_loss_count: int = 0

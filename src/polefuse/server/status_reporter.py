@@ -9,6 +9,7 @@ from typing import Final
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import ReplicaStatus
+from polefuse.server.cores import measure_core_seconds
 from polefuse.server.logs import log_error, log_info, log_warning
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.rate_meter import RateMeter
@@ -90,7 +91,7 @@ class StatusReporter:
             pid=os.getpid(),
             is_ready=self._is_ready,
             usage=usage,
-            cpu_share=self._cpu_meter.measure_rate(time.monotonic(), usage.cpu_seconds),
+            cpu_share=self._cpu_meter.measure_rate(time.monotonic(), measure_core_seconds()),
             peer_sent_bytes=self._links.sent_bytes,
             peer_dropped_message_count=self._links.dropped_message_count,
             peer_loss_count=self._links.loss_count,

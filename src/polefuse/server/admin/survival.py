@@ -11,8 +11,8 @@ from polefuse.config.topology import Topology
 from polefuse.constants import REPLICA_COUNT
 from polefuse.server.status import NodeStatus
 
-# Frames queue behind each other before a core is full, so results are late from about this share.
-MAX_CPU_PERCENT: Final = 85
+# Frames queue before a core is full: in journal/separate-machines.md, they were late from 70%.
+MAX_CPU_PERCENT: Final = 65
 
 
 class LossForecast(msgspec.Struct):

@@ -31,6 +31,6 @@ class Pacer:
             self._available_s = max(self._available_s, start_s) + byte_count / rate
             return self._available_s
 
-    def wait_after_batch(self, start_s: float, byte_count: float, min_pause_s: float = 0) -> None:
+    def wait_after_batch(self, start_s: float, byte_count: float) -> None:
         """Charge a batch, and sleep until the next one may begin."""
-        time.sleep(max(self.charge_bytes(start_s, byte_count) - time.monotonic(), min_pause_s))
+        time.sleep(max(self.charge_bytes(start_s, byte_count) - time.monotonic(), 0))
