@@ -61,7 +61,7 @@ late or blank frame.
 
 ## Repeat on separate machines
 
-The same recorder and checker ran unchanged beside the [2-core runs](../docs/performance.md#three-2-core-servers),
+The same recorder and checker ran unchanged beside the [2-core runs](../docs/results/performance.md#three-2-core-servers),
 on two intersections per sector, with a new seed, after the takeover and corruption fixes. Both runs at
 100 intersections passed. At 200, finding 3 stands: 452 of 17,600 outcomes were late, and 20 rereads
 were unavailable while the survivors were overloaded. Every final reread was identical. Membership
@@ -292,7 +292,7 @@ none in the runs with site changes and retention.
 
 ### Runs
 
-[Guarantees](../docs/guarantees.md#results) has the runs on `7eb4b24`. To finish them in time, I gave most
+[Guarantees](../docs/concepts/guarantees.md#results) has the runs on `7eb4b24`. To finish them in time, I gave most
 of them three cores. `gray` and `membership` were then late, although the load generator kept up. Both had
 passed on four cores and an earlier commit, with at most 154 and 195 ms; `membership` had another seed there.
 The trace of the slowest `gray` frame shows a busy worker, and those of `membership` were lost with their

@@ -41,7 +41,7 @@ detector, and the manual lists the failure as a limit. The splines match this en
 | Both of the last two | 0.35 | 0.20 |
 | Both, 20,000 steps | 0.32 | 0.19 |
 
-The default is both, with 12,000 steps. End-to-end figures are in docs/models.md.
+The default is both, with 12,000 steps. End-to-end figures are in docs/operating/models.md.
 
 With the dense objective, principal components of the raw token added 0.96 m at 9 bits a value,
 because the inverse of tanh amplifies errors near saturation. The transform now follows the splines.

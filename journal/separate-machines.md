@@ -1,7 +1,7 @@
 # Running on separate machines
 
 The virtual clock and loopback both hide what a packet, a wake-up and an fsync cost on a small VM.
-[docs/performance.md](../docs/performance.md#separate-machines) has the last runs; the others are here.
+[docs/results/performance.md](../docs/results/performance.md#separate-machines) has the last runs; the others are here.
 
 | Three 2-core servers, MTU 1,500 | Result |
 |---|---|

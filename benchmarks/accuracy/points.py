@@ -1,4 +1,4 @@
-"""The scenarios behind each figure of docs/accuracy.md."""
+"""The scenarios behind each figure of docs/results/accuracy.md."""
 
 import itertools
 from typing import Any, NamedTuple

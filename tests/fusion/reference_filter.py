@@ -1,4 +1,4 @@
-"""The motion filter of docs/fusion.md in plain NumPy matrices, for one object, in float64."""
+"""The motion filter of docs/internals/fusion.md as float64 NumPy matrices, for one object."""
 
 from typing import NamedTuple
 

@@ -17,7 +17,7 @@ from polefuse.config.site import MAX_WORKER_COUNT, Node, Site
 from polefuse.config.site_builder import build_site
 from polefuse.config.site_directory import write_site_directory
 
-# Measured at 20 objects per intersection; see docs/performance.md.
+# Measured at 20 objects per intersection; see docs/results/performance.md.
 STORED_BYTES_PER_RESULT = 330
 
 

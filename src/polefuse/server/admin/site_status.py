@@ -103,7 +103,7 @@ def _add_node(
     if peer_ids := {item for worker in status.workers for item in worker.stream_only_nodes}:
         summary.problems.append(
             f"node {node.name} exchanges no UDP with the nodes with IDs {sorted(peer_ids)}, so a "
-            "lost packet can make a result late; open the ports in docs/peer-network.md"
+            "lost packet can make a result late; open the ports in docs/internals/peer-network.md"
         )
 
 
