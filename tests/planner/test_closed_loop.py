@@ -108,7 +108,7 @@ def test_close_rule_waits_longer_only_for_a_worse_radio():
     assert perfect_ns <= TARGET_CLOSE_NS < 1.5 * TARGET_CLOSE_NS < straggler_ns <= LATEST_CLOSE_NS
     assert max(results[2].close_offsets_ns) <= LATEST_CLOSE_NS
     assert np.median(results[2].close_offsets_ns) > 1.5 * TARGET_CLOSE_NS
-    for result, max_late_percent in zip(results, (0.5, 4, 8), strict=True):
+    for result, max_late_percent in zip(results, (0.5, 4, 2), strict=True):
         assert summarize_results([result])["late_percent"] < max_late_percent
 
 

@@ -1,4 +1,5 @@
 import json
+from dataclasses import replace
 
 import pytest
 from typer.testing import CliRunner
@@ -13,6 +14,7 @@ from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import Schedule
 from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_frame
 from tests.replication.planted_faults import PLANTED_FAULTS
+from tests.replication.scripted_schedules import LOSSY_NETWORK, build_split_during_change
 
 SEEDS_PER_TEST = 50
 
@@ -43,6 +45,19 @@ def test_random_schedules_keep_the_promises(first_seed):
 def test_regression_schedule_keeps_the_promises(seed):
     violations, _ = check_seed(seed)
     assert violations == {}
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    "schedule",
+    [
+        replace(LOSSY_NETWORK, loss_probability=0.4, delay_probability=0.3),
+        build_split_during_change(isolation_s=2.5),
+    ],
+    ids=["heavy loss and reordering", "partition during a change"],
+)
+def test_scripted_schedule_keeps_the_promises(schedule, seed):
+    assert check_schedule(replace(schedule, seed=schedule.seed + seed)) == {}
 
 
 def test_frame_that_is_undecided_and_live_at_convergence_must_become_an_outage(monkeypatch):
