@@ -25,6 +25,7 @@ HINT_HEADER: Final = np.dtype(
         ("max_range_m", "u1"),
         ("age_bonus_percent", "u1"),  # of a token's value, per frame since the token was sent
         ("min_confidence_percent", "u1"),  # of a token that is sent
+        ("refresh_frames", "u1"),  # a token unsent for this long is worth its bytes; 0: no limit
         ("skip_mask", "<u2"),  # bit frame % SKIP_PERIOD_FRAMES: the pole leaves that grant unused
     ]
 )

@@ -65,6 +65,8 @@ class StandingRules(NamedTuple):
     full_token_count: TokenCount = 32
     full_retained_information: Fraction = 0.98
     full_value_factor: Positive = 1.9  # on the value below which a token is not sent
+    # Whatever its value, a token is sent when it is new and then at this period.
+    full_refresh_frames: Annotated[int, msgspec.Meta(ge=1, le=30)] = 5
     full_repeat_loss: Fraction = 0.25  # a pole that loses more of its uploads repeats them
     # The rest applies while a server sheds load.
     shedding_retained_information: Fraction = 0.85  # of the one rate

@@ -63,7 +63,7 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
             rules.full_retained_information,
             rules.full_token_count,
         )
-        value_factor = rules.full_value_factor
+        value_factor, header["refresh_frames"] = rules.full_value_factor, rules.full_refresh_frames
         upload_fraction, repeat_loss = 1.0, rules.full_repeat_loss
     else:
         value_factor = rules.shedding_value_factor

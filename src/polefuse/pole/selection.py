@@ -79,11 +79,17 @@ def _list_candidates(
 
 
 @internal_kernel
-def _compute_baseline_score(header: Record, state: Record, is_named: bool) -> float:
+def _get_age(state: Record) -> int:
+    """Return the frames since the pole last sent the candidate, up to MAX_AGE_FRAMES."""
     age = state["seen_frame"] - state["sent_frame"] if state["is_reported"] else MAX_AGE_FRAMES
+    return int(min(age, MAX_AGE_FRAMES))
+
+
+@internal_kernel
+def _compute_baseline_score(header: Record, state: Record, is_named: bool) -> float:
     token = state["current"]
     score = token["salience"] if header["ranking"] == RANK_BY_SALIENCE else token["confidence"]
-    score *= 1 + min(age, MAX_AGE_FRAMES) * header["age_bonus_percent"] / 100
+    score *= 1 + _get_age(state) * header["age_bonus_percent"] / 100
     return float(score * _PRECEDENCE_FACTOR if is_named else score)
 
 
@@ -119,7 +125,9 @@ def _compute_values(
         log_values = evaluate_network(weights, _describe_tokens(hint, states, indices))[0]
         for row, index in enumerate(indices):
             has_position = states[index]["current"]["variance_m2"] < math.inf
-            values[row] = has_position * math.exp(log_values[row])
+            is_due = 0 < header["refresh_frames"] <= _get_age(states[index])
+            min_value = decode_priority(header["min_priority"] + 1) if is_due else 0.0
+            values[row] = has_position * max(math.exp(log_values[row]), min_value)
     for row, index in enumerate(indices):
         if 100 * states[index]["current"]["confidence"] < header["min_confidence_percent"]:
             values[row] = 0.0
