@@ -32,6 +32,11 @@ without a gap. That was wrong. After any single fault the two healthy replicas d
 any two streams include one that is on time, and the third only restores redundancy. The choice belongs
 to the subscriber, and the server needs no mechanism. The cost is up to 3 s on one stream after a fault.
 
+Three simultaneous runs of `bolinas` with 50 intersections on a busy host took 16.17 ms per sector and
+frame with three streams, 15.32 with two, and 14.70 with two packed sector streams. No result was late.
+An earlier set ran while the host was saturated, had 175, 25 and 75 late results, and took 19.28, 18.83
+and 18.45 ms.
+
 ## One call per direction
 
 Median CPU time in µs for 25 results with random values, warm and after an 8 ms sleep:
