@@ -169,3 +169,16 @@ def test_last_of_three_distant_members_stays_the_standby_through_a_delay_spike(m
     for _ in range(6):
         cluster.run_frames(1)
         assert cluster.get_status().receivers == (primary, last)
+
+
+def test_owner_whose_messages_become_slow_loses_the_sector_within_5_s():
+    cluster = start_cluster()
+    cluster.run_frames(100)
+    slow_node, start_ns = cluster.owner_node, cluster.now_ns
+
+    def get_delay_ns(node, _):  # It grows gradually, so that no frame is taken over.
+        return (node == slow_node) * min((cluster.now_ns - start_ns) // 25, 40 * MILLISECOND_NS)
+
+    delay_links(cluster, get_delay_ns)
+    cluster.run_frames(60)
+    assert cluster.owner_node != slow_node

@@ -19,6 +19,7 @@ from polefuse.replication.values import Configuration, Epoch, Owner
 from polefuse.replication.voters import Voters, find_voters
 
 _ROUND_TRIP_SAMPLE_COUNT: Final = 24
+_RECENT_SAMPLE_COUNT: Final = 6
 
 
 class Peer(msgspec.Struct, frozen=True, gc=False):
@@ -188,6 +189,8 @@ class MutableMembership(Membership):
         if echo is not None and is_fresh:
             newest_ns, alive_ns = echo.compute_round_trip_ns(now_ns), echo.monotonic_ns
             samples_ns = (*samples_ns, newest_ns)[-_ROUND_TRIP_SAMPLE_COUNT:]
-            round_trip_ns = min(samples_ns)
+            # Unlike a queue, a link that has become slower delays all recent samples equally.
+            recent_ns = samples_ns[-_RECENT_SAMPLE_COUNT:]
+            round_trip_ns = max(min(samples_ns), 2 * min(recent_ns) - max(recent_ns))
         peer = Peer(summary, now_ns, is_fresh, samples_ns, round_trip_ns, alive_ns, replaced_ns)
         self.peers = {**self.peers, node: peer}
