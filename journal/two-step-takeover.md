@@ -71,3 +71,10 @@ The slowed survivor needs 90 to 120% of a core, so only shedding can help it. Th
 
 A takeover's first frame took 13.6 ms under a profiler, against 6 without for the others. Seeding the slots was 3 ms
 of that and the calibration snapshot 1.3 ms. Neither was optimized.
+
+## Not solved
+
+- At round trips of 10, 30 and 60 ms, two of three `dense` runs had three frames at 260 ms. The owner was paused 5 s after
+  the last member had restarted. That member was still excluded from the receivers, so the second member was the standby.
+- On separate machines, takeovers during a radio spike closed at 221 to 227 ms on busy workers, which is too late there.
+  The likely cause is the rule that leaves a usual frame 1.5 times its work before any takeover.
