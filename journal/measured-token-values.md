@@ -35,11 +35,11 @@ fits the two networks to the differences.
 | A smooth reward for the error of an uncertain hazard's members | 91.3 to 92.3 | Predictions were too spread out |
 | Smooth object rewards too, fitted on the newest round only | 90.1 to 91.5 | Whatever a policy neglects looks valuable, and the next policy oversends it |
 | Fitted on all rounds | 92.1 to 92.6 | |
-| Samples weighted by their price, three rounds (shipped) | 92.5 | |
+| Samples weighted by their price, three rounds | 92.5 | |
 | A fourth round, on 12 seeds | 92.58 against 92.72 | No further gain |
 
-The shipped weights come from 36 sectors in three rounds, the first of which still had the earlier object
-reward. The tool as committed has not been run from start to end.
+The slot network comes from 36 sectors in three rounds, the first of which still had the earlier object
+reward. The token network was then trained further, with 33 more sectors. The tool as committed has not been run from start to end.
 
 | Budget | Old planner | Networks, datagram allocation and later close | Best baseline at twice the budget |
 |---|---|---|---|
@@ -58,7 +58,11 @@ parameter worth more than 0.11 points for a factor of 1.7.
 | Every token with a position | 2,925 | 96.30 |
 | Tokens worth 0.0035 | 2,063 | 96.35 |
 | 0.0053 | 1,779 | 96.29 |
-| 0.0077 (0.007 is shipped) | 1,397 | 96.20 |
+| 0.0077 | 1,397 | 96.20 |
+
+The threshold is 0.0067. Every token is also sent when new and twice a second, so that no fitted value can
+hide an object; the total is 1,730 tokens. On twelve new seeds in virtual time, that scored 95.66 against
+95.73 with every token. On five of them both were about a point below the ceiling, which we have not explained.
 
 On 8 seeds, three poles of four per frame lost 0.27 points. Priority windows needed only 977 tokens, but
 lost 0.28 and add planning. Neither is used.
@@ -69,8 +73,17 @@ four times the grant datagrams. On the virtual clock, with 200 intersections and
 
 | `dense`, 20 Mbit/s | Accuracy before, after | Uplink, Mbit/s | Median latency, ms |
 |---|---|---|---|
-| Standard world | 98.16, 97.90 | 9.2, 6.4 | 87, 74 |
-| Field world | 95.12, 95.18 | 9.4, 6.8 | 88, 76 |
+| Standard world | 98.16, 97.81 | 9.2, 6.9 | 87, 76 |
+| Field world | 95.12, 95.35 | 9.4, 6.9 | 88, 76 |
+
+The replay loop at first gave poles each window's priorities at once, although real ones are up to 0.5 s
+older. Fitting with that delay raised `dense` from 95.21 to 95.55 on 12 seeds, at equal bytes.
+
+## Closing
+
+A frame now waits for its last batch on a full link, and while over 7% of the datagrams would be late. On the
+straggler radio that scores 96.27 against 96.30 for always waiting, and raises the median latency from 50 to
+132 ms.
 
 ## Faults found on the way
 

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 from polefuse.simulation.scenario import Scenario
 from polefuse.simulation.scenario_file import parse_scenario
 
-REPORT_SEEDS = (301, 302, 303, 304)
+REPORT_SEEDS = (401, 402, 403, 404, 405)
 TUNED_POLICIES = ("filling", "sector_top_k", "rotating")
 BUDGETS_MBIT_S = {
     "compact": (0.125, 0.18, 0.25, 0.35, 0.5, 1, 2, 20),

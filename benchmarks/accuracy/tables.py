@@ -23,8 +23,8 @@ REALLOCATED_SHARE = 0.1
 
 
 def format_figure(figure: float | None) -> str:
-    """A score is None if the run had no ground truth for it."""
-    return "" if figure is None else f"{figure:.2f}"
+    """A score is None if the run had no ground truth for it, and a rate NaN if none suffices."""
+    return "" if figure is None or math.isnan(figure) else f"{figure:.2f}"
 
 
 def format_site(bundle: str, budget_mbit_s: float) -> str:
