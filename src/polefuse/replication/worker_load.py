@@ -163,7 +163,9 @@ class WorkerLoad:
             return
         if now_ns - self._own_decision_ns > 2 * DEADLINE_NS:  # It owns no sector.
             self._own_latency_ns = self._min_latency_ns
-        if max_latency_ns > _HIGH_LATENCY_NS and self.utilization > _THRESHOLDS[LoadLevel.BUSY] / 2:
+        # The lower the share, the less a further decrease saves, so only a late frame causes one.
+        limit_ns = _HIGH_LATENCY_NS if self.frame_share > _DECREASE_FACTOR**2 else DEADLINE_NS
+        if max_latency_ns > limit_ns and self.utilization > _THRESHOLDS[LoadLevel.BUSY] / 2:
             if now_ns - self._decrease_ns > PLAN_HORIZON_FRAMES * FRAME_PERIOD_NS or (
                 self.is_backlogged and 2 * _DECREASE_FACTOR * self.frame_share > 1
             ):
