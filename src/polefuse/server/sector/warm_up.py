@@ -51,6 +51,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
     pipeline = SectorPipeline(
         layout, bundle, policy, outcomes, SectorCounters(), SectorBundles(bundle, loaded)
     )
+    pipeline.build_abstain(AbstainReason.OVERLOAD)
     users = {compute_bundle_tag(bundle_hash): np.array([False, True]) for bundle_hash in loaded}
     for frame in range(PLAN_LEAD_FRAMES, 4 * PLAN_LEAD_FRAMES, PLAN_LEAD_FRAMES):
         pipeline.plan_frame(
