@@ -1,6 +1,7 @@
 # Load shedding
 
-[One controller](#one-controller) describes the current design. The sections before it led there.
+[One controller](#one-controller) and [the last section](#shed-frames-share-a-commit) describe the current
+design. The sections before them led there.
 
 ## Problem
 
@@ -199,3 +200,47 @@ Committing a run of future abstains as one value would lower the floor, but chan
 --period-ms 100`, 100 intersections per worker): none late with `compact`, the slowest at 190 ms. With
 `dense`, one sector's frame at the kill took 262 ms. Neither run had an overload abstain, and in both
 the load generator lagged beyond its limit.
+
+## Shed frames share a commit
+
+The floor above came from giving each abstain its own round. Acceptors already vote up to one frame ahead,
+within the fence's margin of three, so the owner now proposes a shed frame in the wake-up of the frame before it.
+The register and its models are unchanged. Replicas hold that abstain, and send it in one write with the next
+outcome. Window grants carry the pattern of served frames in their skip masks, so poles upload nothing for
+shed frames. An overloaded owner is the only receiver, and sheds at once instead of waiting for its plans.
+
+In the model, with the same costs as before, from 4 s after the load rose:
+
+| | × 1.9 | × 2 | × 2.6 | × 1.7, one node dead |
+|---|---|---|---|---|
+| Results / abstains / late | 83 / 17 / 0 | 74 / 26 / 0 | 26 / 74 / 0 | 78 / 22 / 0 |
+| Full service after the overload, within | 1 s | 2 s | 3 s | 2 s |
+
+Those figures predate the last row of the table of failures below. The real runs include it. They used the same
+rig on four reserved cores, with the data in `/dev/shm`.
+
+| Demand | Target for results | Runs after the first second |
+|---|---|---|
+| 1.2 | 67 | 76 / 24 / 1, 55 / 42 / 3, 52 / 45 / 2 |
+| 1.5 | 53 | 0 / 1 / 99, 21 / 58 / 21, 51 / 44 / 4 |
+| 1.5, 125 intersections | 53 | 34 / 61 / 4; the load generator lagged by up to 113 ms |
+| 2 | 40 | 0 / 0 / 100, 0 / 0 / 100, 0 / 0 / 100 |
+
+One run of the previous design on those cores gave 5 / 65 / 29 at 1.5. The first second is mostly late, and the
+best and the worst intersection differ by up to 20 points. **The target is still missed.** Two causes remain:
+
+- The rig slows every step by three to four times, so the first frames take 300 ms before anything can react,
+  and standbys duplicate them. Once latency passes about 800 ms, frames have no owner. Their two-phase rounds
+  then cost more than the capacity, until the load falls. One ranged round that also names an owner might end that.
+- With 3% of frames served, one run at 1.5 still filled its capacity. In a profile at 14% served, before the
+  shared write, fusion took 12%, sends to subscribers 14%, peer sends 7% and reads 6%.
+
+The parts were added in quick succession on a noisy rig, and their own gains were not measured apart.
+
+| Tried or observed | Result |
+|---|---|
+| A second shed frame waits for the next served frame, so three frames share a round | 14 to 23% results with 16 to 34% late at 1.5. The waiting frame has only 115 ms left, so it is now due 10 ms after its capture. |
+| One member takes all frames over once the oldest is 600 ms old | It preempted working owners, and × 2.6 was late throughout. Frames with an active proposer are now exempt. |
+| A worker that was not ready built its status four times a second | 11% of the CPU time in a collapse. It now reports only changes. |
+| Start an overload at half of the frames | Workers that cheaper plans relieve kept abstaining for seconds. It now starts with all frames. |
+| Lower the share whenever a decision takes 200 ms | 40 / 59 / 1 at 1.2, and still falling. Below 77%, only a late frame now lowers it. |
