@@ -8,12 +8,12 @@ import math
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from polefuse.fusion.assignment import MIN_PAIR_ODDS, assign_tokens
+from polefuse.fusion.deferral import CLUTTER_EXISTENCE, MAX_DEFERRED_SPEED_M_S
 from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE, MAX_DEFERRED_SPEED_M_S, create_token_slot
+from polefuse.fusion.lifecycle import create_token_slot
 from polefuse.fusion.likelihoods import compute_pair_odds
 from polefuse.fusion.links import add_link, find_link, get_link, get_track_row, prefetch_links
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE
@@ -21,12 +21,15 @@ from polefuse.fusion.slots import (
     HEADING,
     NO_LINK,
     SENSORS_PER_POLE,
+    VX,
+    VY,
     Record,
     RecordArray,
     SlotTable,
 )
 from polefuse.fusion.tokens import MAX_VARIANCE, RADAR_MASK
-from polefuse.jit import internal_kernel, kernel
+from polefuse.fusion.workspace import Workspace
+from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import get_block_rows, prefetch_rows
 from polefuse.simd.blocks import load_fields, store_block
 from polefuse.simd.vectors import LANE_COUNT
@@ -90,10 +93,13 @@ def _link_token(table: SlotTable, token: Record) -> None:
     slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     prefetch_rows(table.sensor_tracks, token.track_row, 1)
-    if slot.estimate.existence < CLUTTER_EXISTENCE:
-        known_mask = table.sensor_tracks[token.track_row].modality_mask
-        slot.is_deferred &= token.modality_mask & ~known_mask == 0
-    slot.is_deferred &= abs(token.radial_speed_m_s) < MAX_DEFERRED_SPEED_M_S
+    prefetch_rows(table.sums, slot_index, 1)
+    has_new_sensor = token.modality_mask & ~link.modality_mask != 0
+    link.modality_mask |= token.modality_mask
+    slot.is_deferred &= not (has_new_sensor & (slot.estimate.existence < CLUTTER_EXISTENCE))
+    speed_m_s = slot.state[VX] * token.unit_x + slot.state[VY] * token.unit_y
+    is_expected = abs(token.radial_speed_m_s - speed_m_s) < MAX_DEFERRED_SPEED_M_S
+    slot.is_deferred &= is_expected | (token.speed_variance == MAX_VARIANCE)
     has_heading = token.heading_variance < MAX_VARIANCE
     if has_heading & (slot.heading_variance > MAX_USABLE_HEADING_VARIANCE):
         # The variance is widened because the token will also be applied as a measurement.
@@ -103,14 +109,9 @@ def _link_token(table: SlotTable, token: Record) -> None:
 
 
 @internal_kernel
-def _associate_pole(
-    table: SlotTable,
-    grid: SlotGrid,
-    pole: Record,
-    tokens: RecordArray,
-    pairs: RecordArray,
-    scratch: NDArray[np.float64],
-) -> None:
+def _assign_slots(workspace: Workspace, pole: Record) -> None:
+    table, grid, tokens = workspace.table, workspace.grid, workspace.tokens
+    pairs, scratch = workspace.candidates, workspace.assignment_values
     nearby_pairs = pairs[: _list_pairs(table, grid, pole, tokens, pairs)]
     assign_tokens(table, tokens, pairs[: _score_pairs(table, tokens, nearby_pairs)], scratch)
     for token in tokens[pole.token_start : pole.token_end]:
@@ -122,26 +123,12 @@ def _associate_pole(
             _link_token(table, token)
 
 
-@kernel
-def associate_tokens(
-    table: SlotTable,
-    grid: SlotGrid,
-    poles: RecordArray,
-    tokens: RecordArray,
-    weights: NDArray[np.float32],
-    pairs: RecordArray,
-    scratch: NDArray[np.float64],
-) -> None:
-    """Write each pole's weight to weights, and assign its tokens unless that is 0.
-
-    pairs and scratch are scratch space.
-    """
-    for pole_row, pole in enumerate(poles):
-        own_tokens = tokens[pole.token_start : pole.token_end]
-        weights[pole_row] = pole.weight
-        if pole.weight > 0:
-            _associate_pole(table, grid, pole, tokens, pairs, scratch)
-        for token in own_tokens:
-            pole.slot_indices[token.index] = token.slot_index
-            has_radar = token.modality_mask & RADAR_MASK != 0
-            pole.radar_share += _RADAR_SHARE_GAIN * (has_radar + 1e-6 - pole.radar_share)
+@internal_kernel
+def associate_pole(workspace: Workspace, pole: Record) -> None:
+    """Assign the pole's tokens, unless its weight is 0."""
+    if pole.weight > 0:
+        _assign_slots(workspace, pole)
+    for token in workspace.tokens[pole.token_start : pole.token_end]:
+        pole.slot_indices[token.index] = token.slot_index
+        has_radar = token.modality_mask & RADAR_MASK != 0
+        pole.radar_share += _RADAR_SHARE_GAIN * (has_radar + 1e-6 - pole.radar_share)

@@ -1,12 +1,13 @@
 """Combines the filter with the slot network's corrections."""
 
 import math
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import CLASS_COUNT
+from polefuse.fusion.deferral import coast_modes
 from polefuse.fusion.features import describe_slots
 from polefuse.fusion.geometry import (
     clip_magnitude,
@@ -17,7 +18,7 @@ from polefuse.fusion.geometry import (
     wrap_angle,
 )
 from polefuse.fusion.motion import filter_motion
-from polefuse.fusion.networks import MEMORY_WIDTH, Networks, apply_slot_network
+from polefuse.fusion.networks import MEMORY_WIDTH, apply_slot_network
 from polefuse.fusion.pair_features import get_motor_probability
 from polefuse.fusion.sizes import estimate_size
 from polefuse.fusion.slots import (
@@ -34,13 +35,12 @@ from polefuse.fusion.slots import (
     STATE_SIZE,
     VX,
     VY,
-    RecordArray,
-    SlotTable,
     X,
     Y,
 )
-from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
+from polefuse.fusion.workspace import Workspace
+from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import gather_vector, get_block_rows
 from polefuse.simd.blocks import (
     Block,
     allocate_records,
@@ -52,7 +52,7 @@ from polefuse.simd.blocks import (
     view_columns,
 )
 from polefuse.simd.functions import compute_direction, compute_exp
-from polefuse.simd.vectors import LANE_COUNT, Vector, select_lanes
+from polefuse.simd.vectors import Vector, select_lanes
 
 # With zero network outputs, a position is probably within 1 m.
 PRECISE_BASE_LOG_ODDS: Final = 3.0
@@ -85,13 +85,6 @@ _MIN_COASTING_EXISTENCE: Final = 0.85
 _SURVIVAL_PROBABILITY: Final = 0.995  # per frame
 # Whatever the network says, an object is withdrawn after this many expected detections fail.
 _MAX_MISSED_DETECTIONS: Final = 36.0
-
-
-class SlotRecording(NamedTuple):
-    """The slot network's inputs, for fitting. Both arrays are empty in the service."""
-
-    features: RecordArray  # [slot] of FEATURE_DTYPE
-    baselines: RecordArray  # [slot] of BASELINE_DTYPE
 
 
 @internal_kernel
@@ -178,61 +171,51 @@ def _compute_coasting_floor(slot: Block, frame: int) -> Vector:
     return select_lanes(is_coasting, log_odds, -math.inf)
 
 
-@kernel
-def estimate_slots(
-    table: SlotTable,
-    contexts: RecordArray,
-    slot_indices: NDArray[np.int32],
-    frame_count: int,
-    networks: Networks,
-    memories: NDArray[np.float32],
-    recording: SlotRecording,
-) -> None:
-    """Apply the sums of each of slot_indices, and update its estimate and its row of memories.
+@internal_kernel
+def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_count: int) -> None:
+    """Apply the sums of at most LANE_COUNT slots, and update their estimates and memories.
 
     The score is the probability that the object exists, has the most probable class, and lies
     within a distance threshold, averaged over the thresholds 1 m and 2 m.
     """
+    table, memories, recording = workspace.table, workspace.memories, workspace.recording
+    networks, lanes = workspace.networks, get_block_rows(0, len(slot_indices))
     frame, parameters = table.counters[0].frame, table.parameters[0]
-    for start in range(0, len(slot_indices), LANE_COUNT):
-        indices = gather_vector(slot_indices, get_block_rows(start, len(slot_indices)))
-        slot, sums = load_records(table.slots, indices), load_records(table.sums, indices)
-        modes, predicted_state = (
-            load_rows(table.modes, indices, MODE_ROW_WIDTH),
-            allocate_rows(STATE_SIZE),
-        )
-        for column in range(STATE_SIZE):
-            predicted_state[column] = slot.state[column]
-        for index in slot_indices[start : start + LANE_COUNT]:
-            clear_record(table.sums[index])
-        for index in slot_indices[start + LANE_COUNT : start + 2 * LANE_COUNT]:
-            prefetch_rows(table.modes, index, 1)
-        filter_motion(slot, view_columns(modes), sums, frame, frame_count, parameters)
-        store_block(table.modes, indices, modes)
-        features, baseline = allocate_records(FEATURE_DTYPE), allocate_records(BASELINE_DTYPE)
-        features.context = load_records(contexts, indices)
-        describe_slots(features, baseline, slot, modes, sums, predicted_state, frame)
-        memory = load_rows(memories, indices, MEMORY_WIDTH)
-        for column in range(MEMORY_WIDTH):
-            memory[column] = select_lanes(features.is_new > 0, 0.0, memory[column])
-        estimate, output = slot.estimate, allocate_records(OUTPUT_DTYPE)
-        for index in slot_indices[start + LANE_COUNT : start + 2 * LANE_COUNT]:
-            prefetch_rows(table.slots, index, 1)
-            prefetch_rows(memories, index, 1)
-        apply_slot_network(networks, view_columns(features), memory, view_columns(output))
-        _estimate_motion(slot, baseline, output)
-        class_probability = _estimate_class(estimate, baseline, output)
-        existence_floor, score_floor = _compute_camera_floors(slot, features)
-        log_odds = max(baseline.existence_log_odds + output.existence_log_odds, existence_floor)
-        log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
-        log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
-        estimate.existence = compute_probability(log_odds)
-        precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
-        estimate_size(slot)
-        probability = max(estimate.existence, compute_probability(score_floor))
-        estimate.score = probability * class_probability * (1 + precise) / 2
-        store_block(table.slots, indices, slot)
-        store_block(memories, indices, memory)
-        if len(recording.features):
-            store_block(recording.features, indices, features)
-            store_block(recording.baselines, indices, baseline)
+    indices = gather_vector(slot_indices, lanes)
+    slot, sums = load_records(table.slots, indices), load_records(table.sums, indices)
+    modes, predicted_state = (
+        load_rows(table.modes, indices, MODE_ROW_WIDTH),
+        allocate_rows(STATE_SIZE),
+    )
+    for column in range(STATE_SIZE):
+        predicted_state[column] = slot.state[column]
+    for index in slot_indices:
+        clear_record(table.sums[index])
+    coast_modes(view_columns(modes), slot.coasted_s)
+    slot.coasted_s = 0.0
+    filter_motion(slot, view_columns(modes), sums, frame, frame_count, parameters)
+    store_block(table.modes, indices, modes)
+    features, baseline = allocate_records(FEATURE_DTYPE), allocate_records(BASELINE_DTYPE)
+    features.context = load_records(workspace.contexts, lanes)
+    describe_slots(features, baseline, slot, modes, sums, predicted_state, frame)
+    memory = load_rows(memories, indices, MEMORY_WIDTH)
+    for column in range(MEMORY_WIDTH):
+        memory[column] = select_lanes(features.is_new > 0, 0.0, memory[column])
+    estimate, output = slot.estimate, allocate_records(OUTPUT_DTYPE)
+    apply_slot_network(networks, view_columns(features), memory, view_columns(output))
+    _estimate_motion(slot, baseline, output)
+    class_probability = _estimate_class(estimate, baseline, output)
+    existence_floor, score_floor = _compute_camera_floors(slot, features)
+    log_odds = max(baseline.existence_log_odds + output.existence_log_odds, existence_floor)
+    log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
+    log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
+    estimate.existence = compute_probability(log_odds)
+    precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
+    estimate_size(slot)
+    probability = max(estimate.existence, compute_probability(score_floor))
+    estimate.score = probability * class_probability * (1 + precise) / 2
+    store_block(table.slots, indices, slot)
+    store_block(memories, indices, memory)
+    if len(recording.features):
+        store_block(recording.features, indices, features)
+        store_block(recording.baselines, indices, baseline)

@@ -79,6 +79,20 @@ def insert_slot(grid: SlotGrid, slot_index: int, slot: Record) -> None:
 
 
 @internal_kernel
+def list_slots(grid: SlotGrid, out: NDArray[np.int32]) -> int:
+    """Write the indices of all slots to out, by intersection, and count them."""
+    count = 0
+    for row in range(grid.centres_xy_m.shape[1]):
+        chunk_index = row
+        while chunk_index != _NO_CHUNK:
+            chunk = grid.chunks[chunk_index]
+            for entry in range(chunk.count):
+                out[np.uint64(count + entry)] = chunk.slot_indices[entry]
+            count, chunk_index = count + chunk.count, chunk.next
+    return count
+
+
+@internal_kernel
 def _match_entries(
     chunk: Record, x_m: float, y_m: float, radius_m: float, min_existence: float
 ) -> int:

@@ -6,7 +6,8 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import BUS, CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.fusion.deferral import CLUTTER_EXISTENCE, choose_period
 from polefuse.fusion.grid import SlotGrid, clear_grid, insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.motion import UNKNOWN_HEADING_VARIANCE, initialize_modes
@@ -20,16 +21,24 @@ from polefuse.fusion.slots import (
     VY,
     YAW_RATE,
     Record,
-    RecordArray,
     SlotTable,
     X,
     Y,
     count_frames,
 )
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
+from polefuse.simd.arrays import prefetch_rows
 from polefuse.simd.blocks import Block, clear_record, load_fields, store_block
-from polefuse.simd.vectors import LANE_COUNT, Value, select_lanes
+from polefuse.simd.reference import Reference
+from polefuse.simd.vectors import (
+    LANE_COUNT,
+    Mask,
+    Value,
+    Vector,
+    get_lane_indices,
+    pack_mask,
+    select_lanes,
+)
 
 # Objects are tracked for about 1 s before they enter a result, so that they enter it confirmed.
 _SCORED_RADIUS_M: Final = 40.0
@@ -42,16 +51,6 @@ _MIN_EXISTENCE_PER_SILENT_FRAME: Final = 0.002
 _MIN_SILENT_FRAMES: Final = 10
 # About 2 s at the centre of an intersection with four poles.
 _MAX_MISSED_DETECTIONS: Final = 70.0
-# Half of all slots follow static clutter. Below this existence a slot is evaluated only once per
-# period, or when a new pole or sensor sees it.
-CLUTTER_EXISTENCE: Final = 0.012
-_CLUTTER_PERIOD_FRAMES: Final = 8
-# So is an object that is visibly at rest, unless a moving vehicle passes it: closely if it is a
-# vehicle itself, and otherwise within the reach of hazard scoring.
-_RESTING_PROBABILITY: Final = 0.93
-_RESTING_PERIOD_FRAMES: Final = 3
-_MAX_RESTING_PROXIMITY: Final = 0.5
-MAX_DEFERRED_SPEED_M_S: Final = 0.7
 # Until its first estimate, a slot counts as real with this probability.
 _BIRTH_EXISTENCE: Final = 0.2
 _BIRTH_POSITION_VARIANCE_M2: Final = 100.0
@@ -76,7 +75,7 @@ def _find_nearest_intersection(
 
 
 @internal_kernel
-def _get_tracked_radius(speed_m_s: float) -> float:
+def _get_tracked_radius(speed_m_s: Value) -> Value:
     lowest_m, highest_m = _TRACKED_RADIUS_RANGE_M
     return min(max(_SCORED_RADIUS_M + _LEAD_TIME_S * speed_m_s, lowest_m), highest_m)
 
@@ -96,6 +95,7 @@ def create_slot(
     counters.first_free_slot = index
     if index == len(slots):
         table.refused_birth_counts[row] += 1
+        counters.refused_birth_count += 1
         return NO_SLOT
     slot = slots[index]
     clear_record(slot)
@@ -141,16 +141,17 @@ def create_token_slot(table: SlotTable, grid: SlotGrid, token: Record) -> int:
 
 
 @internal_kernel
-def _extrapolate_moments(slot: Block, parameters: Record) -> None:
-    """Advance the moments by one frame, for association. The modes are predicted separately."""
-    state, covariance, period_s = slot.state, slot.covariance, FRAME_PERIOD_S
+def _extrapolate_moments(slot: Block, period_s: Vector, parameters: Record) -> None:
+    """Advance the moments by period_s, for association. The modes are predicted separately."""
+    state, covariance = slot.state, slot.covariance
+    noise = (period_s > 0) * parameters.association_velocity_noise
     state[YAW_RATE] *= _RATE_RETENTION * (1 - slot.estimate.class_probabilities[PEDESTRIAN])
     state[HEADING] += period_s * state[YAW_RATE]
     for axis in range(2):
         state[AX + axis] *= _RATE_RETENTION
         state[X + axis] += period_s * (state[VX + axis] + period_s / 2 * state[AX + axis])
         state[VX + axis] += period_s * state[AX + axis]
-        covariance[ENTRY[VX + axis, VX + axis]] += parameters.association_velocity_noise
+        covariance[ENTRY[VX + axis, VX + axis]] += noise
     for row, column in ((X, X), (X, Y), (Y, Y)):
         rate = covariance[ENTRY[row, VX + column]] + covariance[ENTRY[VX + row, column]]
         rate += period_s * covariance[ENTRY[VX + row, VX + column]]
@@ -160,72 +161,73 @@ def _extrapolate_moments(slot: Block, parameters: Record) -> None:
 
 
 @internal_kernel
-def _has_expired(slot: Record, frame: int) -> bool:
+def _has_expired(slot: Block, frame: int) -> Mask:
     silent_frames = count_frames(slot.alive_frame, frame)
-    min_existence = _MIN_EXISTENCE_PER_SILENT_FRAME * silent_frames
-    is_improbable = (silent_frames >= _MIN_SILENT_FRAMES) & (
-        max(slot.estimate.existence, slot.estimate.score) < min_existence
-    )
+    probability = max(slot.estimate.existence, slot.estimate.score)
+    is_improbable = probability < _MIN_EXISTENCE_PER_SILENT_FRAME * silent_frames
+    is_improbable &= silent_frames >= _MIN_SILENT_FRAMES
     is_stale = count_frames(slot.update_frame, frame) > MAX_SILENT_FRAMES
-    return bool(is_improbable | is_stale | (slot.missed_detections > _MAX_MISSED_DETECTIONS))
+    speed_m_s = math.sqrt(slot.state[VX] ** 2 + slot.state[VY] ** 2)
+    is_outside = ~(slot.centre_distance_m <= _get_tracked_radius(speed_m_s))
+    return is_improbable | is_stale | is_outside | (slot.missed_detections > _MAX_MISSED_DETECTIONS)
 
 
 @internal_kernel
-def _get_estimate_period(slot: Record, frame: int) -> int:
-    """Return the number of frames from the slot's last estimate to its next one."""
-    estimate = slot.estimate
-    is_clutter = estimate.existence < CLUTTER_EXISTENCE
-    is_clutter &= abs(slot.state[VX]) + abs(slot.state[VY]) < MAX_DEFERRED_SPEED_M_S
-    is_resting = min(estimate.rest_probability, estimate.existence) > _RESTING_PROBABILITY
-    is_resting &= slot.update_frame == frame
-    is_resting &= slot.hazard_proximity <= _MAX_RESTING_PROXIMITY * (estimate.class_index <= BUS)
-    period: int = select_lanes(is_resting, _RESTING_PERIOD_FRAMES, 0)
-    return period + _CLUTTER_PERIOD_FRAMES * int(is_clutter)
+def _advance_block(
+    slot: Block, grid: SlotGrid, frame: int, frame_count: int, parameters: Record
+) -> Mask:
+    """Advance slots by frame_count frames from frame, and return which of them are deferred."""
+    period, is_static = choose_period(slot, frame, parameters.t)
+    is_deferred = count_frames(slot.estimate_frame, frame) + frame_count < period
+    period_s = FRAME_PERIOD_S * ~(is_deferred & is_static)
+    for _ in range(frame_count):
+        _extrapolate_moments(slot, period_s, parameters)
+    estimate, coasted_s = slot.estimate, is_deferred * frame_count * period_s
+    estimate.x_m += coasted_s * estimate.vx_m_s
+    estimate.y_m += coasted_s * estimate.vy_m_s
+    slot.coasted_s += coasted_s
+    slot.hazard_proximity = slot.hazard_forecast = 0.0
+    slot.intersection_row, slot.centre_distance_m = _find_nearest_intersection(
+        grid.centres_xy_m, slot.state[X], slot.state[Y]
+    )
+    return is_deferred
 
 
 @internal_kernel
-def _expire_slots(
-    slots: RecordArray, counters: Record, frame_count: int, due_indices: NDArray[np.int32]
-) -> int:
-    """Remove expired slots. List those that are not deferred, and return their count."""
-    count = 0
-    for index in range(counters.slot_limit):
-        prefetch_rows(slots, index + LANE_COUNT, 1)
-        slot = slots[index]
-        slot.is_active &= frame_count <= MAX_SILENT_FRAMES
-        slot.is_active &= not _has_expired(slot, counters.frame)
-        idle_frames = count_frames(slot.estimate_frame, counters.frame) + frame_count
-        slot.is_deferred = idle_frames < _get_estimate_period(slot, counters.frame)
-        slot.hazard_proximity = slot.hazard_forecast = 0.0
-        due_indices[count] = index
-        count += slot.is_active & (not slot.is_deferred)
-    return count
+def _advance_table(table: SlotTable, grid: SlotGrid, frame_count: int) -> int:
+    """Return the new slot_limit."""
+    counters, slots, slot_limit = table.counters[0], table.slots, 0
+    clear_grid(grid)
+    for start in range(0, counters.slot_limit, LANE_COUNT):
+        rows = start + get_lane_indices()
+        block = load_fields(slots, rows, "intersection_row", "coasted_s")
+        prefetch_rows(slots, start + LANE_COUNT, LANE_COUNT)
+        is_deferred = _advance_block(block, grid, counters.frame, frame_count, table.parameters[0])
+        store_block(slots, rows, block)
+        expired_mask = pack_mask(
+            _has_expired(block, counters.frame) | (frame_count > MAX_SILENT_FRAMES)
+        )
+        is_clutter = max(block.estimate.existence, block.estimate.score) < CLUTTER_EXISTENCE
+        for lane, slot in enumerate(slots[start : start + LANE_COUNT]):
+            slot.is_active &= not expired_mask >> lane & 1
+            slot.is_deferred = pack_mask(is_deferred) >> lane & 1
+            slot.is_clutter = pack_mask(is_clutter) >> lane & 1
+            if slot.is_active:
+                insert_slot(grid, start + lane, slot)
+                slot_limit = start + lane + 1
+    return slot_limit
 
 
 @kernel
-def advance_slots(
-    table: SlotTable, grid: SlotGrid, frame: int, frame_count: int, scratch: NDArray[np.int32]
-) -> None:
-    """Predict the slots over frame_count frames to frame, and put those that remain into grid."""
-    counters, slots, parameters = table.counters[0], table.slots, table.parameters[0]
-    due_count = _expire_slots(slots, counters, frame_count, scratch)
-    for start in range(0, due_count, LANE_COUNT):
-        indices = gather_vector(scratch, get_block_rows(start, due_count))
-        block = load_fields(slots, indices, "intersection_row", "covariance")
-        for _ in range(frame_count):
-            _extrapolate_moments(block, parameters)
-        block.intersection_row, block.centre_distance_m = _find_nearest_intersection(
-            grid.centres_xy_m, block.state[X], block.state[Y]
-        )
-        store_block(slots, indices, block)
-    clear_grid(grid)
-    slot_limit = 0
-    for index in range(counters.slot_limit):
-        slot = slots[index]
-        speed_m_s = math.sqrt(slot.state[VX] ** 2 + slot.state[VY] ** 2)
-        slot.is_active &= slot.centre_distance_m <= _get_tracked_radius(speed_m_s)
-        if slot.is_active:
-            insert_slot(grid, index, slot)
-            slot_limit = index + 1
+def advance_slots(reference: Reference, frame: int, frame_count: int) -> bool:
+    """Predict the slots over frame_count frames to frame, and put those that remain into the grid.
+
+    Return whether any remain.
+    """
+    workspace = reference.value
+    counters = workspace.table.counters[0]
+    slot_limit = _advance_table(workspace.table, workspace.grid, frame_count)
     counters.frame, counters.slot_limit, counters.first_free_slot = frame, slot_limit, 0
     counters.next_object_id = max(counters.next_object_id, frame * counters.ids_per_frame)
+    workspace.table.refused_birth_counts[:] = 0
+    return slot_limit > 0

@@ -4,20 +4,19 @@ import math
 from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
 from polefuse.constants import BUS
+from polefuse.fusion.grid import list_slots
 from polefuse.fusion.interface import Coverage
-from polefuse.fusion.lifecycle import CLUTTER_EXISTENCE
-from polefuse.fusion.links import find_link, get_link, prefetch_links
+from polefuse.fusion.links import find_link, get_link
 from polefuse.fusion.poles import get_visibility, read_coverage
 from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y, count_frames
-from polefuse.jit import internal_kernel, kernel
+from polefuse.fusion.workspace import Workspace
+from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import prefetch_rows
-from polefuse.simd.blocks import clear_record
 
 NO_POLE: Final = -1
-_PREFETCH_DISTANCE: Final = 8  # slots
+_PREFETCH_DISTANCE: Final = 16  # slots
 # A pole is assumed to give a candidate a new index after missing it for this many frames.
 _INDEX_RETENTION_FRAMES: Final = 6
 RECENT_FRAMES: Final = 10
@@ -110,55 +109,45 @@ def _check_clutter(
 
 
 @internal_kernel
-def _select_due_slots(
-    table: SlotTable, poles: RecordArray, coverage: Coverage, slot_indices: NDArray[np.int32]
-) -> int:
-    counters, count = table.counters[0], 0
-    for index in range(counters.slot_limit):
-        prefetch_links(table.links, index + _PREFETCH_DISTANCE)
+def select_due_slots(workspace: Workspace, coverage: Coverage) -> int:
+    """List the slots to estimate in workspace.indices, by intersection, and count them."""
+    table, poles, indices = workspace.table, workspace.poles, workspace.indices
+    prefetch_rows(coverage.absent_tokens, 0, len(poles))
+    prefetch_rows(coverage.is_token_alive, 0, len(poles))
+    frame, listed_count, count = table.counters[0].frame, list_slots(workspace.grid, indices), 0
+    for position, index in enumerate(indices[:listed_count]):
+        prefetch_rows(
+            table.slots[
+                indices[min(position + _PREFETCH_DISTANCE, listed_count - 1)]
+            ].link_pole_rows,
+            0,
+            1,
+        )
         slot = table.slots[index]
-        is_unseen = slot.is_active & (slot.update_frame != counters.frame)
-        if is_unseen & (max(slot.estimate.existence, slot.estimate.score) < CLUTTER_EXISTENCE):
-            _check_clutter(table, index, poles, coverage)
-        slot_indices[count] = index
+        if slot.is_clutter & (slot.update_frame != frame):
+            _check_clutter(table, np.int64(index).item(), poles, coverage)
+        indices[count] = index
         count += slot.is_active & (not slot.is_deferred)
     return count
 
 
-@kernel
-def describe_misses(
-    table: SlotTable,
-    contexts: RecordArray,
-    poles: RecordArray,
-    own_pole_rows: NDArray[np.int32],
-    coverage: Coverage,
-    slot_indices: NDArray[np.int32],
-) -> int:
-    """Start each slot's context. List the slots to evaluate in slot_indices, and count them.
-
-    own_pole_rows is [intersection, pole or NO_POLE].
-    """
-    prefetch_rows(coverage.absent_tokens, 0, len(poles))
-    prefetch_rows(coverage.is_token_alive, 0, len(poles))
-    frame = table.counters[0].frame
-    count = _select_due_slots(table, poles, coverage, slot_indices)
-    for index in range(table.counters[0].slot_limit):
-        clear_record(contexts[index])
-    for position in range(count):
-        index = np.int64(slot_indices[position]).item()
-        slot, context = table.slots[index], contexts[index]
-        context.age = math.sqrt(min(count_frames(slot.birth_frame, frame), MAX_AGE_FRAMES)) / 4
-        context.pole_count = min(slot.link_count, 4) / 2
-        _describe_links(context, table, index, poles, coverage)
-        for column in range(own_pole_rows.shape[1]):
-            row = own_pole_rows[slot.intersection_row, column]
-            if row == NO_POLE:
-                break
-            is_sending = poles[row].weight * (poles[row].sent_mask != 0)
-            context.radar_exposure += is_sending * _compute_radar_exposure(slot, poles[row]) / 2
-            if find_link(slot, row) == NO_LINK:
-                miss = poles[row].weight * coverage.new_candidates[row]
-                _add_miss(context, slot, poles[row], 1.0 * miss)
-                miss *= max(count_frames(slot.estimate_frame, frame), 1)
-                slot.contradictions += miss * _compute_contradiction(slot, poles[row])
-    return count
+@internal_kernel
+def describe_misses(context: Record, workspace: Workspace, index: int, coverage: Coverage) -> None:
+    """Describe the poles of slot index in its zeroed context."""
+    table, poles, own_pole_rows = workspace.table, workspace.poles, workspace.own_pole_rows
+    slot, frame = table.slots[index], table.counters[0].frame
+    context.age = math.sqrt(min(count_frames(slot.birth_frame, frame), MAX_AGE_FRAMES)) / 4
+    context.pole_count = min(slot.link_count, 4) / 2
+    _describe_links(context, table, index, poles, coverage)
+    for column in range(own_pole_rows.shape[1]):
+        row = own_pole_rows[slot.intersection_row, column]
+        if row == NO_POLE:
+            break
+        is_sending = poles[row].weight * (poles[row].sent_mask != 0)
+        context.radar_exposure += is_sending * _compute_radar_exposure(slot, poles[row]) / 2
+        if find_link(slot, row) == NO_LINK:
+            miss = poles[row].weight * coverage.new_candidates[row]
+            _add_miss(context, slot, poles[row], 1.0 * miss)
+            miss *= max(count_frames(slot.estimate_frame, frame), 1)
+            slot.contradictions += miss * _compute_contradiction(slot, poles[row])
+    slot.support = context.recent_pole_count / 4 + context.age / 8

@@ -3,9 +3,6 @@
 import math
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import compress_value, rotate_vector
 from polefuse.fusion.grid import SlotGrid, find_neighbours
@@ -17,13 +14,12 @@ from polefuse.fusion.slots import (
     VX,
     VY,
     Record,
-    RecordArray,
     SlotTable,
     X,
     Y,
     count_frames,
 )
-from polefuse.jit import internal_kernel, kernel
+from polefuse.jit import internal_kernel
 
 _NEIGHBOUR_RADIUS_M: Final = 8.0
 _MIN_EXISTENCE: Final = 0.05
@@ -36,8 +32,8 @@ _PARALLEL_SINE: Final = 0.25
 
 
 @internal_kernel
-def _rank_slot(slot: Record, context: Record) -> float:
-    return float(slot.estimate.existence + context.recent_pole_count / 4 + context.age / 8)
+def _rank_slot(slot: Record) -> float:
+    return float(slot.estimate.existence + slot.support)
 
 
 @internal_kernel
@@ -131,36 +127,30 @@ def _describe_neighbour(context: Record, slot: Record, other: Record, distance_m
     return float(existence * (1 + 3 * similarity) / 4 / (1 + distance_m2 / spread_m2))
 
 
-@kernel
-def relate_slots(
-    table: SlotTable, contexts: RecordArray, grid: SlotGrid, slot_indices: NDArray[np.int32]
-) -> None:
-    """Fill the inputs that describe each slot's surroundings, and remove duplicate vehicles."""
-    slots = table.slots
-    for index in slot_indices:
-        slot, context = slots[index], contexts[index]
-        x_m, y_m = slot.state[X], slot.state[Y]
-        nearest_index, primary_index, largest_proximity = index, index, 0.0
-        for neighbour in range(
-            find_neighbours(grid, x_m, y_m, _NEIGHBOUR_RADIUS_M, _MIN_EXISTENCE)
-        ):
-            other_index = grid.neighbours[neighbour]
-            other = slots[other_index]
-            if other_index == index or not other.is_active:
-                continue
-            distance_m2 = (other.state[X] - x_m) ** 2 + (other.state[Y] - y_m) ** 2
-            proximity = 2 * _describe_neighbour(context, slot, other, distance_m2)
-            if _rank_slot(other, contexts[other_index]) >= _rank_slot(slot, context):
-                if proximity > context.stronger_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
-                    primary_index = other_index
-                context.stronger_proximity = max(context.stronger_proximity, proximity)
-                slot.is_active &= not _is_duplicate_vehicle(slot, other)
-            else:
-                context.weaker_proximity = max(context.weaker_proximity, proximity)
-            if proximity > largest_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
-                nearest_index, largest_proximity = other_index, proximity
-        if nearest_index != index:
-            context.shared_pole_count = _count_shared_poles(table, index, nearest_index) / 2
-        if primary_index != index and slot.is_active:
-            _check_duplicate(table, index, primary_index)
-            context.duplicate_evidence = compress_value(slot.duplicate_evidence) / 4
+@internal_kernel
+def relate_slot(context: Record, table: SlotTable, grid: SlotGrid, index: int) -> None:
+    """Describe the surroundings of slot index in context, and remove it if it is a duplicate."""
+    slots, slot = table.slots, table.slots[index]
+    x_m, y_m = slot.state[X], slot.state[Y]
+    nearest_index, primary_index, largest_proximity = index, index, 0.0
+    for neighbour in range(find_neighbours(grid, x_m, y_m, _NEIGHBOUR_RADIUS_M, _MIN_EXISTENCE)):
+        other_index = grid.neighbours[neighbour]
+        other = slots[other_index]
+        if other_index == index or not other.is_active:
+            continue
+        distance_m2 = (other.state[X] - x_m) ** 2 + (other.state[Y] - y_m) ** 2
+        proximity = 2 * _describe_neighbour(context, slot, other, distance_m2)
+        if _rank_slot(other) >= _rank_slot(slot):
+            if proximity > context.stronger_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
+                primary_index = other_index
+            context.stronger_proximity = max(context.stronger_proximity, proximity)
+            slot.is_active &= not _is_duplicate_vehicle(slot, other)
+        else:
+            context.weaker_proximity = max(context.weaker_proximity, proximity)
+        if proximity > largest_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
+            nearest_index, largest_proximity = other_index, proximity
+    if nearest_index != index:
+        context.shared_pole_count = _count_shared_poles(table, index, nearest_index) / 2
+    if primary_index != index and slot.is_active:
+        _check_duplicate(table, index, primary_index)
+        context.duplicate_evidence = compress_value(slot.duplicate_evidence) / 4

@@ -11,7 +11,8 @@ from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
-from polefuse.simd.vectors import find_lowest_bit
+from polefuse.simd.arrays import load_vector, store_vector
+from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 
 # A result covers 40 m around the centre, plus a margin for position error.
 PUBLISHED_RADIUS_M: Final = 41.0
@@ -22,25 +23,31 @@ _NO_ROW: Final = -1
 
 @kernel
 def select_objects(
-    slots: RecordArray, centres_xy_m: NDArray[np.float32]
+    slots: RecordArray, centres_xy_m: NDArray[np.float32], result_count: int
 ) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
     """Return the offsets and slot indices of all results. Close intersections share objects."""
-    candidates = np.empty(len(slots), np.int32)
-    positions, candidate_count = np.empty((len(slots), 2), np.float32), 0
-    for index in range(len(slots)):
-        estimate = slots[index].estimate
-        candidates[candidate_count] = index
-        positions[candidate_count, 0], positions[candidate_count, 1] = estimate.x_m, estimate.y_m
-        candidate_count += slots[index].is_active & (estimate.score >= MIN_OBJECT_SCORE)
-    offsets = np.empty(len(centres_xy_m) + 1, np.int64)
-    slot_indices = np.empty(candidate_count * len(centres_xy_m), np.int32)
+    candidates, candidate_count = np.empty(len(slots), np.int32), 0
+    x_m, y_m = (
+        np.empty(len(slots) + LANE_COUNT, np.float32),
+        np.empty(len(slots) + LANE_COUNT, np.float32),
+    )
+    for index, slot in enumerate(slots):
+        end = np.uint64(candidate_count)
+        candidates[end], x_m[end], y_m[end] = index, slot.estimate.x_m, slot.estimate.y_m
+        candidate_count += slot.is_active & (slot.estimate.score >= MIN_OBJECT_SCORE)
+    store_vector(x_m, candidate_count, math.inf)
+    offsets = np.empty(result_count + 1, np.int64)
+    slot_indices = np.empty(candidate_count * result_count, np.int32)
     offsets[0] = count = 0
-    for row in range(len(centres_xy_m)):
-        centre_x_m, centre_y_m = centres_xy_m[row, 0], centres_xy_m[row, 1]
-        for candidate in range(candidate_count):
-            x_m, y_m = positions[candidate, 0] - centre_x_m, positions[candidate, 1] - centre_y_m
-            slot_indices[np.uint64(count)] = candidates[candidate]
-            count += x_m * x_m + y_m * y_m <= PUBLISHED_RADIUS_M**2
+    for row in range(result_count):
+        for start in range(0, candidate_count, LANE_COUNT):
+            offset_x = load_vector(x_m, start) - centres_xy_m[0, row]
+            offset_y = load_vector(y_m, start) - centres_xy_m[1, row]
+            matches = pack_mask(offset_x**2 + offset_y**2 <= PUBLISHED_RADIUS_M**2)
+            while matches:
+                slot_indices[count] = candidates[start + find_lowest_bit(matches)]
+                matches &= matches - 1
+                count += 1
         offsets[row + 1] = count
     return offsets, slot_indices[:count]
 
@@ -54,7 +61,7 @@ def _discount_score(estimate: Record, distance_m: float) -> float:
     return float(max(estimate.score / (1 + variance_m2 / distance_m**2), MIN_OBJECT_SCORE))
 
 
-@kernel
+@internal_kernel
 def _fill_objects(
     table: SlotTable,
     slot_indices: NDArray[np.int32],
@@ -63,15 +70,15 @@ def _fill_objects(
 ) -> None:
     slots, parameters = table.slots, table.parameters[0]
     scale, floor_m2 = parameters.published_covariance_scale, parameters.published_variance_floor_m2
-    for intersection_row in range(len(centres_xy_m)):
+    for intersection_row in range(len(objects.offsets) - 1):
         for row in range(objects.offsets[intersection_row], objects.offsets[intersection_row + 1]):
             slot = slots[slot_indices[row]]
             estimate = slot.estimate
             objects.object_ids[row] = slot.object_id
             objects.scores[row] = _discount_score(estimate, parameters.published_score_distance_m)
             objects.class_indices[row] = estimate.class_index
-            objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[intersection_row, 0]
-            objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[intersection_row, 1]
+            objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[0, intersection_row]
+            objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[1, intersection_row]
             objects.velocity_xy_m_s[row, 0] = estimate.vx_m_s
             objects.velocity_xy_m_s[row, 1] = estimate.vy_m_s
             objects.heading_rad[row] = estimate.heading_rad
@@ -85,6 +92,7 @@ def _fill_objects(
                 objects.position_covariance_m2[row, entry] = covariance[entry] + latency_m2
 
 
+@kernel
 def build_object_table(
     table: SlotTable,
     offsets: NDArray[np.int64],
@@ -125,7 +133,7 @@ def _classify_hazard(vehicle: Record, other: Record) -> int:
     return HazardKind.REAR_END.value if is_in_line else HazardKind.SIDESWIPE.value
 
 
-@kernel
+@internal_kernel
 def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) -> None:
     row = 0
     for pair in pairs:
@@ -143,6 +151,7 @@ def _fill_hazards(slots: RecordArray, pairs: RecordArray, hazards: HazardTable) 
         hazards.offsets[row] += hazards.offsets[row - 1]
 
 
+@kernel
 def build_hazard_table(
     slots: RecordArray, pairs: RecordArray, count: int, intersection_count: int
 ) -> HazardTable:

@@ -55,6 +55,8 @@ _SIZE_RANGE_M: Final = (0.1, 60.0)
 NO_TRACK: Final = -1
 _HASH_MULTIPLIER: Final = 0x2C1B3C6D
 
+Batch = tuple[NDArray[np.int64], NDArray[np.int64], Measurements]  # pole rows, token indices
+
 TOKEN_DTYPE: Final = np.dtype(
     [
         *((name, np.int32) for name in ("pole_row", "index", "slot_index")),
@@ -92,6 +94,16 @@ def _rank_copy(measurements: Measurements, row: int) -> tuple[float, float, floa
     )
 
 
+@kernel
+def validate_indices(
+    pole_count: int, pole_rows: NDArray[np.int64], token_indices: NDArray[np.int64]
+) -> None:
+    """Raise ValueError unless every token names a pole and an index that exist."""
+    for row in range(len(pole_rows)):
+        if not (0 <= pole_rows[row] < pole_count and 0 <= token_indices[row] < TOKENS_PER_POLE):
+            raise ValueError("pole_rows or token_indices has a value out of range")
+
+
 @internal_kernel
 def _index_batch(
     poles: RecordArray,
@@ -104,8 +116,6 @@ def _index_batch(
         pole.sent_mask = 0
     for row in range(len(pole_rows)):
         pole_row, index = pole_rows[row], token_indices[row]
-        if not (0 <= pole_row < len(poles) and 0 <= index < TOKENS_PER_POLE):
-            raise ValueError("pole_rows or token_indices has a value out of range")
         pole = poles[pole_row]
         is_first, other = not pole.sent_mask >> index & 1, np.int64(pole.batch_rows[index])
         if is_first or _rank_copy(measurements, row) < _rank_copy(measurements, int(other)):
@@ -241,40 +251,39 @@ def _convert_size(token: Block, measurements: Measurements, rows: Vector) -> Non
         token.log_size_variances[axis] = select_lanes(has_size, variance, MAX_VARIANCE)
 
 
-@kernel
-def convert_tokens(
-    poles: RecordArray,
-    pole_rows: NDArray[np.int64],
-    token_indices: NDArray[np.int64],
-    measurements: Measurements,
-    sorted_rows: NDArray[np.int32],
-    scratch: NDArray[np.int32],
-    out: RecordArray,
+@internal_kernel
+def sort_tokens(
+    poles: RecordArray, batch: Batch, sorted_rows: NDArray[np.int32], scratch: NDArray[np.int32]
 ) -> int:
-    """Write the tokens that have a position to out, and return their count.
+    """Write the batch rows of the tokens that have a position to sorted_rows, and count them.
 
-    A pole's tokens are out[pole.token_start:pole.token_end]. Their order depends on their values
-    only. sorted_rows and scratch [2, TOKENS_PER_POLE] are scratch space.
+    A pole's tokens are sorted_rows[pole.token_start:pole.token_end]. Their order depends on their
+    values only. scratch is [2, TOKENS_PER_POLE].
     """
-    prefetch_rows(poles, 0, len(poles))
-    _index_batch(poles, pole_rows, token_indices, measurements)
-    count = _sort_batch(poles, measurements, sorted_rows, scratch)
-    for start in range(0, count, LANE_COUNT):
-        prefetch_rows(out, start + LANE_COUNT, LANE_COUNT)
-        token, token_rows = allocate_records(TOKEN_DTYPE), get_block_rows(start, count)
-        rows = gather_vector(sorted_rows, token_rows)
-        token.pole_row = gather_vector(pole_rows, rows)
-        token.index, token.slot_index = gather_vector(token_indices, rows), NO_SLOT
-        pole = load_fields(poles, token.pole_row, "x_m", "view_age_s")
-        token.track_row, token.age_s = NO_TRACK, pole.view_age_s
-        token.surface_share = pole.surface_share
-        token.error_rate = compute_exp(pole.log_error_rate)
-        _convert_size(token, measurements, rows)
-        _convert_evidence(token, measurements, rows)
-        _convert_position(token, pole, measurements, rows)
-        _convert_motion(token, pole, measurements, rows)
-        quantization = load_rows(measurements.quantization_variances, rows, 3)
-        token.heading_share = max(0.0, 1 - quantization[HEADING_COLUMN] / token.heading_variance)
-        token.speed_share = max(0.0, 1 - quantization[SPEED_COLUMN] / token.speed_variance)
-        store_block(out, token_rows, token)
-    return count
+    _index_batch(poles, *batch)
+    return _sort_batch(poles, batch[2], sorted_rows, scratch)
+
+
+@internal_kernel
+def convert_block(
+    poles: RecordArray, batch: Batch, sorted_rows: NDArray[np.int32], start: int, out: RecordArray
+) -> None:
+    """Convert the LANE_COUNT tokens of sorted_rows from start to the same rows of out."""
+    (pole_rows, token_indices, measurements), count = batch, len(sorted_rows)
+    prefetch_rows(out, start + LANE_COUNT, LANE_COUNT)
+    token, token_rows = allocate_records(TOKEN_DTYPE), get_block_rows(start, count)
+    rows = gather_vector(sorted_rows, token_rows)
+    token.pole_row = gather_vector(pole_rows, rows)
+    token.index, token.slot_index = gather_vector(token_indices, rows), NO_SLOT
+    pole = load_fields(poles, token.pole_row, "x_m", "view_age_s")
+    token.track_row, token.age_s = NO_TRACK, pole.view_age_s
+    token.surface_share = pole.surface_share
+    token.error_rate = compute_exp(pole.log_error_rate)
+    _convert_size(token, measurements, rows)
+    _convert_evidence(token, measurements, rows)
+    _convert_position(token, pole, measurements, rows)
+    _convert_motion(token, pole, measurements, rows)
+    quantization = load_rows(measurements.quantization_variances, rows, 3)
+    token.heading_share = max(0.0, 1 - quantization[HEADING_COLUMN] / token.heading_variance)
+    token.speed_share = max(0.0, 1 - quantization[SPEED_COLUMN] / token.speed_variance)
+    store_block(out, token_rows, token)

@@ -42,13 +42,12 @@ from polefuse.fusion.slots import (
     VY,
     YAW_RATE,
     Record,
-    RecordArray,
-    SlotTable,
     X,
 )
-from polefuse.fusion.tokens import CAMERA_MASK, MAX_VARIANCE, NO_TRACK, RADAR_MASK
-from polefuse.jit import internal_kernel, kernel
-from polefuse.simd.arrays import gather_vector, get_block_rows, prefetch_rows
+from polefuse.fusion.tokens import CAMERA_MASK, MAX_VARIANCE, RADAR_MASK
+from polefuse.fusion.workspace import Workspace
+from polefuse.jit import internal_kernel
+from polefuse.simd.arrays import gather_vector, get_block_rows
 from polefuse.simd.blocks import (
     Block,
     add_record,
@@ -268,38 +267,28 @@ def measure_block(
     track.modality_mask |= _HAS_HEADING * (token.heading_variance < MAX_VARIANCE)
 
 
-@kernel
-def sum_tokens(
-    table: SlotTable,
-    poles: RecordArray,
-    tokens: RecordArray,
-    rows: NDArray[np.int32],
-    terms: RecordArray,
-) -> None:
-    """Add the assigned tokens to table.sums, and learn how fast each pole's errors change.
-
-    rows and terms [LANE_COUNT] are scratch space.
-    """
-    frame, parameters, count = table.counters[0].frame, table.parameters[0], 0
-    for row in range(len(tokens)):
-        rows[count] = row
-        count += tokens[row].track_row != NO_TRACK
-    for start in range(0, count, LANE_COUNT):
-        end = min(start + LANE_COUNT, count)
-        for row in rows[start:end]:
-            prefetch_rows(table.sums, tokens[row].slot_index, 1)
-        token = load_records(tokens, gather_vector(rows, get_block_rows(start, count)))
-        slot = load_fields(table.slots, token.slot_index, "estimate", "covariance")
-        track, sums = (
-            load_records(table.sensor_tracks, token.track_row),
-            allocate_records(SUM_DTYPE),
-        )
-        measure_block(sums, slot, track, token, frame, parameters)
-        store_block(table.sensor_tracks, token.track_row, track)
-        store_block(terms, get_block_rows(0, LANE_COUNT), sums)
-        for lane in range(end - start):
-            source = tokens[rows[start + lane]]
-            add_record(table.sums[source.slot_index], terms[lane])
-            pole, (lowest, highest) = poles[source.pole_row], _LOG_ERROR_RATE_RANGE
-            log_rate = pole.log_error_rate + _ERROR_RATE_GAIN * terms[lane].step_excess
-            pole.log_error_rate = min(max(log_rate, lowest), highest)
+@internal_kernel
+def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
+    """Add at most LANE_COUNT assigned tokens to the sums, and learn how fast errors change."""
+    table, poles, tokens, terms = (
+        workspace.table,
+        workspace.poles,
+        workspace.tokens,
+        workspace.terms,
+    )
+    frame, parameters = table.counters[0].frame, table.parameters[0]
+    token = load_records(tokens, gather_vector(rows, get_block_rows(0, len(rows))))
+    slot = load_fields(table.slots, token.slot_index, "estimate", "covariance")
+    track, sums = (
+        load_records(table.sensor_tracks, token.track_row),
+        allocate_records(SUM_DTYPE),
+    )
+    measure_block(sums, slot, track, token, frame, parameters)
+    store_block(table.sensor_tracks, token.track_row, track)
+    store_block(terms, get_block_rows(0, LANE_COUNT), sums)
+    for lane in range(len(rows)):
+        source = tokens[rows[lane]]
+        add_record(table.sums[source.slot_index], terms[lane])
+        pole, (lowest, highest) = poles[source.pole_row], _LOG_ERROR_RATE_RANGE
+        log_rate = pole.log_error_rate + _ERROR_RATE_GAIN * terms[lane].step_excess
+        pole.log_error_rate = min(max(log_rate, lowest), highest)

@@ -8,10 +8,11 @@ from numpy.typing import NDArray
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_covariance
 from polefuse.fusion.interface import SlotView
-from polefuse.fusion.slots import VX, VY, SlotTable, X, Y, count_frames
+from polefuse.fusion.slots import VX, VY, X, Y, count_frames
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import store_vector
 from polefuse.simd.blocks import Block, allocate_rows, load_fields, store_block
+from polefuse.simd.reference import Reference
 from polefuse.simd.vectors import LANE_COUNT, Vector, get_lane_indices
 
 # Typical growth of the velocity variance without tokens, in m2/s3.
@@ -59,8 +60,9 @@ def _store_motion(
 
 
 @kernel
-def fill_slot_view(table: SlotTable, origin_xy_m: NDArray[np.float64], view: SlotView) -> None:
-    """Copy the estimates to view."""
+def fill_slot_view(reference: Reference, origin_xy_m: NDArray[np.float64]) -> None:
+    """Copy the estimates to the workspace's view."""
+    table, view = reference.value.table, reference.value.view
     counters = table.counters[0]
     for index in range(counters.slot_limit, len(view.is_active)):
         view.is_active[index] = False

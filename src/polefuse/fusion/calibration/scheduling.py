@@ -56,6 +56,7 @@ from polefuse.fusion.calibration.state import (
 from polefuse.fusion.geometry import clip_magnitude, wrap_angle
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
+from polefuse.simd.reference import Reference
 
 # A pole that lags more than this is excluded, because its objects may have braked or turned since.
 MAX_LATENCY_S: Final = 0.5
@@ -242,14 +243,11 @@ def _choose_period(group: Record, monitors: RecordArray, frame: int) -> int:
 
 @kernel
 def calibrate_frame(
-    state: CalibrationState,
-    frame: int,
-    slots: RecordArray,
-    poles: RecordArray,
-    tokens: RecordArray,
-    new_candidates: NDArray[np.float32],
+    reference: Reference, frame: int, fusion: Reference, new_candidates: NDArray[np.float32]
 ) -> None:
     """Learn from the tokens of frame, after fusion, and update poles for the next frame."""
+    state, workspace = reference.value, fusion.value
+    slots, poles, tokens = workspace.table.slots, workspace.poles, workspace.tokens
     for group_row, group in enumerate(state.groups):
         period = _choose_period(group, state.monitors, frame)
         is_due = (state.sector[0].frame_count + group_row) % period == 0

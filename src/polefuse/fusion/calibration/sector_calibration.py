@@ -35,6 +35,7 @@ from polefuse.fusion.calibration.state import (
 )
 from polefuse.fusion.interface import Coverage, PoleHealth
 from polefuse.fusion.slots import RecordArray
+from polefuse.simd.reference import Reference, create_reference
 
 # Smaller errors are corrected without a report. A good survey leaves a fifth of these.
 MISALIGNED_RAD: Final = math.radians(2.5)
@@ -99,14 +100,13 @@ class SectorCalibration:
         self._state.sector["search_credit"] = MAX_SEARCH_CREDIT
         self._state.sector["match_rate"] = INITIAL_MATCH_RATE
         self._state.sector["detection_rate"] = INITIAL_DETECTION_RATE
+        self._reference = create_reference(self._state)
         self._codec = SnapshotCodec(self._state, layout, members, prior_values)
         publish_groups(self._state, poles)
 
-    def observe_frame(
-        self, frame: int, slots: RecordArray, tokens: RecordArray, coverage: Coverage
-    ) -> None:
-        """Learn from the tokens of frame, once they are fused."""
-        calibrate_frame(self._state, frame, slots, self._poles, tokens, coverage.new_candidates)
+    def observe_frame(self, frame: int, fusion: Reference, coverage: Coverage) -> None:
+        """Learn from the tokens of frame in the Workspace fusion, once they are fused."""
+        calibrate_frame(self._reference, frame, fusion, coverage.new_candidates)
 
     def take_jumped_rows(self) -> list[int]:
         """Return the poles whose past tokens have been found misplaced since the previous call."""

@@ -1,0 +1,112 @@
+"""Every array of one sector's fusion. The kernels of a frame take a Reference to it."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.config.layout import SectorLayout
+from polefuse.constants import TOKENS_PER_POLE
+from polefuse.fusion.assignment import CANDIDATE_DTYPE
+from polefuse.fusion.grid import MAX_NEIGHBOURS, SlotGrid, allocate_grid
+from polefuse.fusion.interface import SlotView
+from polefuse.fusion.networks import MEMORY_WIDTH, Networks, tile_networks
+from polefuse.fusion.pair_history import PAIR_DTYPE
+from polefuse.fusion.poles import create_poles
+from polefuse.fusion.slots import (
+    BASELINE_DTYPE,
+    CONTEXT_DTYPE,
+    FEATURE_DTYPE,
+    SENSORS_PER_POLE,
+    SUM_DTYPE,
+    RecordArray,
+    SlotTable,
+    allocate_slot_table,
+)
+from polefuse.fusion.tokens import TOKEN_DTYPE
+from polefuse.fusion.view import allocate_view
+from polefuse.simd.arrays import allocate_aligned
+from polefuse.simd.vectors import LANE_COUNT
+
+NO_POLE: Final = -1
+# Intersections share one pool. This covers 90 objects each, their surroundings and clutter.
+SLOTS_PER_INTERSECTION: Final = 192
+_SPARE_SLOT_COUNT: Final = 128
+_PAIRS_PER_INTERSECTION: Final = 128
+
+
+class SlotRecording(NamedTuple):
+    """The slot network's inputs, for fitting. Both arrays are empty in the service."""
+
+    features: RecordArray  # [slot] of FEATURE_DTYPE
+    baselines: RecordArray  # [slot] of BASELINE_DTYPE
+
+
+class Workspace(NamedTuple):
+    """The state of a sector, followed by scratch space that each frame overwrites."""
+
+    table: SlotTable
+    memories: NDArray[np.float32]  # [slot, MEMORY_WIDTH], of the slot network
+    poles: RecordArray  # [pole] of POLE_DTYPE
+    pole_order: NDArray[np.int64]  # sorts the poles by ID
+    own_pole_rows: NDArray[np.int32]  # [intersection, pole or NO_POLE]
+    networks: Networks  # tiled
+
+    grid: SlotGrid
+    pole_weights: NDArray[np.float32]  # [pole]
+    tokens: RecordArray  # [token] of TOKEN_DTYPE
+    batch_rows: NDArray[np.int32]  # [token]
+    indices: NDArray[np.int32]  # of the tokens or the slots that a step processes
+    sort_keys: NDArray[np.int32]  # [2, TOKENS_PER_POLE]
+    candidates: RecordArray  # one pole's pairs of a token and a slot, of CANDIDATE_DTYPE
+    assignment_values: NDArray[np.float64]
+    terms: RecordArray  # [LANE_COUNT] of SUM_DTYPE
+    contexts: RecordArray  # [LANE_COUNT] of CONTEXT_DTYPE
+    pairs: RecordArray  # of PAIR_DTYPE; a frame with more allocates its own
+    view: SlotView
+    recording: SlotRecording
+
+
+def _tabulate_own_poles(layout: SectorLayout) -> NDArray[np.int32]:
+    column_count = np.bincount(layout.pole_intersection_rows).max()
+    table = np.full((layout.intersection_count, column_count), NO_POLE, np.int32)
+    for row in range(layout.intersection_count):
+        pole_rows = np.flatnonzero(layout.pole_intersection_rows == row)
+        table[row, : len(pole_rows)] = pole_rows
+    return table
+
+
+def allocate_workspace(
+    layout: SectorLayout,
+    origin_xy_m: NDArray[np.float64],
+    parameters: RecordArray,
+    networks: Networks,
+    is_recorded: bool,
+) -> Workspace:
+    """Return a workspace without active slots, whose positions are relative to origin_xy_m."""
+    token_count = layout.pole_count * TOKENS_PER_POLE
+    slot_count = SLOTS_PER_INTERSECTION * layout.intersection_count + _SPARE_SLOT_COUNT
+    recorded_count = slot_count * is_recorded
+    return Workspace(
+        table=allocate_slot_table(slot_count, layout.intersection_count, parameters),
+        memories=allocate_aligned(slot_count, np.dtype((np.float32, MEMORY_WIDTH))),
+        poles=create_poles(layout),
+        pole_order=np.argsort(layout.pole_ids),
+        own_pole_rows=_tabulate_own_poles(layout),
+        networks=tile_networks(networks),
+        grid=allocate_grid((layout.intersection_xy_m - origin_xy_m).astype(np.float32), slot_count),
+        pole_weights=np.ones(layout.pole_count, np.float32),
+        tokens=allocate_aligned(token_count, TOKEN_DTYPE),
+        batch_rows=np.empty(token_count, np.int32),
+        indices=np.empty(max(token_count, slot_count) + 1, np.int32),
+        sort_keys=np.zeros((2, TOKENS_PER_POLE), np.int32),
+        candidates=np.zeros(TOKENS_PER_POLE * MAX_NEIGHBOURS + 1, CANDIDATE_DTYPE),
+        assignment_values=np.empty(TOKENS_PER_POLE + SENSORS_PER_POLE * slot_count),
+        terms=allocate_aligned(LANE_COUNT, SUM_DTYPE),
+        contexts=allocate_aligned(LANE_COUNT, CONTEXT_DTYPE),
+        pairs=np.zeros(_PAIRS_PER_INTERSECTION * layout.intersection_count, PAIR_DTYPE),
+        view=allocate_view(slot_count),
+        recording=SlotRecording(
+            np.zeros(recorded_count, FEATURE_DTYPE), np.zeros(recorded_count, BASELINE_DTYPE)
+        ),
+    )
