@@ -29,7 +29,7 @@ from polefuse.fusion.slots import RecordArray
 from polefuse.fusion.tokens import NO_TRACK, Batch, convert_block, sort_tokens
 from polefuse.fusion.update import sum_block
 from polefuse.fusion.workspace import Workspace
-from polefuse.jit import internal_kernel, kernel
+from polefuse.jit import inline_kernel, internal_kernel, kernel
 from polefuse.simd.arrays import prefetch_rows
 from polefuse.simd.blocks import clear_record
 from polefuse.simd.reference import Reference
@@ -94,6 +94,18 @@ def estimate_slots(reference: Reference, coverage: Coverage, frame_count: int) -
     _estimate_due_slots(reference.value, coverage, frame_count)
 
 
+@inline_kernel
+def _collect_pairs(
+    slots: RecordArray, offsets: NDArray[np.int64], members: NDArray[np.int32], scratch: RecordArray
+) -> RecordArray:
+    buffer = scratch
+    while True:
+        count = list_pairs(slots, offsets, members, buffer)
+        if count < len(buffer):
+            return buffer[:count].copy()
+        buffer = np.empty(4 * count, PAIR_DTYPE)
+
+
 @kernel
 def publish_frame(
     reference: Reference,
@@ -111,11 +123,8 @@ def publish_frame(
     for row in range(result_count):
         is_incomplete[row] = table.refused_birth_counts[row] > 0
     mark_crowds(objects, is_incomplete)
-    pairs = workspace.pairs
-    while (count := list_pairs(slots, offsets, members, pairs)) == len(pairs):
-        pairs = np.zeros(4 * count, PAIR_DTYPE)
-    pairs = pairs[:count].copy()
-    features = np.empty(count * (len(workspace.recording.features) > 0), PAIR_FEATURE_DTYPE)
+    pairs = _collect_pairs(slots, offsets, members, workspace.pairs)
+    features = np.empty(len(pairs) * (len(workspace.recording.features) > 0), PAIR_FEATURE_DTYPE)
     count = score_pairs(table, previous_pairs, pairs, ERROR_SAMPLES, workspace.networks, features)
     listed = list_result_tokens(len(slots), poles, workspace.pole_order, offsets, members)
     hazards = build_hazard_table(slots, pairs, count, result_count)

@@ -64,7 +64,8 @@ LINK_DTYPE: Final = np.dtype(
     [
         ("frame", np.int32),  # of the newest token
         ("alive_frame", np.int32),  # when the pole was last known to have the candidate
-        ("token_index", np.int32),  # of the newest token; used only to read a Coverage
+        ("token_index", np.int16),  # of the newest token; used only to read a Coverage
+        ("modality_mask", np.int16),  # of all its tokens
         ("missed_frames", np.float32),  # expected count since alive_frame
     ]
 )
@@ -189,9 +190,9 @@ assert SUM_WIDTH % LANE_COUNT == 0
 SLOT_DTYPE: Final = np.dtype(
     [
         ("is_active", np.bool_),
-        # The slot is clutter or at rest, and skips the filter and the network this frame.
-        ("is_deferred", np.bool_),
-        ("link_count", np.int16),
+        ("is_deferred", np.bool_),  # see deferral.py
+        ("is_clutter", np.bool_),
+        ("link_count", np.int8),
         ("link_pole_rows", np.int16, LANE_COUNT),  # MAX_LINKS, padded to a vector
         ("object_id", np.uint32),
         *((name, np.int32) for name in ("intersection_row", "birth_frame", "estimate_frame")),
@@ -211,6 +212,8 @@ SLOT_DTYPE: Final = np.dtype(
         ("heading_variance", np.float32),
         ("bias_variance_m2", np.float32),  # per axis: the error that averaging cannot remove
         ("covariance", np.float32, KINEMATIC_ENTRY_COUNT),
+        ("coasted_s", np.float32),  # how far the moments are ahead of the motion modes
+        ("support", np.float32),  # from its poles and its age; ranks it against a duplicate
         ("has_heading", np.int32),  # whether the motion modes hold a measured heading
         ("evidence", _EVIDENCE_DTYPE),  # over the slot's life, with decay
         *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
@@ -222,7 +225,7 @@ SLOT_DTYPE: Final = np.dtype(
         ("duplicate_evidence", np.float32),
         # Expected detections by cameras that are known to face the slot and have never seen it.
         ("contradictions", np.float32),
-        ("padding", np.int32, 6),
+        ("padding", np.int32, 4),
     ]
 )
 assert SLOT_DTYPE.itemsize == 6 * 64
@@ -256,6 +259,7 @@ COUNTER_DTYPE: Final = np.dtype(
         ("first_free_slot", np.int64),  # every slot with a lower index is active
         ("next_object_id", np.int64),
         ("ids_per_frame", np.int64),  # next_object_id is at least this times the frame
+        ("refused_birth_count", np.int64),
         ("frame", np.int32),
     ]
 )
@@ -269,7 +273,7 @@ class SlotTable(NamedTuple):
     sensor_tracks: RecordArray  # [(slot * MAX_LINKS + link) * SENSORS_PER_POLE + sensor]
     modes: NDArray[np.float32]  # [slot, MODE_ROW_WIDTH]
     sums: RecordArray  # [slot] of SUM_DTYPE
-    refused_birth_counts: NDArray[np.int64]  # [intersection], tokens that found no free slot
+    refused_birth_counts: NDArray[np.int64]  # [intersection], tokens of this frame without a slot
     counters: RecordArray  # [1] of COUNTER_DTYPE
     parameters: RecordArray  # [1] of PARAMETER_DTYPE
 

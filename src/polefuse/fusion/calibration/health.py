@@ -150,6 +150,9 @@ def check_members(
         scene.witness_masks[row] = 0
         for member in range(group.member_count):
             scene.witness_masks[row] |= (scene.ratio_sums[row, member] > _EVEN_RATIO) << member
+    full_count = _FULL_EXPOSURE_ROWS
+    for member in range(group.member_count):
+        full_count = max(full_count, scene.starts[member + 1] - scene.starts[member])
     for member in range(group.member_count):
         monitor = monitors[group.pole_rows[member]]
         if monitor.upload_frame <= group.compared_frame or monitor.is_frozen:
@@ -158,7 +161,7 @@ def check_members(
         rate_gain = _RATE_GAIN * (not monitor.is_excluded)
         matched_row_count = _count_matched_rows(scene, sector, member, rate_gain)
         # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
-        exposure = 1.0 if monitor.is_complete else min(1.0, row_count / _FULL_EXPOSURE_ROWS)
+        exposure = 1.0 if monitor.is_complete else (row_count - matched_row_count) / full_count
         match_count, miss_count, excess = _count_misses(
             scene, group, sector, monitor, member, trusted_mask, exposure * elapsed_s
         )
