@@ -96,6 +96,15 @@ def test_poles_that_are_late_together_are_reported_and_recover(delay_ms):
     assert not is_stale[-1].any()
 
 
+def test_repaired_poles_of_busy_intersections_return_at_a_small_budget():
+    event = {"kind": "degrade_poles", "mode": "stale", "delay_ms": 600, "duration_s": 10}
+    site = {"intersections": 4, "budget_mbit_s": 0.25}
+    settings = {"site": site, "traffic": {"mean_objects": 70}, "events": [event | {"at_s": 0}]}
+    healths = record_health(parse_scenario({"seed": 21, "duration_s": 18} | settings))
+    assert (healths[WARM_UP_FRAMES + 90].weights == 0).sum() >= 3
+    assert healths[-1].weights.all()
+
+
 @pytest.mark.parametrize("latency_ms", [[0, 0], [100, 150]])
 @pytest.mark.parametrize("profile", ["standard", "field"])
 def test_ellipse_allows_for_a_latency_that_all_poles_share(profile, latency_ms):

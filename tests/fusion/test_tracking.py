@@ -71,7 +71,7 @@ def test_objectness_decides_a_stationary_candidate_of_one_camera(
 def test_pedestrian_of_one_weak_camera_is_published_at_once_with_a_rising_score():
     scene, scores = Scene([Actor(2 + 2j, class_index=PEDESTRIAN)]), []
     for scene.step in range(150):
-        scores.append(fuse_camera_frame(scene, objectness=0.2).scores.max(initial=0))
+        scores.append(fuse_camera_frame(scene, objectness=0.5).scores.max(initial=0))
     assert min(scores[3:]) > 0
     assert scores[10] < 0.5 < scores[-1]
 

@@ -28,8 +28,8 @@ MAX_ERROR = 2.5
 HAZARD_ERROR_WEIGHT = 15
 HAZARD_COST_WEIGHT = 0.5
 
-# The cost ignores the first. The second would only rescale the fitted network's inputs.
-UNTUNED_PREFIXES = ("published_", "evidence_correlation_s")
+# The cost ignores publication and CPU time. The last would only rescale the network's inputs.
+UNTUNED_PREFIXES = ("published_", "clutter_", "resting_", "steady_", "evidence_correlation_s")
 FRACTION_SUFFIXES = ("_probability", "_retention", "bias_share", "bias_gain")
 
 

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
 from polefuse.results.tables import ObjectTable
 
 # In simulation, fusion finds a third to two thirds of the people in such a crowd.
@@ -13,7 +13,7 @@ _CROWD_SIZE: Final = 28
 _CROWD_RADIUS_M: Final = 5.0
 
 
-@kernel
+@internal_kernel
 def mark_crowds(objects: ObjectTable, is_incomplete: NDArray[np.bool_]) -> None:
     """Set is_incomplete for each intersection whose objects include a dense crowd."""
     xy_m = objects.position_xy_m

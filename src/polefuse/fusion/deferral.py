@@ -18,6 +18,7 @@ from polefuse.fusion.slots import (
     VY,
     YAW_RATE,
     X,
+    Record,
     count_frames,
 )
 from polefuse.jit import internal_kernel
@@ -27,22 +28,38 @@ from polefuse.simd.vectors import Mask, Vector, select_lanes
 # Half of all slots follow static clutter, with an existence below this.
 CLUTTER_EXISTENCE: Final = 0.012
 MAX_DEFERRED_SPEED_M_S: Final = 0.7
+_CONFIRMED_EXISTENCE: Final = 0.93
+_MAX_TOKEN_AGE_FRAMES: Final = 2
+_RESTING_PROBABILITY: Final = 0.88
+# A vehicle at rest is deferred unless a moving vehicle passes it within 0.7 m, and a moving object
+# unless one passes within 3 m. Any other object at rest is due within the reach of hazard scoring.
+_MAX_RESTING_PROXIMITY: Final = 0.5
+_MAX_STEADY_PROXIMITY: Final = 0.05
+_MAX_STEADY_SIGMA_M_S: Final = 0.4
+_MAX_STEADY_YAW_RATE_RAD_S: Final = 0.1
+_UNPUBLISHED_DISTANCE_M: Final = 44.0  # from the centre; it doubles steady_period_frames
 
 
 @internal_kernel
-def choose_period(slot: Block, frame: int, t) -> tuple[Vector, Mask]:
+def choose_period(slot: Block, frame: int, parameters: Record) -> tuple[Vector, Mask]:
     """Return the frames from the slot's last estimate to its next, and whether it is static."""
     estimate, proximity = slot.estimate, slot.hazard_proximity
-    is_clutter = estimate.existence < t[0]
+    is_clutter, is_vehicle = estimate.existence < CLUTTER_EXISTENCE, estimate.class_index <= BUS
     is_clutter &= abs(slot.state[VX]) + abs(slot.state[VY]) < MAX_DEFERRED_SPEED_M_S
-    is_confirmed = (estimate.existence > 0.93) & (count_frames(slot.update_frame, frame) <= t[1])
-    is_resting = is_confirmed & (estimate.rest_probability > t[2])
-    is_resting &= proximity <= select_lanes(estimate.class_index <= BUS, t[3], t[4])
-    is_steady = is_confirmed & (estimate.along_sigma_m_s < t[5]) & (proximity <= t[6])
-    is_steady &= (abs(slot.state[YAW_RATE]) < t[11]) | (estimate.class_index > BUS)
-    period = is_steady * select_lanes(slot.centre_distance_m > 43, t[7], t[8])
-    period = select_lanes(is_resting, t[9], period)
-    return select_lanes(is_clutter, t[10], period), is_clutter | is_resting
+    is_confirmed = count_frames(slot.update_frame, frame) <= _MAX_TOKEN_AGE_FRAMES
+    is_confirmed &= estimate.existence > _CONFIRMED_EXISTENCE
+    is_resting = is_confirmed & (estimate.rest_probability > _RESTING_PROBABILITY)
+    is_resting &= proximity <= is_vehicle * _MAX_RESTING_PROXIMITY
+    is_steady = is_confirmed & (proximity <= _MAX_STEADY_PROXIMITY)
+    is_steady &= estimate.along_sigma_m_s < _MAX_STEADY_SIGMA_M_S
+    is_steady &= is_vehicle * abs(slot.state[YAW_RATE]) < _MAX_STEADY_YAW_RATE_RAD_S
+    period = is_steady * parameters.steady_period_frames
+    period *= 1 + (slot.centre_distance_m > _UNPUBLISHED_DISTANCE_M)
+    period = select_lanes(is_resting, parameters.resting_period_frames, period)
+    # A new candidate is examined again sooner, since it may be a person.
+    clutter_period = 6 + 2 * count_frames(slot.birth_frame, slot.estimate_frame)
+    clutter_period = min(clutter_period, parameters.clutter_period_frames)
+    return select_lanes(is_clutter, clutter_period, period), is_clutter | is_resting
 
 
 @internal_kernel

@@ -69,9 +69,7 @@ _SAMPLES_PER_WEIGHT: Final = 1.6  # independent samples of objectness, after the
 _FLOOR_PRIOR_LOG_ODDS: Final = -1.3
 _MIN_FLOOR_WEIGHT: Final = 1.05  # more than one token
 _MAX_TENTATIVE_LOG_ODDS: Final = -1.8
-# Existence steers association and the planner, so its floor needs this much further evidence.
-_CONFIRMATION_MARGIN: Final = 3.5
-_MAX_PRIOR_PENALTY: Final = 2.0  # an obstacle may hide the object from the other cameras
+_CONFIRMATION_EVIDENCE: Final = 4.5  # at which the floor on existence is 0.5
 _MAX_FLOOR_LOG_ODDS: Final = 2.0
 _CONFIRMED_SCORE: Final = 0.6
 # Log-odds against a motor vehicle, per contradiction, per unit of proximity to a stronger slot,
@@ -148,16 +146,17 @@ def _compute_camera_floors(slot: Block, features: Block) -> tuple[Vector, Vector
     log_odds = _FLOOR_PRIOR_LOG_ODDS + sample_count * mean_log_ratio
     prior_penalty = _MOTOR_VEHICLE_WEIGHT * get_motor_probability(slot.estimate)
     prior_penalty += _CONTRADICTION_WEIGHT * slot.contradictions
+    # Poles send their most confident tokens first, so existence gets a more cautious sum.
+    evidence_sum = evidence.objectness + _OBJECTNESS_OFFSET * evidence.camera_weight
     # A seeded slot's evidence is unknown, so the previous owner's confirmation replaces it.
-    margin = _CONFIRMATION_MARGIN + min(prior_penalty, _MAX_PRIOR_PENALTY)
-    margin = select_lanes(slot.seed_score >= _CONFIRMED_SCORE, _FLOOR_PRIOR_LOG_ODDS, margin)
+    margin = _CONFIRMATION_EVIDENCE * (slot.seed_score < _CONFIRMED_SCORE)
     # Two slots that one pole sees at the same time are not duplicates.
     proximity = context.stronger_proximity * (context.shared_pole_count == 0) + context.body_overlap
     penalty = _PROXIMITY_WEIGHT * proximity + _SILENCE_WEIGHT * features.silence**2
     penalty += _MISS_WEIGHT * slot.missed_detections
     penalty = select_lanes(weight > _MIN_FLOOR_WEIGHT, penalty, math.inf)
     return (
-        min(log_odds - margin, _MAX_FLOOR_LOG_ODDS) - penalty,
+        min(evidence_sum - margin, _MAX_FLOOR_LOG_ODDS) - penalty,
         min(log_odds - prior_penalty, _MAX_TENTATIVE_LOG_ODDS) - penalty,
     )
 

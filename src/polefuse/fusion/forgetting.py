@@ -4,12 +4,12 @@ from typing import Final
 
 from polefuse.fusion.links import find_link, remove_link
 from polefuse.fusion.slots import MAX_LINKS, NO_LINK, SlotTable, count_frames
-from polefuse.jit import kernel
+from polefuse.jit import internal_kernel
 
 _MAX_SUPPORT_AGE_FRAMES: Final = 10
 
 
-@kernel
+@internal_kernel
 def forget_pole(table: SlotTable, pole_row: int) -> None:
     """Remove a pole's links, and those of its slots that no other pole has seen recently."""
     counters = table.counters[0]

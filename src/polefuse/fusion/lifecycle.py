@@ -177,15 +177,18 @@ def _advance_block(
     slot: Block, grid: SlotGrid, frame: int, frame_count: int, parameters: Record
 ) -> Mask:
     """Advance slots by frame_count frames from frame, and return which of them are deferred."""
-    period, is_static = choose_period(slot, frame, parameters.t)
+    period, is_static = choose_period(slot, frame, parameters)
     is_deferred = count_frames(slot.estimate_frame, frame) + frame_count < period
     period_s = FRAME_PERIOD_S * ~(is_deferred & is_static)
+    estimate, state = slot.estimate, slot.state
+    x_m, y_m, vx_m_s, vy_m_s = state[X], state[Y], state[VX], state[VY]
     for _ in range(frame_count):
         _extrapolate_moments(slot, period_s, parameters)
-    estimate, coasted_s = slot.estimate, is_deferred * frame_count * period_s
-    estimate.x_m += coasted_s * estimate.vx_m_s
-    estimate.y_m += coasted_s * estimate.vy_m_s
-    slot.coasted_s += coasted_s
+    estimate.x_m += state[X] - x_m
+    estimate.y_m += state[Y] - y_m
+    estimate.vx_m_s += state[VX] - vx_m_s
+    estimate.vy_m_s += state[VY] - vy_m_s
+    slot.coasted_s += is_deferred * frame_count * period_s
     slot.hazard_proximity = slot.hazard_forecast = 0.0
     slot.intersection_row, slot.centre_distance_m = _find_nearest_intersection(
         grid.centres_xy_m, slot.state[X], slot.state[Y]
@@ -219,15 +222,16 @@ def _advance_table(table: SlotTable, grid: SlotGrid, frame_count: int) -> int:
 
 
 @kernel
-def advance_slots(reference: Reference, frame: int, frame_count: int) -> bool:
+def advance_slots(reference: Reference, frame: int, frame_count: int) -> int:
     """Predict the slots over frame_count frames to frame, and put those that remain into the grid.
 
-    Return whether any remain.
+    Return the number of frames by which their motion modes must be predicted.
     """
     workspace = reference.value
     counters = workspace.table.counters[0]
+    frame_count = min(frame_count, MAX_SILENT_FRAMES + 1)
     slot_limit = _advance_table(workspace.table, workspace.grid, frame_count)
     counters.frame, counters.slot_limit, counters.first_free_slot = frame, slot_limit, 0
     counters.next_object_id = max(counters.next_object_id, frame * counters.ids_per_frame)
     workspace.table.refused_birth_counts[:] = 0
-    return slot_limit > 0
+    return frame_count if slot_limit else 1

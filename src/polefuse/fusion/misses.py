@@ -11,11 +11,10 @@ from polefuse.fusion.interface import Coverage
 from polefuse.fusion.links import find_link, get_link
 from polefuse.fusion.poles import get_visibility, read_coverage
 from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y, count_frames
-from polefuse.fusion.workspace import Workspace
+from polefuse.fusion.workspace import NO_POLE, Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import prefetch_rows
 
-NO_POLE: Final = -1
 _PREFETCH_DISTANCE: Final = 16  # slots
 # A pole is assumed to give a candidate a new index after missing it for this many frames.
 _INDEX_RETENTION_FRAMES: Final = 6
@@ -116,13 +115,8 @@ def select_due_slots(workspace: Workspace, coverage: Coverage) -> int:
     prefetch_rows(coverage.is_token_alive, 0, len(poles))
     frame, listed_count, count = table.counters[0].frame, list_slots(workspace.grid, indices), 0
     for position, index in enumerate(indices[:listed_count]):
-        prefetch_rows(
-            table.slots[
-                indices[min(position + _PREFETCH_DISTANCE, listed_count - 1)]
-            ].link_pole_rows,
-            0,
-            1,
-        )
+        later_slot = table.slots[indices[min(position + _PREFETCH_DISTANCE, listed_count - 1)]]
+        prefetch_rows(later_slot.link_pole_rows, 0, 1)  # its first cache line
         slot = table.slots[index]
         if slot.is_clutter & (slot.update_frame != frame):
             _check_clutter(table, np.int64(index).item(), poles, coverage)

@@ -98,7 +98,11 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Such a view counts half if the two are this far apart, beyond their own uncertainty.
     duplicate_distance_m: Positive = 1.0
 
-    t: tuple[float, ...] = (.012,0.,.93,.5,0.,0.,0.,0.,0.,3.,8.,0.)
+    # The frames between two estimates of a slot that is near no hazard. See deferral.py.
+    clutter_period_frames: Positive = 16.0
+    resting_period_frames: Positive = 3.0
+    steady_period_frames: Positive = 1.0
+
     # These change only the position covariance in results. The floor is added per axis.
     published_covariance_scale: Positive = 1.0
     published_variance_floor_m2: Annotated[float, msgspec.Meta(ge=0, le=100)] = 0.0

@@ -5,13 +5,16 @@ of its steps, while it prefetches the next ones.
 """
 
 import numpy as np
+from numba import literal_unroll
 from numpy.typing import NDArray
 
+from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.association import associate_pole
 from polefuse.fusion.crowds import mark_crowds
 from polefuse.fusion.estimates import estimate_block
 from polefuse.fusion.hazards import list_pairs, score_pairs
 from polefuse.fusion.interface import Coverage, FusedFrame
+from polefuse.fusion.lifecycle import advance_slots
 from polefuse.fusion.links import prefetch_links
 from polefuse.fusion.misses import describe_misses, select_due_slots
 from polefuse.fusion.neighbours import relate_slot
@@ -59,15 +62,42 @@ def _measure_poles(workspace: Workspace, batch: Batch) -> None:
             summed_count += LANE_COUNT
 
 
+@internal_kernel
+def _validate_batch(pole_count: int, batch: Batch, coverage: Coverage, age_count: int) -> None:
+    pole_rows, token_indices, measurements = batch
+    has_one_length = len(token_indices) == len(pole_rows)
+    for column in literal_unroll(measurements):
+        has_one_length &= len(column) == len(pole_rows)
+    if not has_one_length:
+        raise ValueError("pole_rows, token_indices and measurements have different lengths")
+    has_shape = coverage.absent_tokens.shape == (pole_count, TOKENS_PER_POLE)
+    has_shape &= coverage.is_token_alive.shape == (pole_count, TOKENS_PER_POLE)
+    if not (has_shape and len(coverage.new_candidates) == age_count == pole_count):
+        raise ValueError("view_ages_s or coverage does not match the sector's poles and tokens")
+    for row in range(len(pole_rows)):
+        if not (0 <= pole_rows[row] < pole_count and 0 <= token_indices[row] < TOKENS_PER_POLE):
+            raise ValueError("pole_rows or token_indices has a value out of range")
+
+
 @kernel
-def measure_batch(reference: Reference, batch: Batch, view_ages_s: NDArray[np.float32]) -> None:
-    """Assign the batch's tokens to slots, and add them to the slots' sums."""
+def measure_batch(
+    reference: Reference,
+    frame: int,
+    frame_count: int,
+    batch: Batch,
+    coverage: Coverage,
+    view_ages_s: NDArray[np.float32],
+) -> int:
+    """Advance the slots, and add the batch's tokens to their sums. Return as advance_slots does."""
     workspace = reference.value
+    _validate_batch(len(workspace.poles), batch, coverage, len(view_ages_s))
+    frame_count = advance_slots(reference, frame, frame_count)
     prefetch_rows(workspace.poles, 0, len(workspace.poles))
     for row, pole in enumerate(workspace.poles):
         pole.view_age_s = pole.latency_s + view_ages_s[row]
         workspace.pole_weights[row] = pole.weight
     _measure_poles(workspace, batch)
+    return frame_count
 
 
 @internal_kernel
@@ -126,7 +156,9 @@ def publish_frame(
     pairs = _collect_pairs(slots, offsets, members, workspace.pairs)
     features = np.empty(len(pairs) * (len(workspace.recording.features) > 0), PAIR_FEATURE_DTYPE)
     count = score_pairs(table, previous_pairs, pairs, ERROR_SAMPLES, workspace.networks, features)
-    listed = list_result_tokens(len(slots), poles, workspace.pole_order, offsets, members)
+    listed = list_result_tokens(
+        len(slots), poles, workspace.pole_order, offsets, members, workspace.entries
+    )
     hazards = build_hazard_table(slots, pairs, count, result_count)
     token_slots = list_token_slots(poles, pole_rows, token_indices)
     fused = FusedFrame(objects, hazards, token_slots, listed[0], listed[1], is_incomplete)

@@ -29,6 +29,8 @@ POLE_DTYPE: Final = np.dtype(
         ("view_age_s", np.float32),  # the reported age of this frame's view, plus latency_s
         ("latency_s", np.float32),  # that the pole does not report
         ("radar_share", np.float32),  # of its recent tokens
+        # The share of its tokens that do not continue an earlier one, and its excess (CUSUM).
+        *((name, np.float32) for name in ("anomaly_rate", "anomaly_excess")),
         ("configured_heading_rad", np.float32),
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # see get_visibility
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set

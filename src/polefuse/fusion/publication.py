@@ -180,31 +180,29 @@ def list_token_slots(
 
 
 @internal_kernel
-def _append_row(ends: NDArray[np.int64], rows: NDArray[np.int64], result: int, row: int) -> None:
-    if len(rows):
-        rows[ends[result]] = row
-    ends[result] += 1
-
-
-@internal_kernel
-def _append_pole_tokens(
-    pole: Record,
-    publications: tuple[NDArray[np.int64], ...],
-    ends: NDArray[np.int64],
-    rows: NDArray[np.int64],
-) -> None:
-    """Advance the ends of the results that list the pole's tokens. Fill rows unless it is empty."""
-    first_objects, next_objects, object_results = publications
-    own_result, remaining_mask = pole.intersection_row, pole.sent_mask
-    while remaining_mask:
-        index = find_lowest_bit(remaining_mask)
-        remaining_mask &= remaining_mask - 1
-        _append_row(ends, rows, own_result, pole.batch_rows[index])
-        row = first_objects[pole.slot_indices[index]]
-        while row != _NO_ROW:
-            result, row = object_results[row], next_objects[row]
-            if result != own_result:
-                _append_row(ends, rows, result, pole.batch_rows[index])
+def _list_entries(
+    poles: RecordArray,
+    pole_order: NDArray[np.int64],
+    publications: tuple[NDArray[np.int32], ...],
+    entries: NDArray[np.uint32],
+) -> int:
+    """Write each (result, batch row) that is listed to entries [entry, 2], and count them."""
+    (first_objects, next_objects, object_results), count = publications, 0
+    for pole_row in pole_order:
+        pole = poles[pole_row]
+        own_result, remaining_mask = pole.intersection_row, pole.sent_mask
+        while remaining_mask:
+            index = find_lowest_bit(remaining_mask)
+            remaining_mask &= remaining_mask - 1
+            entries[count, 0], entries[count, 1] = own_result, pole.batch_rows[index]
+            count, row = count + 1, first_objects[pole.slot_indices[index]]
+            while True:
+                result, row = object_results[row], next_objects[row]
+                entries[count, 0], entries[count, 1] = result, pole.batch_rows[index]
+                count += (result != own_result) & (result != _NO_ROW)
+                if row == _NO_ROW:
+                    break
+    return count
 
 
 @kernel
@@ -214,28 +212,29 @@ def list_result_tokens(
     pole_order: NDArray[np.int64],
     object_offsets: NDArray[np.int64],
     slot_indices: NDArray[np.int32],
+    entries: NDArray[np.uint32],
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return FusedFrame's result_token_offsets and result_token_rows.
 
-    pole_order sorts the poles by ID.
+    pole_order sorts the poles by ID, and entries is scratch space.
     """
-    # A linked list per slot of the object rows that publish it. NO_SLOT indexes the extra element.
-    first_objects = np.full(slot_count + 1, _NO_ROW, np.int64)
-    next_objects = np.empty(len(slot_indices), np.int64)
-    object_results = np.empty(len(slot_indices), np.int64)
+    # A linked list per slot of the object rows that publish it. Index -1 is an extra element.
+    first_objects = np.full(slot_count + 1, _NO_ROW, np.int32)
+    next_objects = np.full(len(slot_indices) + 1, _NO_ROW, np.int32)
+    object_results = np.full(len(slot_indices) + 1, _NO_ROW, np.int32)
     for result in range(len(object_offsets) - 1):
         for row in range(object_offsets[result], object_offsets[result + 1]):
             next_objects[row], object_results[row] = first_objects[slot_indices[row]], result
             first_objects[slot_indices[row]] = row
-    # The first pass counts each result's tokens, and the second writes them.
-    offsets, rows = np.full(len(object_offsets), 0, np.int64), np.empty(0, np.int64)
-    publications = first_objects, next_objects, object_results
-    for is_counting in (True, False):
-        for pole_row in pole_order:
-            _append_pole_tokens(poles[pole_row], publications, offsets[1:], rows)
-        if is_counting:
-            total = 0
-            for result in range(len(offsets)):
-                offsets[result], total = total, total + offsets[result]
-            rows = np.empty(total, np.int64)
+    count = _list_entries(poles, pole_order, (first_objects, next_objects, object_results), entries)
+    # A counting sort by result.
+    offsets, rows = np.full(len(object_offsets), 0, np.int64), np.empty(count, np.int64)
+    for entry in range(count):
+        offsets[entries[entry, 0] + 1] += 1
+    total = 0
+    for result in range(len(offsets)):
+        offsets[result], total = total, total + offsets[result]
+    for entry in range(count):
+        rows[offsets[entries[entry, 0] + 1]] = entries[entry, 1]
+        offsets[entries[entry, 0] + 1] += 1
     return offsets, rows

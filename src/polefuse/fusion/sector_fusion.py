@@ -11,9 +11,8 @@ from polefuse.codec.measurements import Measurements
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.sector_calibration import SectorCalibration
-from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.interface import Coverage, FusedFrame, PoleHealth, SlotView
-from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES, advance_slots
+from polefuse.fusion.lifecycle import advance_slots
 from polefuse.fusion.networks import decode_networks
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
 from polefuse.fusion.pair_history import MAX_HISTORY_GAP_FRAMES, PAIR_DTYPE, convert_to_pairs
@@ -23,7 +22,6 @@ from polefuse.fusion.seeding import seed_objects
 from polefuse.fusion.slots import (
     RecordArray,
 )
-from polefuse.fusion.tokens import validate_indices
 from polefuse.fusion.view import fill_slot_view
 from polefuse.fusion.workspace import allocate_workspace
 from polefuse.results.tables import HazardTable, ObjectTable
@@ -82,7 +80,7 @@ class SectorFusion:
         if not self._is_view_current:
             fill_slot_view(self._reference, self.origin_xy_m)
             self._is_view_current = True
-        return self._workspace.view
+        return self._workspace.slot_view
 
     @property
     def pole_health(self) -> PoleHealth:
@@ -109,18 +107,15 @@ class SectorFusion:
         """
         pole_rows = require_array(pole_rows, np.int64)
         token_indices = require_array(token_indices, np.int64)
-        self._validate_batch(frame, len(pole_rows), len(token_indices), measurements, coverage)
-        validate_indices(self._pole_count, pole_rows, token_indices)
+        if frame <= self.newest_frame:
+            raise ValueError(f"frame {frame} is not after newest_frame {self.newest_frame}")
         coverage = coverage or _assume_complete_uploads(self._pole_count, pole_rows)
         if view_ages_s is None:
             view_ages_s = np.zeros(self._pole_count, np.float32)
-        elif len(view_ages_s) != self._pole_count:
-            raise ValueError(f"view_ages_s does not match {self._pole_count} poles")
-        for pole_row in self.calibration.take_jumped_rows():
-            forget_pole(self.table, pole_row)
-        reference, frame_count = self._reference, self._advance_slots(frame)
-        batch = pole_rows, token_indices, measurements
-        measure_batch(reference, batch, require_array(view_ages_s, np.float32))
+        reference, batch = self._reference, (pole_rows, token_indices, measurements)
+        frame_count = frame - self.newest_frame
+        frame_count = measure_batch(reference, frame, frame_count, batch, coverage, view_ages_s)
+        self.newest_frame, self._is_view_current = frame, False
         estimate_slots(reference, coverage, frame_count)
         is_recent = frame - self._pair_frame <= MAX_HISTORY_GAP_FRAMES
         fused, self.pairs, self.pair_features = publish_frame(
@@ -153,7 +148,8 @@ class SectorFusion:
         is_recent = 0 < frame - self.newest_frame <= _MAX_RETAINED_AGE_FRAMES
         used_slots = slots[: self._counters["slot_limit"]]
         used_slots["is_active"] &= is_recent & np.isin(used_slots["object_id"], objects.object_ids)
-        frame_count = self._advance_slots(frame)
+        frame_count = advance_slots(self._reference, frame, frame - self.newest_frame)
+        self.newest_frame, self._is_view_current = frame, False
         no_coverage = _assume_complete_uploads(self._pole_count, np.zeros(0, np.int64))
         estimate_slots(self._reference, no_coverage, frame_count)
         retained = np.flatnonzero(used_slots["is_active"])
@@ -167,27 +163,3 @@ class SectorFusion:
         seed_objects(self.table, self._workspace.grid.centres_xy_m, objects, is_selected)
         leads = (objects.object_ids.astype(np.int64) + 1 - next_id) % _ID_MODULUS
         self._counters["next_object_id"] = next_id + leads[leads < _ID_MODULUS // 2].max(initial=0)
-
-    def _validate_batch(
-        self,
-        frame: int,
-        pole_row_count: int,
-        token_index_count: int,
-        measurements: Measurements,
-        coverage: Coverage | None,
-    ) -> None:
-        if frame <= self.newest_frame:
-            raise ValueError(f"frame {frame} is not after newest_frame {self.newest_frame}")
-        lengths = {pole_row_count, token_index_count, *map(len, measurements)}
-        if len(lengths) > 1:
-            raise ValueError(f"pole_rows, token_indices and measurements have lengths {lengths}")
-        shape = (self._pole_count, TOKENS_PER_POLE)
-        if coverage and [array.shape for array in coverage] != [shape[:1], shape, shape]:
-            raise ValueError(f"coverage does not match {shape[0]} poles of {shape[1]} tokens")
-
-    def _advance_slots(self, frame: int) -> int:
-        """Return the number of frames by which the remaining slots were advanced."""
-        frame_count = min(frame - self.newest_frame, MAX_SILENT_FRAMES + 1)
-        has_slots = advance_slots(self._reference, frame, frame_count)
-        self.newest_frame, self._is_view_current = frame, False
-        return frame_count if has_slots else 1

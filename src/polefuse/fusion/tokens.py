@@ -15,11 +15,11 @@ from polefuse.codec.measurements import (
     YY,
     Measurements,
 )
-from polefuse.constants import CAMERA, CLASS_COUNT, RADAR, TOKENS_PER_POLE
+from polefuse.constants import CAMERA, CLASS_COUNT, RADAR
 from polefuse.fusion.geometry import clip_magnitude, rotate_covariance, rotate_vector
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import CLASS_PRIOR, RecordArray
-from polefuse.jit import internal_kernel, kernel
+from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import (
     gather_vector,
     get_block_rows,
@@ -92,16 +92,6 @@ def _rank_copy(measurements: Measurements, row: int) -> tuple[float, float, floa
         measurements.position_xy_m[row, 1],
         measurements.quantization_variances[row, 1] + measurements.quantization_variances[row, 2],
     )
-
-
-@kernel
-def validate_indices(
-    pole_count: int, pole_rows: NDArray[np.int64], token_indices: NDArray[np.int64]
-) -> None:
-    """Raise ValueError unless every token names a pole and an index that exist."""
-    for row in range(len(pole_rows)):
-        if not (0 <= pole_rows[row] < pole_count and 0 <= token_indices[row] < TOKENS_PER_POLE):
-            raise ValueError("pole_rows or token_indices has a value out of range")
 
 
 @internal_kernel

@@ -67,6 +67,9 @@ _HAS_SPEED: Final = 1 << 9
 _ERROR_RATE_GAIN: Final = 0.008
 _MAX_STEP_RATIO: Final = 4.0
 _LOG_ERROR_RATE_RANGE: Final = (math.log(0.3), math.log(6.0))
+_ANOMALY_RATE_GAIN: Final = 0.004  # per token
+_ANOMALY_RATE_FACTOR: Final = 1.3
+_ANOMALY_RATE_MARGIN: Final = 0.12
 _MAX_SURPRISE_INPUT: Final = 12.0
 # A pedestrian may turn by about this much in one frame without being an outlier, as a variance.
 _PEDESTRIAN_TURN_VARIANCE: Final = 0.3
@@ -268,6 +271,14 @@ def measure_block(
 
 
 @internal_kernel
+def _count_anomaly(pole: Record, features: Record) -> None:
+    is_anomaly = features.new_link_count + (features.position_surprise > 1) > 0
+    tolerated_rate = _ANOMALY_RATE_FACTOR * pole.anomaly_rate + _ANOMALY_RATE_MARGIN
+    pole.anomaly_excess = max(0.0, pole.anomaly_excess + is_anomaly - tolerated_rate)
+    pole.anomaly_rate += _ANOMALY_RATE_GAIN * (is_anomaly + 1e-6 - pole.anomaly_rate)
+
+
+@internal_kernel
 def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
     """Add at most LANE_COUNT assigned tokens to the sums, and learn how fast errors change."""
     table, poles, tokens, terms = (
@@ -292,3 +303,4 @@ def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
         pole, (lowest, highest) = poles[source.pole_row], _LOG_ERROR_RATE_RANGE
         log_rate = pole.log_error_rate + _ERROR_RATE_GAIN * terms[lane].step_excess
         pole.log_error_rate = min(max(log_rate, lowest), highest)
+        _count_anomaly(pole, terms[lane].features)

@@ -62,7 +62,7 @@ def _store_motion(
 @kernel
 def fill_slot_view(reference: Reference, origin_xy_m: NDArray[np.float64]) -> None:
     """Copy the estimates to the workspace's view."""
-    table, view = reference.value.table, reference.value.view
+    table, view = reference.value.table, reference.value.slot_view
     counters = table.counters[0]
     for index in range(counters.slot_limit, len(view.is_active)):
         view.is_active[index] = False

@@ -63,7 +63,8 @@ class Workspace(NamedTuple):
     terms: RecordArray  # [LANE_COUNT] of SUM_DTYPE
     contexts: RecordArray  # [LANE_COUNT] of CONTEXT_DTYPE
     pairs: RecordArray  # of PAIR_DTYPE; a frame with more allocates its own
-    view: SlotView
+    entries: NDArray[np.uint32]  # [listed token, result or batch row]
+    slot_view: SlotView
     recording: SlotRecording
 
 
@@ -105,7 +106,8 @@ def allocate_workspace(
         terms=allocate_aligned(LANE_COUNT, SUM_DTYPE),
         contexts=allocate_aligned(LANE_COUNT, CONTEXT_DTYPE),
         pairs=np.zeros(_PAIRS_PER_INTERSECTION * layout.intersection_count, PAIR_DTYPE),
-        view=allocate_view(slot_count),
+        entries=np.empty((token_count * layout.intersection_count + 1, 2), np.uint32),
+        slot_view=allocate_view(slot_count),
         recording=SlotRecording(
             np.zeros(recorded_count, FEATURE_DTYPE), np.zeros(recorded_count, BASELINE_DTYPE)
         ),

@@ -53,6 +53,7 @@ from polefuse.fusion.calibration.state import (
     SURFACE_SHARE,
     CalibrationState,
 )
+from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.geometry import clip_magnitude, wrap_angle
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
@@ -70,6 +71,12 @@ _INITIAL_UPDATE_COUNT: Final = 8  # these are made at every comparison
 _CONVERGED_UPDATE_COUNT: Final = 20
 _CONVERGED_PERIOD_FRAMES: Final = 24  # between later refinements, unless the group is ambiguous
 _MAX_ELAPSED_S: Final = _CONVERGED_PERIOD_FRAMES * FRAME_PERIOD_S
+# After this many updates, a comparison that finds nothing suspends the group's calibration. An
+# excess of anomalous tokens resumes it at once, for at least _ALERT_FRAMES.
+_SUSPENSION_UPDATE_COUNT: Final = 12
+_SUSPENSION_FRAMES: Final = 15
+_MAX_ANOMALY_EXCESS: Final = 3.0
+_ALERT_FRAMES: Final = 12
 # Searches are paid from a credit, which bounds their mean CPU time but allows a burst.
 _SEARCH_CREDIT_PER_FRAME: Final = 0.05
 MAX_SEARCH_CREDIT: Final = 250.0
@@ -241,6 +248,23 @@ def _choose_period(group: Record, monitors: RecordArray, frame: int) -> int:
     return _COMPARISON_PERIOD_FRAMES if is_unsettled else _SETTLED_PERIOD_FRAMES
 
 
+@internal_kernel
+def _check_anomalies(group: Record, poles: RecordArray, frame: int) -> None:
+    for row in group.pole_rows[: group.member_count]:
+        if poles[row].anomaly_excess > _MAX_ANOMALY_EXCESS or poles[row].weight == 0:
+            group.resume_frame, group.alert_end_frame = 0, frame + _ALERT_FRAMES
+            poles[row].anomaly_excess = 0.0
+
+
+@internal_kernel
+def _may_suspend(group: Record, monitors: RecordArray, frame: int) -> bool:
+    is_settled = _choose_period(group, monitors, frame) == _SETTLED_PERIOD_FRAMES
+    is_settled &= group.current.update_count >= _SUSPENSION_UPDATE_COUNT
+    for row in group.pole_rows[: group.member_count]:
+        is_settled &= monitors[row].moved_excess == 0
+    return is_settled and frame >= group.alert_end_frame and not group.is_ambiguous
+
+
 @kernel
 def calibrate_frame(
     reference: Reference, frame: int, fusion: Reference, new_candidates: NDArray[np.float32]
@@ -249,6 +273,9 @@ def calibrate_frame(
     state, workspace = reference.value, fusion.value
     slots, poles, tokens = workspace.table.slots, workspace.poles, workspace.tokens
     for group_row, group in enumerate(state.groups):
+        _check_anomalies(group, poles, frame)
+        if frame < group.resume_frame:
+            continue
         period = _choose_period(group, state.monitors, frame)
         is_due = (state.sector[0].frame_count + group_row) % period == 0
         for member, row in enumerate(group.pole_rows[: group.member_count]):
@@ -266,13 +293,19 @@ def calibrate_frame(
             remove_sightings(monitor, sightings, own_tokens, first_frame)
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
-            if track_motion(state, group, member, frame):
+            if (is_due or not group.resume_frame) and track_motion(state, group, member, frame):
                 state.sector[0].pose_fault_count += 1
                 clear_evidence(monitor)
                 _publish_group(state, group, poles)
         if is_due:
             _compare_group(state, group, frame)
             _publish_group(state, group, poles)
+            is_suspended = _may_suspend(group, state.monitors, frame)
+            group.resume_frame = frame + _SUSPENSION_FRAMES if is_suspended else 0
+    for row, has_jumped in enumerate(state.has_jumped):
+        if has_jumped:
+            forget_pole(workspace.table, row)
+            state.has_jumped[row] = False
     _search_suspects(state, frame)
     pool_errors(state.sector[0], state.groups)
     state.sector[0].frame_count += 1

@@ -108,13 +108,6 @@ class SectorCalibration:
         """Learn from the tokens of frame in the Workspace fusion, once they are fused."""
         calibrate_frame(self._reference, frame, fusion, coverage.new_candidates)
 
-    def take_jumped_rows(self) -> list[int]:
-        """Return the poles whose past tokens have been found misplaced since the previous call."""
-        rows: list[int] = self._state.has_jumped.nonzero()[0].tolist()
-        if rows:
-            self._state.has_jumped[:] = False
-        return rows
-
     def get_health(self) -> PoleHealth:
         """Return each pole's faults, and its errors beyond those that the bundle declares."""
         groups, monitors = self._state.groups, self._state.monitors

@@ -87,6 +87,8 @@ ESTIMATE_DTYPE: Final = np.dtype(
 GROUP_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("member_count", "compared_frame", "updated_frame")),
+        # The group is suspended before resume_frame, and is not suspended before alert_end_frame.
+        *((name, np.int64) for name in ("resume_frame", "alert_end_frame")),
         ("pole_rows", np.int64, MAX_MEMBERS),
         ("origins_m", np.complex128, MAX_MEMBERS),  # the surveyed positions
         ("centre_m", np.complex128),
