@@ -10,6 +10,7 @@ import threadpoolctl
 from polefuse.fusion.networks import LAYER_SHAPES, MEMORY_WIDTH, Networks
 from tools.fit_fusion.examples import Examples
 from tools.fit_fusion.gradients import Gradients, differentiate_pair_loss, differentiate_slot_loss
+from tools.fit_fusion.optimizer import LayerOptimizer
 
 # Each batch is split into this many shards, one per process, whatever the number of cores.
 SHARD_COUNT = 7
@@ -63,8 +64,8 @@ def _descend_gradient(
     exchange: GradientExchange,
     shard: int,
 ) -> None:
-    """Update networks in place by AdamW, with a cosine schedule and gradient clipping."""
-    means, squares = dict.fromkeys(LAYER_SHAPES, 0), dict.fromkeys(LAYER_SHAPES, 0)
+    """Update networks in place, with a cosine schedule and gradient clipping."""
+    optimizers = {name: LayerOptimizer(shape) for name, shape in LAYER_SHAPES.items()}
     history = []
     for step in range(1, step_count + 1):
         losses, gradients = differentiate_shard(step, shard)
@@ -73,12 +74,9 @@ def _descend_gradient(
         progress = step / step_count
         rate = min(progress / WARM_UP_FRACTION, math.cos(progress * math.pi / 2) ** 2)
         for name, gradient in gradients.items():
-            means[name] += 0.1 * (gradient / norm - means[name])
-            squares[name] += max(0.002, 1 / step) * ((gradient / norm) ** 2 - squares[name])
             layer = getattr(networks, name)
-            direction = (
-                means[name] / (np.sqrt(squares[name]) + 1e-8) + WEIGHT_DECAYS[name[:4]] * layer
-            )
+            direction = optimizers[name].compute_direction(gradient / norm, step)
+            direction += WEIGHT_DECAY * layer
             layer -= PEAK_LEARNING_RATE * rate * direction
         history.append(losses)
         if step % PROGRESS_PERIOD_STEPS == 0 and shard == 0:

@@ -17,8 +17,8 @@ from polefuse.fusion.slots import (
     VX,
     VY,
     YAW_RATE,
-    X,
     Record,
+    X,
     count_frames,
 )
 from polefuse.jit import internal_kernel
