@@ -33,9 +33,13 @@ def collect_examples(workspace: Workspace, executor: Executor, indices: range) -
     return Examples(*map(np.concatenate, zip(*parts, strict=True)))
 
 
-def fit_network(workspace: Workspace, name: str, examples: Examples, step_count: int) -> None:
+def fit_network(
+    workspace: Workspace, name: str, examples: Examples, step_count: int, peak_rate: float
+) -> None:
     """Train the "slot" or the "pair" network."""
     encoded = workspace.read_parameters().get("networks")
     networks = decode_networks(encoded) if encoded else initialize_networks(0)
-    {"slot": fit_slot_network, "pair": fit_pair_network}[name](networks, examples, step_count)
+    {"slot": fit_slot_network, "pair": fit_pair_network}[name](
+        networks, examples, step_count, peak_rate
+    )
     workspace.update_parameters(networks=encode_networks(networks))

@@ -13,10 +13,10 @@ from tools.fit_fusion.gradients import Gradients, differentiate_pair_loss, diffe
 from tools.fit_fusion.optimizer import LayerOptimizer
 
 # Each batch is split into this many shards, one per process, whatever the number of cores.
-SHARD_COUNT = 7
-STREAMS_PER_SHARD = 64
+SHARD_COUNT = 4
+STREAMS_PER_SHARD = 96
 WINDOW_FRAMES = 16
-PAIRS_PER_SHARD = 512
+PAIRS_PER_SHARD = 896
 PEAK_LEARNING_RATE = 4e-3
 WARM_UP_FRACTION = 0.03
 WEIGHT_DECAYS = {"slot": 0.02, "pair": 0.05}  # by the prefix of the layer name
@@ -61,6 +61,7 @@ def _descend_gradient(
     networks: Networks,
     differentiate_shard: ShardFunction,
     step_count: int,
+    peak_rate: float,
     exchange: GradientExchange,
     shard: int,
 ) -> None:
@@ -76,17 +77,19 @@ def _descend_gradient(
         for name, gradient in gradients.items():
             layer = getattr(networks, name)
             direction = optimizers[name].compute_direction(gradient / norm, step)
-            direction += WEIGHT_DECAY * layer
-            layer -= PEAK_LEARNING_RATE * rate * direction
+            direction += WEIGHT_DECAYS[name[:4]] * layer
+            layer -= peak_rate * rate * direction
         history.append(losses)
         if step % PROGRESS_PERIOD_STEPS == 0 and shard == 0:
             print(f"step {step}/{step_count}: losses {np.mean(history, axis=0)}", flush=True)
             history.clear()
 
 
-def _minimize_loss(networks: Networks, differentiate_shard: ShardFunction, step_count: int) -> None:
+def _minimize_loss(
+    networks: Networks, differentiate_shard: ShardFunction, step_count: int, peak_rate: float
+) -> None:
     """Run the same descent in one process per shard. This process takes shard 0."""
-    arguments = networks, differentiate_shard, step_count, GradientExchange()
+    arguments = networks, differentiate_shard, step_count, peak_rate, GradientExchange()
     with threadpoolctl.threadpool_limits(1, "blas"):
         processes = [
             FORK_CONTEXT.Process(target=_descend_gradient, args=(*arguments, shard), daemon=True)
@@ -99,7 +102,9 @@ def _minimize_loss(networks: Networks, differentiate_shard: ShardFunction, step_
         process.join()
 
 
-def fit_slot_network(networks: Networks, examples: Examples, step_count: int) -> None:
+def fit_slot_network(
+    networks: Networks, examples: Examples, step_count: int, peak_rate: float = PEAK_LEARNING_RATE
+) -> None:
     """Train the slot layers by truncated backpropagation over parallel streams of tracks."""
     examples.labels["weight"] /= examples.labels["weight"].mean()
     row_count, stream_count = len(examples.labels), SHARD_COUNT * STREAMS_PER_SHARD
@@ -114,10 +119,12 @@ def fit_slot_network(networks: Networks, examples: Examples, step_count: int) ->
         features = features.astype(np.float32)
         return differentiate_slot_loss(networks, memory[shard], features, baselines, labels)
 
-    _minimize_loss(networks, differentiate_shard, step_count)
+    _minimize_loss(networks, differentiate_shard, step_count, peak_rate)
 
 
-def fit_pair_network(networks: Networks, examples: Examples, step_count: int) -> None:
+def fit_pair_network(
+    networks: Networks, examples: Examples, step_count: int, peak_rate: float = PEAK_LEARNING_RATE
+) -> None:
     """Train the pair layers on random batches."""
 
     def differentiate_shard(step: int, shard: int) -> tuple[np.ndarray, Gradients]:
@@ -126,4 +133,4 @@ def fit_pair_network(networks: Networks, examples: Examples, step_count: int) ->
         features, labels = examples.pair_features.take(rows), examples.pair_labels[rows]
         return differentiate_pair_loss(networks, features, labels)
 
-    _minimize_loss(networks, differentiate_shard, step_count)
+    _minimize_loss(networks, differentiate_shard, step_count, peak_rate)

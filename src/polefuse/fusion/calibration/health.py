@@ -31,6 +31,9 @@ _MATCH_RATE: Final = 3.0
 _RECOVERY_RATE: Final = 2.0
 _ZERO_MISS_RATE: Final = 15.0  # per second without misses, however few the objects
 _INCONSISTENT_EVIDENCE: Final = 7.0
+# A correction this large is often a fit to coincidences, so less evidence excludes its pole.
+_DISPLACED_M: Final = 6.0
+_DISPLACED_EVIDENCE: Final = 4.0
 _RECOVERED_EVIDENCE: Final = 1.0
 # A pole without any camera token is expected to see at least this far around the centre.
 _CENTRE_RADIUS_M: Final = 13.0
@@ -120,7 +123,7 @@ def _count_misses(
 
 @internal_kernel
 def _update_consistency(
-    monitor: Record, match_count: float, miss_count: float, elapsed_s: float
+    monitor: Record, match_count: float, miss_count: float, offset_m: float, elapsed_s: float
 ) -> None:
     """Remove the evidence that the matches refute, and set is_inconsistent."""
     total = 0.0
@@ -132,7 +135,8 @@ def _update_consistency(
     for index in range(BEARING_BIN_COUNT):
         evidence = monitor.miss_evidence[index] * remaining / (total + 1e-6)
         monitor.miss_evidence[index] = evidence * (evidence > 1e-4)
-    threshold = _RECOVERED_EVIDENCE if monitor.is_inconsistent else _INCONSISTENT_EVIDENCE
+    threshold = _DISPLACED_EVIDENCE if offset_m > _DISPLACED_M else _INCONSISTENT_EVIDENCE
+    threshold = _RECOVERED_EVIDENCE if monitor.is_inconsistent else threshold
     monitor.is_inconsistent = remaining > threshold
 
 
@@ -166,14 +170,14 @@ def check_members(
             scene, group, sector, monitor, member, trusted_mask, exposure * elapsed_s
         )
         match_count = match_count if monitor.is_complete else matched_row_count
-        _update_consistency(monitor, match_count, miss_count, elapsed_s)
+        offset_m = get_origin(group, group.current.errors, member)
+        offset_m -= get_origin(group, group.priors, member)
+        _update_consistency(monitor, match_count, miss_count, abs(offset_m), elapsed_s)
         excess = monitor.missed_excess + elapsed_s * excess
         monitor.missed_excess = min(max(0.0, excess), _MAX_EXCESS)
         tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, _MIN_MATCH_RATE) * row_count
         excess = elapsed_s * (tolerated_count - matched_row_count)
         monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
-        offset_m = get_origin(group, group.current.errors, member)
-        offset_m -= get_origin(group, group.priors, member)
         if not monitor.is_inconsistent and abs(offset_m) < _SURVEY_TOLERANCE_M:
             expire_movement(monitor, elapsed_s)
         # Two poles that have moved alike match each other, which must not end the suspicion.

@@ -77,6 +77,7 @@ _SUSPENSION_UPDATE_COUNT: Final = 12
 _SUSPENSION_FRAMES: Final = 15
 _MAX_ANOMALY_EXCESS: Final = 3.0
 _ALERT_FRAMES: Final = 12
+_MAX_SUSPENDED_LATENCY_S: Final = 0.06
 # Searches are paid from a credit, which bounds their mean CPU time but allows a burst.
 _SEARCH_CREDIT_PER_FRAME: Final = 0.05
 MAX_SEARCH_CREDIT: Final = 250.0
@@ -260,8 +261,9 @@ def _check_anomalies(group: Record, poles: RecordArray, frame: int) -> None:
 def _may_suspend(group: Record, monitors: RecordArray, frame: int) -> bool:
     is_settled = _choose_period(group, monitors, frame) == _SETTLED_PERIOD_FRAMES
     is_settled &= group.current.update_count >= _SUSPENSION_UPDATE_COUNT
-    for row in group.pole_rows[: group.member_count]:
-        is_settled &= monitors[row].moved_excess == 0
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        latency_s = group.current.errors[member, LATENCY] - group.priors[member, LATENCY]
+        is_settled &= monitors[row].moved_excess == 0 and latency_s < _MAX_SUSPENDED_LATENCY_S
     return is_settled and frame >= group.alert_end_frame and not group.is_ambiguous
 
 
