@@ -13,6 +13,7 @@ from audit.local_run import audit_scenario
 from audit.recorder import DEFAULT_REREAD_INTERVAL_S, RecorderOptions, record_site
 from audit.site_changes import load_commands
 from audit.verdict import audit_history, report_verdict
+from polefuse.client.event_stream import load_packed_format
 
 
 def parse_shard(text: str) -> tuple[int, int]:
@@ -67,6 +68,7 @@ def main() -> int:
     arguments = build_parser().parse_args()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    load_packed_format()  # Loading its kernels later would delay the recorder.
     gc.freeze()  # A collection that traverses the imported modules would delay the recorder.
     if arguments.command == "run":
         verdict = audit_scenario(

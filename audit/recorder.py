@@ -64,8 +64,12 @@ def sample_intersections(intersections: list[int], count: int | None) -> list[in
 
 
 class Recorder:
-    def __init__(self, session: aiohttp.ClientSession, client: Client, log: BinaryIO) -> None:
-        self.session, self.client, self.log = session, client, log
+    """The sectors take turns among clients for their live subscriptions."""
+
+    def __init__(
+        self, session: aiohttp.ClientSession, clients: list[Client], log: BinaryIO
+    ) -> None:
+        self.session, self.clients, self.client, self.log = session, clients, clients[0], log
         self.topology: dict = {"revision": -1}
         self.sector_of: dict[int, int] = {}
         self.digests: set[str] = set()
@@ -170,8 +174,9 @@ class Recorder:
                 self.delivered.append((intersection, frame))
 
     async def follow_client(self, intersection: int) -> None:
+        client = self.clients[self.sector_of[intersection] % len(self.clients)]
         try:
-            async for event in self.client.subscribe(intersection):
+            async for event in client.subscribe(intersection):
                 if isinstance(event, Result):
                     self.write_event("yielded", intersection, event.frame, event)
                 elif isinstance(event, Gap):
@@ -301,8 +306,12 @@ async def record_site(options: RecorderOptions) -> None:
         read_bufsize=1 << 18,
     )
     with options.log_path.open("wb") as log:
-        async with session, Client(urls, token, directory.ca_path) as client:
-            recorder = Recorder(session, client, log)
+        async with (
+            session,
+            Client(urls, token, directory.ca_path) as client,
+            Client(urls, token, directory.ca_path, packed=True) as packed_client,
+        ):
+            recorder = Recorder(session, [client, packed_client], log)
             deadline_s = time.monotonic() + CONNECT_TIMEOUT_S
             while time.monotonic() < deadline_s:
                 await recorder.fetch_topology(random.choice(urls))
