@@ -18,16 +18,21 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Uplink format, keys and hellos](wire-format.md)
 - [The field world](field-world.md)
 - [Calibrating poles by comparing their tokens](pole-calibration.md)
+- [Measuring a pole's motion from its own sightings](pole-motion.md)
+- [Poles whose views are older than they report](pole-latency.md)
 - [What a pole knows about its own view](pole-views.md)
 - [Fitting and replaying recordings](recordings.md)
 - [Set-based fusion: summed measurements, five motion modes and bounded networks](set-based-fusion.md)
 - [Priorities instead of predictions](token-priorities.md)
+- [Token values from measured effects](measured-token-values.md)
+- [Alarms: an expected-value rule, and the limits of the sensors](alarms.md)
 
 ## Replication and faults
 
 - [One Paxos register per frame](replication-choice.md)
 - [Recovery when any disk may be stale](recovery.md)
 - [When a standby takes a frame over](takeover-timing.md)
+- [A takeover in two steps](two-step-takeover.md)
 - [Timing of the frame path](frame-timing.md)
 - [Steps of several clocks](clock-steps.md)
 - [The vote of a destroyed member](destroyed-members.md)
@@ -43,6 +48,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [One content for each revision](configuration-consensus.md)
 - [Copying history outside the frame workers](history-process.md)
 - [One history, whatever happens to the disks](one-history.md)
+- [Accidents that coincide, and a model of several lost disks](compound-accidents.md)
+- [Rollbacks that leave no mark](snapshot-witnesses.md)
 - [A datagram transport between servers](peer-transport.md)
 
 ## Performance
@@ -62,6 +69,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [A load generator that does not disturb what it measures](load-generator.md)
 - [Running on separate machines](separate-machines.md)
 - [The attempt to halve the CPU time per result](compiled-datagrams.md)
+- [Why interpreted code is ten times slower in a worker](cold-interpreter.md)
 - [Tracing frames](frame-trace.md)
 - [Live streams](live-streams.md)
 - [Figures of release 0.1.0](release-0.1-figures.md)

@@ -292,7 +292,7 @@ none in the runs with site changes and retention.
 
 ### Runs
 
-[Guarantees](../docs/concepts/guarantees.md#results) has the runs on `7eb4b24`. To finish them in time, I gave most
+[Guarantees](../docs/results/fault-testing.md#audit) has the runs on `7eb4b24`. To finish them in time, I gave most
 of them three cores. `gray` and `membership` were then late, although the load generator kept up. Both had
 passed on four cores and an earlier commit, with at most 154 and 195 ms; `membership` had another seed there.
 The trace of the slowest `gray` frame shows a busy worker, and those of `membership` were lost with their
