@@ -16,7 +16,7 @@ HELLO_PERIOD_DIVISOR = 5
 FRAME_BYTES_PER_MBIT_S = 12_500
 EVIDENCE_FRAME_COUNT = 3
 # A lower budget must hold this long after the last replica has reported it.
-BUDGET_DELAY_NS = 5 * SECOND_NS
+BUDGET_DELAY_NS = SECOND_NS
 # A higher budget may apply this long before the recorder's poll observes it.
 BUDGET_POLL_NS = 2 * SECOND_NS
 

@@ -292,7 +292,8 @@ none in the runs with site changes and retention.
 
 ### Runs
 
-[Guarantees](../docs/results/fault-testing.md#audit) has the runs on `7eb4b24`. To finish them in time, I gave most
+On `7eb4b24`, eight of twelve scenarios passed. `gray` had 20 late outcomes (262 ms), `membership` had 8 (283 ms),
+`peak` had two frames without tokens, and `slow-sensors` had three `failover` abstains. To finish them in time, I gave most
 of them three cores. `gray` and `membership` were then late, although the load generator kept up. Both had
 passed on four cores and an earlier commit, with at most 154 and 195 ms; `membership` had another seed there.
 The trace of the slowest `gray` frame shows a busy worker, and those of `membership` were lost with their
@@ -302,3 +303,41 @@ nodes. Neither was repeated, so the lack of cores is a likely cause and not a pr
 On ten cores, `peak` had no late result, but two frames closed empty before a sector-wide delay spike ended.
 That was 1.6 s after a paused node had resumed. My guess is that the pause inflated a standby's measured
 durations, and so lowered the latest close that it reports. That is neither confirmed nor fixed.
+
+## Second audit of version 0.2.0
+
+Since `eb4a012`, votes had moved to asynchronous direct writes, and history was written only before a checkpoint.
+Witnesses, the two-step takeover, early abstains and the client's choice of two replicas were new too.
+
+### Review and experiments
+
+| Question | Experiment | Result |
+|---|---|---|
+| Can an acknowledged vote be missing from the log? | 400 votes each on ext4, beside a thread that reads the files, with short writes from a file size limit, without AIO, and on tmpfs | None was missing. A reader makes half of the direct writes fail, and the thread repeats them. |
+| Is every pair of replicas on time? | 145 random single faults, and 234 failures of the owner within 5 ms of its decision, in virtual time | The second copy took at most 183 ms, where the first took 121. |
+| Do early abstains keep the promises? | Sector schedules with workers that are held in an overload | P2 to P5 and P7 held in 245 schedules. **18 of the 82 with a single fault had late outcomes.** An overloaded worker delays its hedge and its takeover by 250 ms on purpose, so this became a documented limit. |
+| Do the registers hold on new seeds? | 600 register, accident and compound schedules each, from seed 93000000 | All passed. |
+
+No real machine lost power in these experiments. The simulated power loss trusts a write if its descriptor has `O_DSYNC`.
+
+### Tests that had been changed
+
+Every planted fault of the schedule, accident, report and audit checkers was still found.
+
+| Change | Measured | Decision |
+|---|---|---|
+| Late uploads on a bad radio were allowed 8% instead of 2%. | 1.1% | Restored. |
+| The codec's speed variance was allowed 25% instead of 15% at each lowest rate. | 12% with `compact`, 21% at the new 64 bytes of `dense` | Restored except for that rate. |
+| The codec's position noise was allowed 20% or 1 cm instead of 15%. | At most 1% above the declared noise, but up to 25% below it | The upper bound is restored. |
+| The codec's heading variance was allowed 20% at 3 bytes and 50% at the new 2 bytes. | 17.5% too high and 34% too low | **Still looser.** |
+| The fault-free accuracy test has 12 intersections and a limit of 95, instead of 3 and 90. | On the old input, 88.2 with `compact` and 91.3 with `dense` | **`compact` fails the old test.** |
+| A pedestrian of one weak camera has an objectness of 0.5 instead of 0.2. | A score of 0.25 after 15 s with 0.2, against a limit of 0.5 | **The old test fails.** |
+| A frozen pole had to be reported by the server within three frames. | The pole's agent now detects it, and the new test fails if that is disabled. The accuracy test passes even then. | **Slower:** up to 900 ms, which slow cameras need. |
+| The audit allows an evidence age under 300 ms instead of 200, and 900 for repeated images. | It still demands an upload within three frames, and both limits have a planted fault. | As strict as P7. |
+| The schedule checker takes the live window off the retention period if two clocks are wrong. | It no longer excuses the clocks' error. | Kept. |
+| An added intersection is expected only once all members are up, and a final read waits for live frames. | Both follow the documented behaviour, and both have a planted fault. | Kept. The first is a weaker promise. |
+| Two scripted schedules were retuned until they exposed their planted faults again. | The earlier forms keep the promises. | They run again as tests. |
+| A lagging standby may now send a Prepare. | The test instead demands no fusion, no rejection and no late frame. | Kept. |
+| Accidents without a trace, or with a destroyed node, excuse the newest results. | The earlier kinds of accident excuse nothing more. | Kept. |
+| The planner must prefer a cyclist, instead of a pedestrian, to a car. Send counts are ordered instead of exact. | Not measured, because the value model was replaced. | **Still looser.** |
+| The audit gave a lower budget 5 s to apply. | The docs promise 1 s. | Tightened to 1 s. |
