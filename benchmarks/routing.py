@@ -40,7 +40,8 @@ def read_frames(simulation, frames):
     results = deliveries["result"] - (frames.start - records.frames.start) * stride
     grid = np.arange(len(frames) * stride).reshape(-1, stride)
     rows, token_ids = deliveries["token_ids"]
-    token_rows = records.pole_intersection_rows[records.get_pole_rows(token_ids // TOKENS_PER_POLE)]
+    pole_rows = records.get_pole_rows(token_ids // TOKENS_PER_POLE)
+    token_rows = np.searchsorted(records.intersection_ids, records.pole_intersection_ids[pole_rows])
     received_ns = compute_earliest_ns(results, deliveries["received_ns"], grid.size)[grid]
     tables = {name: records.read_columns(name, frames) for name in SCORED_TABLES}
     tables["results"] = {

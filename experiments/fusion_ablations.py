@@ -16,11 +16,10 @@ from benchmarks.accuracy.trials import Trial, run_trials
 from polefuse.fusion.networks import decode_networks, encode_networks
 
 SEEDS = range(1_900_000, 1_900_008)
-FIELD = {"sensors": {"profile": "field"}, "traffic": {"behaviour": "rough"}}
 TRIALS = {
-    "standard": Trial(20),
-    "field": Trial(20, scenario_keys=FIELD),
-    "field, 0.25 Mbit/s": Trial(0.25, scenario_keys=FIELD),
+    "standard": Trial(20, world="standard"),
+    "field": Trial(20),
+    "field, 0.25 Mbit/s": Trial(0.25),
 }
 # The turning mode, which allows for every smooth manoeuvre, is never left.
 ONE_MODE = {"exit_probability": [0.99, 0.99, 0.99, 0, 0.99], "entry_weight": [1e-9] * 3 + [1, 1e-9]}
