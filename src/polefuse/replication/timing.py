@@ -112,8 +112,9 @@ class FrameTiming:
         owner_ns = self.round_trips_ns.get(owner_node, 0)
         third_ns = sum(self.round_trips_ns.values()) - owner_ns
         work_ns = max(self._median_ns - owner_ns, _MIN_WORK_NS)
-        # Phase 1, a fusion, and half of phase 2, at the end of which the third member publishes.
-        latest_ns = _LATEST_DECISION_NS - 3 * (third_ns + work_ns) // 2
+        # Phase 1 and half of phase 2, at the end of which the third member publishes. The promise
+        # and a first fusion, which seeds the slots, each add about the work of a usual frame.
+        latest_ns = _LATEST_DECISION_NS - 3 * third_ns // 2 - 3 * work_ns
         earliest_ns = close_offset_ns + self._circuit_ns - third_ns + 3 * work_ns // 2
         return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self._backlog_ns)
 
