@@ -95,3 +95,38 @@ and fusion took 2.56 to 2.80 ms with `compact`, just over the aim, and 1.77 to 2
 
 A cold frame still costs about twice a warm one, spread over every stage. Half of the remaining time
 depends on the token count, and `dense` shows that a third of the tokens can give the same accuracy.
+
+## A second attempt, after five motion modes and pole calibration
+
+Decoding, fusion and calibration had grown to 4.4 ms per sector and frame in a real worker. The aim
+was 1.5 ms, and it was missed. A standard frame had 2,500 tokens and 1,240 slots, of which 695 were
+estimated. It touches about 3.5 MB, against 1 MB of L2 cache. Scaling the roofline above gives about
+0.6 ms without calls from Python: 0.3 for memory, 0.1 for the network and 0.2 for the rest.
+
+`perf` showed a flat profile whose largest entries were cache misses on slots that an earlier kernel
+of the same frame had read. We guessed that cache blocking would save a fifth, and replaced 16
+kernel calls with four. Each pass now takes a few tokens or slots through all of its steps. **The guess
+was wrong.** Both versions ran at once on one core of a busy host, on the same recorded frames:
+
+| Stage, µs | Before | After | What changed |
+|---|--:|--:|---|
+| Advance, convert, associate, sum | 1,516 | 1,542 | Blocked by pole; now includes the argument checks |
+| Misses, neighbours, estimates | 1,149 | 1,115 | Blocked by 16 slots, in intersection order |
+| Objects, hazards, token lists | 460 | 402 | One call; a vector search for each result's objects |
+| Calibration | 382 | 330 | Settled intersections are suspended for 1.5 s |
+| Python between kernels | 350 | 145 | One reference to all arrays; checks inside a kernel |
+| Total | 3,794 | 3,515 | |
+
+Calibration saved far less than the two thirds that its period suggests. We did not establish why;
+anomalous tokens may resume it too often. Longer periods for clutter (16 frames) and a wider test for
+rest came later. They changed mAP by under 0.05, and their time was not measured by itself.
+
+Doing less work gains more, but costs accuracy:
+
+| Option | Gain | Cost | Kept |
+|---|---|---|---|
+| Estimate moving objects far from any hazard every second frame (`steady_period_frames = 2`) | 695 estimates fall to about 460; the total is 20% below "before" instead of 7% | After refining the slot network for it: 0.03 points on the standard world, 0.3 on the field world, 0.7 at 0.25 Mbit/s and 1.1 with twice the noise | Off by default |
+| Every third frame, with wider limits | Not timed | 0.3 to 0.95 points, without refining | No |
+| A slot network with 48 hidden and 16 memory units | Half of its multiply-adds | Held-out loss of -0.861 instead of -0.889 after equal training | No |
+
+The largest gain came from [the planner](token-value.md), which now grants about half the tokens.

@@ -103,3 +103,31 @@ It cannot be observed, because the whole scene is merely shifted in time. In the
 that measure sizes are usually late, so the slot network may learn to move their objects forwards.
 The correction is bounded like any other, and the accuracy table in `docs/internals/fusion.md` has the field
 world with no latency and with a long one.
+
+## A standing person whom one camera sees
+
+The floor on existence applied only after about 20 s of weak objectness. The table gives the share of
+frames in which a standing person was published, 1 to 1.5 s after the first camera token at the start
+of a run, for 80 people per world.
+
+| Option | 120° cameras | 60° cameras | Cost |
+|---|--:|--:|---|
+| The network alone | 83 to 92% | 74 to 77% | |
+| A floor of 0.14 on existence from the second token | 96 to 97% | 85 to 87% | 0.2 points at 0.25 Mbit/s |
+| That floor on the score only, with more weight per token (shipped) | 96 to 97% | 86 to 88% | Under 0.1 points; 1 more object of low score per field result, and 6 at 1 Mbit/s |
+
+The first version let the faster sum confirm objects too. At 1 Mbit/s, false objects with a score above
+0.5 then rose from 0.31 to 1.0 per result, which mAP did not show. The probable cause is that poles
+send their most confident tokens first. Confirmation went back to the slower sum, which gives 0.42.
+A person with an objectness of 0.2 therefore needs over 15 s to pass 0.5. The table was measured
+before that change.
+
+## Fitting again
+
+After 5,000 steps from random weights, Adam reached a held-out loss of -0.840, and SOAP -0.889 in the
+same time, so SOAP replaced it. The shipped weights, which had over 30 times the training, have -0.989;
+they were fitted on episodes with the same seeds. 8,000 further steps from them gave -0.986.
+
+`--refine` ran from start to end in 5 minutes on 4 cores, with `steady_period_frames = 2`.
+[Its result was worse](fusion-cpu.md), so the shipped slot weights are unchanged. A whole fit from
+random weights has still not been run as one command.

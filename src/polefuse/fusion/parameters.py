@@ -101,6 +101,8 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The frames between two estimates of a slot that is near no hazard. See deferral.py.
     clutter_period_frames: Positive = 16.0
     resting_period_frames: Positive = 3.0
+    # 2 saves about an eighth of fusion's CPU time, and suits a server that lacks it. It is off
+    # because it costs 0.3 points of accuracy on the field world. See journal/fusion-cpu.md.
     steady_period_frames: Positive = 1.0
 
     # These change only the position covariance in results. The floor is added per axis.
