@@ -47,12 +47,14 @@ def test_invalid_bundle_parameter_is_named(parameters, message):
         SectorFusion(Scene([]).layout, dataclasses.replace(BUNDLE, fusion_parameters=parameters))
 
 
+# With compact, seeds 1 and 59 leave one pole wrongly corrected, and the other seeds all four.
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 59])
 @pytest.mark.parametrize("bundle_name", ["compact", "dense"])
-def test_random_bytes_give_finite_results_and_fusion_recovers(bundle_name):
+def test_random_bytes_give_finite_results_and_fusion_recovers(bundle_name, seed):
     scene, bundle, generator = (
         Scene([Actor(2j)]),
         load_bundle(bundle_name),
-        np.random.default_rng(0),
+        np.random.default_rng(seed),
     )
     pole_rows, indices = np.divmod(np.arange(4 * TOKENS_PER_POLE), TOKENS_PER_POLE)
     for frame in range(FIRST_FRAME - 300, FIRST_FRAME):
@@ -63,6 +65,9 @@ def test_random_bytes_give_finite_results_and_fusion_recovers(bundle_name):
         for array in (*fused.objects, *fused.hazards, *scene.fusion.slots):
             assert np.isfinite(array).all()
     assert (scene.advance_frames(70).objects.scores > 0.5).sum() == 1
+    health = scene.fusion.pole_health
+    assert health.weights.all()
+    assert not (health.is_misaligned | health.is_stale).any()
 
 
 def test_full_slot_table_refuses_births_and_keeps_confirmed_objects():

@@ -13,13 +13,18 @@ from polefuse.fusion.calibration.matching import (
     measure_speed,
     project_sightings,
 )
+from polefuse.fusion.calibration.pooling import compute_fault_log_odds
+from polefuse.fusion.calibration.priors import find_corrected_members
 from polefuse.fusion.calibration.search import COST_WEIGHT, copy_errors, measure_row_gain
 from polefuse.fusion.calibration.state import COMMON
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
 # Log-odds against the current errors.
-ADOPTION_LEAD: Final = 10.0
+_ADOPTION_LEAD: Final = 10.0
+# The survey is one fixed hypothesis and not the best of many, so it may need this much less.
+_MAX_SURVEY_LOG_ODDS: Final = 5.5
+_LOG_ODDS_PER_SEARCH: Final = 0.5  # against a correction, for each search that its pole has caused
 _MIN_GAIN: Final = 3.5
 _REJECTION_LEAD: Final = -12.0
 _MAX_AGE_FRAMES: Final = 150
@@ -31,10 +36,14 @@ _UPDATE_SHARE: Final = 0.4  # of the remaining weight, for an update in which al
 
 @internal_kernel
 def propose_candidate(search: Record, group: Record, frame: int) -> None:
-    """Make the best hypothesis of search the group's candidate, unless that has a larger lead."""
+    """Make the best hypothesis of search the group's candidate, unless that is better."""
     lead = _SEARCH_WEIGHT * search.best_gain - COST_WEIGHT * search.best_cost
     is_promising = search.best_gain - min(search.best_cost, 0.0) > _MIN_GAIN
-    if is_promising and (not group.candidate_mask or lead > group.candidate_lead):
+    # Standing objects never reduce a lead, so one from past sightings must not block the others.
+    advantage = search.best_gain - max(search.best_cost, 0.0) - max(group.candidate_gain, 0.0)
+    is_better = max(lead, advantage) > group.candidate_lead
+    if is_promising and (not group.candidate_mask or is_better):
+        group.candidate_gain = search.best_gain
         group.candidate_mask, group.candidate_frame = search.best_mask, frame
         group.candidate_lead, group.candidate_weight = lead, _INITIAL_WEIGHT
         copy_errors(group.candidate.errors, search.best_errors, -1)
@@ -72,12 +81,30 @@ def evaluate_candidate(
             weight = novelty * (frame > group.candidate_frame) + initial_weight * is_new
             group.candidate_lead += gain * weight
             total_gain, new_count, row_count = total_gain + gain, new_count + is_new, row_count + 1
+    group.candidate_gain = total_gain
     group.candidate_weight -= initial_weight * new_count / max(row_count, 1)
     refine_estimate(scene, group, sightings, candidate, trusted_mask | mask, mask, elapsed_s)
     is_expired = scene.frame - group.candidate_frame > _MAX_AGE_FRAMES
     is_losing = group.candidate_lead < (0.0 if total_gain <= 0 else _REJECTION_LEAD)
     if is_expired or is_losing:
         group.candidate_mask = 0
+
+
+@internal_kernel
+def is_candidate_verified(sector: Record, group: Record, monitors: RecordArray) -> bool:
+    """Return whether the candidate's lead suffices for its adoption.
+
+    Less is needed after other faults, or to withdraw corrections whose poles keep disagreeing.
+    """
+    withdrawn_mask = find_corrected_members(group, group.current.errors) & group.candidate_mask
+    remaining_mask = find_corrected_members(group, group.candidate.errors) & group.candidate_mask
+    log_odds = _MAX_SURVEY_LOG_ODDS if withdrawn_mask and not remaining_mask else 0.0
+    for member, row in enumerate(group.pole_rows[: group.member_count]):
+        if withdrawn_mask >> member & 1:
+            earlier_log_odds = _LOG_ODDS_PER_SEARCH * monitors[row].search_count
+            log_odds = min(log_odds, earlier_log_odds + monitors[row].unmatched_excess)
+    log_odds = max(log_odds, compute_fault_log_odds(sector.pose_fault_count))
+    return bool(group.candidate_lead + log_odds > _ADOPTION_LEAD)
 
 
 @internal_kernel

@@ -29,6 +29,7 @@ MIN_LATENCY_DEVIATION_S: Final = -0.08
 NEGATIVE_LATENCY_COST: Final = 24.0
 _UNIFORM_DISPLACEMENT_M: Final = 14.0  # a larger displacement costs the same
 _WIDE_FACTOR: Final = 4.0
+_CORRECTED_FACTOR: Final = 7.0  # times USUAL_SIGMAS: 1.4 m, 2.8 degrees and 84 ms
 _WIDE_ODDS: Final = 0.05
 _GROSS_ODDS: Final = 0.02
 _MAX_GROSS_PEAK: Final = 0.3  # of the mixture's peak, for a pole that was seen to move
@@ -76,6 +77,17 @@ def measure_deviation(group: Record, errors: Errors, member: int, column: int) -
     deviation = errors[member, column] - group.priors[member, column]
     deviation -= errors[COMMON, column] * (member != COMMON)
     return float(wrap_angle(deviation) if column == HEADING else deviation)
+
+
+@internal_kernel
+def find_corrected_members(group: Record, errors: Errors) -> int:
+    """Return the mask of the members whose pose or latency in errors is far from its prior."""
+    mask = 0
+    for member in range(group.member_count):
+        for column in (X, Y, HEADING, LATENCY):
+            deviation = errors[member, column] - group.priors[member, column]
+            mask |= (abs(deviation) > _CORRECTED_FACTOR * USUAL_SIGMAS[column]) << member
+    return mask
 
 
 @internal_kernel

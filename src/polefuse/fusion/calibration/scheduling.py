@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.calibration.anchoring import anchor_group
 from polefuse.fusion.calibration.candidates import (
-    ADOPTION_LEAD,
     adopt_candidate,
     evaluate_candidate,
+    is_candidate_verified,
     propose_candidate,
 )
 from polefuse.fusion.calibration.continuity import track_motion
@@ -32,12 +32,9 @@ from polefuse.fusion.calibration.matching import (
     score_row,
 )
 from polefuse.fusion.calibration.noise import update_noise
-from polefuse.fusion.calibration.pooling import (
-    compute_fault_log_odds,
-    compute_heading_log_odds,
-    pool_errors,
-)
-from polefuse.fusion.calibration.search import search_errors
+from polefuse.fusion.calibration.pooling import compute_heading_log_odds, pool_errors
+from polefuse.fusion.calibration.priors import find_corrected_members
+from polefuse.fusion.calibration.search import search_errors, search_survey
 from polefuse.fusion.calibration.sightings import (
     add_sightings,
     get_survey_rotation,
@@ -171,8 +168,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     if group.candidate_mask:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
     group.compared_frame = frame
-    lead = group.candidate_lead + compute_fault_log_odds(sector.pose_fault_count)
-    is_adopted = group.candidate_mask and lead > ADOPTION_LEAD
+    is_adopted = group.candidate_mask and is_candidate_verified(sector, group, monitors)
     if is_adopted:
         sector.pose_fault_count += 1
         for member in range(group.member_count):
@@ -187,6 +183,29 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
         group.updated_frame = frame
     if group.updated_frame == frame:
         anchor_group(state, group, frame, interval_s)
+
+
+@internal_kernel
+def _has_disagreement(group: Record, monitors: RecordArray) -> bool:
+    has_disagreement = False
+    for row in group.pole_rows[: group.member_count]:
+        has_disagreement |= monitors[row].unmatched_excess > _MIN_SUSPICION / 2
+    return has_disagreement
+
+
+@kernel
+def _review_corrections(state: CalibrationState, group: Record, frame: int) -> None:
+    """Propose the survey in place of corrections under which the group's members disagree.
+
+    This needs no search credit, because the meaningless tokens that lead to wrong corrections also
+    exhaust the credit and maximize each pole's backoff.
+    """
+    corrected_mask = find_corrected_members(group, group.current.errors)
+    if corrected_mask:
+        _load_scene(state, group, frame)
+        _score_scene(state.scene[0], group)
+        search_survey(state.search[0], state.scene[0], group, state.sightings, corrected_mask)
+        propose_candidate(state.search[0], group, frame)
 
 
 @internal_kernel
@@ -244,8 +263,7 @@ def _choose_period(group: Record, monitors: RecordArray, frame: int) -> int:
         is_new = frame - group.candidate_frame <= _COMPARISON_PERIOD_FRAMES
         return 1 if is_new else _COMPARISON_PERIOD_FRAMES
     is_unsettled = group.current.update_count < _INITIAL_UPDATE_COUNT or group.has_lag_evidence > 0
-    for row in group.pole_rows[: group.member_count]:
-        is_unsettled |= monitors[row].unmatched_excess > _MIN_SUSPICION / 2
+    is_unsettled |= _has_disagreement(group, monitors)
     return _COMPARISON_PERIOD_FRAMES if is_unsettled else _SETTLED_PERIOD_FRAMES
 
 
@@ -302,6 +320,8 @@ def calibrate_frame(
         if is_due:
             _compare_group(state, group, frame)
             _publish_group(state, group, poles)
+            if group.updated_frame == frame and _has_disagreement(group, state.monitors):
+                _review_corrections(state, group, frame)
             is_suspended = _may_suspend(group, state.monitors, frame)
             group.resume_frame = frame + _SUSPENSION_FRAMES if is_suspended else 0
     for row, has_jumped in enumerate(state.has_jumped):

@@ -243,7 +243,10 @@ def measure_row_gain(scene: Record, group: Record, row: int, member_mask: int) -
 def _score_hypothesis(
     search: Record, scene: Record, group: Record, sightings: RecordArray, member: int, mask: int
 ) -> None:
-    """Keep search.errors if it is the best so far, and reset it to the current errors."""
+    """Keep search.errors if it is the best so far, and reset it to the current errors.
+
+    The scene's rows are reset too, except those of member, which the next hypothesis overwrites.
+    """
     current = group.current.errors
     project_sightings(scene, group, sightings, search.errors, mask)
     match_sightings(scene, group, mask)
@@ -264,6 +267,24 @@ def _score_hypothesis(
 
 
 @kernel
+def search_survey(
+    search: Record, scene: Record, group: Record, sightings: RecordArray, member_mask: int
+) -> None:
+    """Set search.best_* to the best return to the survey: of one member in member_mask, or of all.
+
+    The scene must hold the rows and current_scores of group.current. Its pairs are overwritten.
+    """
+    search.best_gain, search.best_cost, search.best_mask = 0.0, 0.0, 0
+    copy_errors(search.errors, group.current.errors, -1)
+    for member in range(group.member_count):
+        if member_mask >> member & 1:
+            _restore_pole(group, search.errors, member)
+            _score_hypothesis(search, scene, group, sightings, group.member_count, 1 << member)
+    mask = _restore_group(group, search.errors, 0.0)
+    _score_hypothesis(search, scene, group, sightings, group.member_count, mask)
+
+
+@kernel
 def search_errors(
     search: Record,
     scene: Record,
@@ -276,19 +297,14 @@ def search_errors(
 
     The scene must hold the rows and current_scores of group.current, and is overwritten.
     """
-    search.best_gain, search.best_cost, search.best_mask = 0.0, 0.0, 0
-    copy_errors(search.errors, group.current.errors, -1)
+    search.partner = _find_partner(scene, group, member)
+    search_survey(search, scene, group, sightings, 1 << member)
     count = _list_correspondences(search, scene, group, member, _MAX_OFFSET_M)
     if not count:
         return
-    search.partner = _find_partner(scene, group, member)
-    _restore_pole(group, search.errors, member)
-    _score_hypothesis(search, scene, group, sightings, member, 1 << member)
-    mask = _restore_group(group, search.errors, 0.0)
-    _score_hypothesis(search, scene, group, sightings, member, mask)
     search.log_odds = compute_heading_log_odds(sector, group)
     if search.log_odds:
-        _restore_group(group, search.errors, sector.heading_rad)
+        mask = _restore_group(group, search.errors, sector.heading_rad)
         _score_hypothesis(search, scene, group, sightings, member, mask)
     row_count = scene.starts[member + 1] - scene.starts[member]
     hypothesis_share = min(

@@ -96,6 +96,7 @@ GROUP_DTYPE: Final = np.dtype(
         # The members whose errors the candidate changes, or 0 if there is no candidate.
         *((name, np.int64) for name in ("candidate_mask", "candidate_frame")),
         ("candidate_lead", np.float64),  # its log-odds against current
+        ("candidate_gain", np.float64),  # its log-likelihood ratio on the newest sightings alone
         ("candidate_weight", np.float64),  # how much the objects in view may still count
         ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
         # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
