@@ -68,8 +68,9 @@ _INITIAL_UPDATE_COUNT: Final = 8  # these are made at every comparison
 _CONVERGED_UPDATE_COUNT: Final = 20
 _CONVERGED_PERIOD_FRAMES: Final = 24  # between later refinements, unless the group is ambiguous
 _MAX_ELAPSED_S: Final = _CONVERGED_PERIOD_FRAMES * FRAME_PERIOD_S
-# After this many updates, a comparison that finds nothing suspends the group's calibration. An
-# excess of anomalous tokens resumes it at once, for at least _ALERT_FRAMES.
+# After this many updates, a comparison that finds nothing suspends the group's comparisons. An
+# excess of anomalous tokens or a pole's motion resumes them, for at least _ALERT_FRAMES. Landmarks
+# are still renewed, because a motion cannot be fitted to old ones.
 _SUSPENSION_UPDATE_COUNT: Final = 12
 _SUSPENSION_FRAMES: Final = 15
 _MAX_ANOMALY_EXCESS: Final = 3.0
@@ -294,8 +295,6 @@ def calibrate_frame(
     slots, poles, tokens = workspace.table.slots, workspace.poles, workspace.tokens
     for group_row, group in enumerate(state.groups):
         _check_anomalies(group, poles, frame)
-        if frame < group.resume_frame:
-            continue
         period = _choose_period(group, state.monitors, frame)
         is_due = (state.sector[0].frame_count + group_row) % period == 0
         for member, row in enumerate(group.pole_rows[: group.member_count]):
@@ -313,11 +312,14 @@ def calibrate_frame(
             remove_sightings(monitor, sightings, own_tokens, first_frame)
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
-            if (is_due or not group.resume_frame) and track_motion(state, group, member, frame):
+            if track_motion(state, group, member, frame):
                 state.sector[0].pose_fault_count += 1
+                group.resume_frame, group.alert_end_frame = 0, frame + _ALERT_FRAMES
                 clear_evidence(monitor)
                 _publish_group(state, group, poles)
-        if is_due:
+            if monitor.moved_excess:
+                group.resume_frame = 0
+        if is_due and frame >= group.resume_frame:
             _compare_group(state, group, frame)
             _publish_group(state, group, poles)
             if group.updated_frame == frame and _has_disagreement(group, state.monitors):
