@@ -40,7 +40,7 @@ therefore sends verified entries, which also converts segments of storage format
 ## Measurements
 
 All ran on a shared machine with a load average above 30. docs/internals/storage.md has the copy rates. A copy takes
-7.3 to 10.4 ms of CPU time per MB for both ends together, hence the 200 MB/s per core that the pacer assumes
+7.3 to 10.4 ms of CPU time per MB for both ends together, hence the 200 MB/s per core that the pacer first assumed
 for one end. A scrub takes 1.0 to 2.7 ms per MB.
 
 At 150 intersections on four cores, the simulated poles fell behind in all three runs, so these do not show
@@ -63,11 +63,28 @@ and twelve disk threads then spend their time passing it around.
 A replica first fetched as soon as it had heard one peer, so one corrupt record sent a whole segment to the
 slow path. It now waits for 2 s after its start.
 
+## On separate machines
+
+Three 8-core VMs were 10 ms apart. The disk took 780 MB/s in synced writes of 1 MiB. Each row is one run and adds to
+the row above. The loads differ, so the gains are only indications.
+
+| Version | Intersections | MB/s | At 1 Gbit/s | Late during the copy |
+|---|--:|--:|--:|--:|
+| One fetch per worker, with the limit fixed at 48 MB/s per worker | 375 of 1,500 loaded | 95-118 | | 0 |
+| Three fetches; the source pauses for 16 times the queueing delay above 2 ms | 1,500 | 87-117 | 81-87 | 469 |
+| Above 10 ms; TCP paced at 25 MB/s; the limit is again 200 MB/s times the spare share | 1,125 | 143-148 | 82-91 | 0 |
+| TCP paced at 40 MB/s; 600 MB/s times the spare share | 1,125 | 143-163 | 90-94 | 25 |
+
+We had blamed the rate limit, but the first row never reached it: a batch took 75 ms, of which the link was used for a
+fraction. In the second row, the tunnel's usual 10 to 15 ms of queueing counted as congestion. That load was also too
+high without a copy, with 686 late results when the server was killed. Without poles, the last version reached 176 MB/s.
+Only then did we measure the link, and found 190 MB/s, so 200 MB/s could not be shown on these machines.
+
+On loopback and four shared cores, the first version had copied 69 to 182 MB/s without poles, and 18 to 40 with them.
+
 ## Not done
 
-- No run had separate 8-core servers at peak load, a round trip or a limited link. With one batch in flight, a
-  round trip of 10 ms adds 14 ms to each MiB. Eight workers can queue 8 MiB, or 67 ms at 1 Gbit/s; a limit per
-  node that follows the heartbeats' queueing delay would remove that risk.
+- No run had a link above 190 MB/s. At 8 ms of CPU time per MB, a receiver needs 1.6 spare cores for 200 MB/s.
 - A segment whose data file exists, but which the manifest lacks, takes the slow path. After the loss of
   both vote files that is all of them, so emptying the directory is faster.
 - Simulated link delay and loss do not apply to these connections. Partitions and disk faults do.
