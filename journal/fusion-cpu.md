@@ -130,3 +130,4 @@ Doing less work gains more, but costs accuracy:
 | A slot network with 48 hidden and 16 memory units | Half of its multiply-adds | Held-out loss of -0.861 instead of -0.889 after equal training | No |
 
 The largest gain came from [the planner](token-value.md), which now grants about half the tokens.
+With it, one profile of real workers on a busy host gave 2.9 ms with `compact` and 2.55 ms with `dense`.
