@@ -123,17 +123,17 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     """Move all members together if that makes their errors more probable. Overwrites the scene."""
     errors, count, bridge = group.current.errors, group.member_count, state.bridge[0]
     _anchor_latencies(group, state.monitors)
-    smallest_m, largest_m, surveyed_count = math.inf, 0.0, 0
+    largest_m, surveyed_count = 0.0, 0
     for member in range(count):
         offset_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
-        smallest_m, largest_m = min(smallest_m, abs(offset_m)), max(largest_m, abs(offset_m))
+        largest_m = max(largest_m, abs(offset_m))
         surveyed_count += abs(offset_m) < _AMBIGUOUS_SHIFT_M
     all_mask, moved = (1 << count) - 1, bridge.current.errors
     cost = compute_prior_cost(group, errors, all_mask) if largest_m > _MIN_OFFSET_M else 0.0
-    # Without a member at its surveyed position, the mean of the offsets is uncertain.
+    # If most members are displaced, the anchor may be too, so the mean offset is uncertain.
     all_moved_log_odds = group.movement_log_odds[:count].min()
     has_all_moved = all_moved_log_odds > MOVED_EVIDENCE
-    group.is_ambiguous = (largest_m if has_all_moved else smallest_m) > _AMBIGUOUS_SHIFT_M
+    group.is_ambiguous = surveyed_count < (count if has_all_moved else count / 2)
     if cost < _MIN_COST and not group.is_ambiguous:
         return
     _add_neighbours(bridge, state, group)
