@@ -4,7 +4,7 @@ import asyncio
 import sys
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import msgspec
 import typer
@@ -27,6 +27,9 @@ from polefuse.server.admin.frame_traces import FrameExplanation, explain_frames,
 
 _STAGES = ("collect", "fuse", "commit", "publish")
 _REPLICA_COLUMNS = ("closed", "proposed", "decided", "published", "vote_write", "timer_lag")
+
+# The TLS handshakes with all replicas of a large site would outlast the connection timeout.
+_MAX_CONCURRENT_SECTORS: Final = 32
 
 
 def _format_cells(*values: object) -> list[str]:
@@ -107,9 +110,13 @@ def run_command(
         if frames:
             sector = sectors[0]
             return await explain_frames(client.connection, sector.id, sector.replicas, frames)
-        lists = await asyncio.gather(
-            *(_list_notable_frames(client, sector, min_latency_ms) for sector in sectors)
-        )
+        semaphore = asyncio.Semaphore(_MAX_CONCURRENT_SECTORS)
+
+        async def list_frames(sector: SectorTopology) -> list[FrameExplanation]:
+            async with semaphore:
+                return await _list_notable_frames(client, sector, min_latency_ms)
+
+        lists = await asyncio.gather(*map(list_frames, sectors))
         return sorted((item for items in lists for item in items), key=lambda item: item.frame)
 
     explanations = run_with_client(site_directory, urls, token_file, fetch_explanations)[-count:]
