@@ -84,3 +84,55 @@ We tested New York at a sixth of its size first, with the same load per server. 
 the fault, so we did not run the full size. Half that load was still late for a second after the power
 loss. Its traces show fusion taking up to 40 ms instead of 6, and votes 70 to 80 ms, while takeovers were
 scheduled from the durations before the fault. Scheduling from the worker's queue is the next thing to try.
+
+## After the takeover, shedding and CPU work
+
+Each row is one run. Late includes outcomes that never arrived. Steal is the highest average of a server in the periods
+that we looked at, and lag is the worst load machine's p99. `packed` means one packed stream per sector; the other runs
+have one binary stream per intersection. No run broke a promise other than P1.
+
+These runs lasted 100 s, with a power loss, a pause, a one-way partition in each direction, 60 ms of delay and 5% loss.
+
+| Commit | Servers | Intersections | Late | Slowest, ms | Steal | Lag, ms |
+|---|---|---|--:|--:|--:|--:|
+| `ceb01b7` | 3 × 2 | 300 | 2,212 | 458 | 6% | 10 |
+| | | 400 | 11,397 | 437 | 15% | 17 |
+| | | 500, two of three shards | 22% | 2,768 | 15% | 15 |
+| | | 200, `dense` | 0 | 208 | 20% | 52, invalid |
+| | | 400, `dense`, one of two shards | 5.7% | 819 | 12% | 21 |
+| | 3 × 8 | 2,250, 11 of 12 shards | 11% | 2,820 | 10% | 35 |
+| `18c26df` | 3 × 2 | 200 | 50 | 271 | 11% | 9 |
+| | | 300 | 0 | 219 | 0% | 9 |
+| | | 400 | 608 | 317 | 38% | 24 |
+| | | 200, `dense` | 175 | 271 | 4% | 13 |
+| | | 300, `dense` | 2,510 | 402 | 7% | 12 |
+| | 3 × 8 | 1,500 | 7,774 | 544 | 14% | 27 |
+
+These had one server stopped or without power.
+
+| Commit | Servers | Intersections | Duration | Late | Slowest, ms | Steal | Lag, ms |
+|---|---|---|--:|--:|--:|--:|--:|
+| `ceb01b7` | 3 × 2 | 300, two groups | 90 s | 1,400 and 6,188 | 782 | 6% | 13 |
+| | | 400, three groups | 90 s | 803, 37,021 and 39,355 | 2,787 | 3, 15 and 15% | 29 |
+| | 3 × 8 | 1,125 | 90 s | 259 | 343 | 8% | 15 |
+| `6ca194c` | 3 × 8 | 1,500, `packed` | 50 s | 647 | 323 | 15% | 25 |
+| | | 2,250, `packed` | 50 s | Unknown; we stopped its final reread | | 28% | |
+| `9376b3e` | 36 × 8 | 13,500, `packed`, a zone lost | 40 s | 5,542 | 602 | 30% | 48 |
+
+What they showed:
+
+- **The VM matters more than the load.** 300 intersections passed beside 200 that failed, and three groups with the same
+  400 had 803 to 39,355 late results. For equal work, one server's workers used 16% of it and another's 26%.
+- **A worker gets about 55% of a core here.** At 400 intersections, the tunnel and the VM's link to its host took 27% of a
+  server at a higher priority, or 33 µs per packet. A server handles 100 packets per sector and frame, or 67 with `packed`.
+- **We suspected queues in the tunnel,** since traces said that uploads were slow. A ping beside the late frames still took
+  2 to 6 ms on average, so the queue was in the worker. Unpinning the workers every other 20 s in the five 90 s runs made no
+  clear difference, and each switch itself made results late.
+- **A sector could stay dead.** With one server down, a few slow frames raised the takeover timeout beyond the live frames,
+  and only a decided frame lowered it. It lasted after all load had stopped. The timeout now has a limit.
+- **`status` promised survival to sites that were late.** It predicted the workers' CPU time well: 53 and 63% of a core,
+  where the loss gave 52 and 65%. But its limit of 85% could not be reached. It now counts all work and steal on a pinned
+  worker's core, against a limit of 65%. That is pessimistic, since it scales steal with the load: it predicted 64 and 99%,
+  where the loss gave 56 and 91%.
+- **`polefuse trace` timed out on 13,500 intersections,** because it opened 1,620 TLS connections at once. With 32 sectors
+  at a time, it took 7 s and every sector answered.
