@@ -9,6 +9,7 @@ import multiprocessing
 
 import numpy as np
 
+from benchmarks.accuracy.points import WORLD_KEYS
 from benchmarks.accuracy.recordings import record_sector
 from benchmarks.accuracy.replay import Replay
 from polefuse.codec.bundle import load_bundle
@@ -19,10 +20,6 @@ from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.virtual.runner import summarize_scenario
 
-WORLDS = {
-    "standard": {},
-    "field": {"sensors": {"profile": "field"}, "traffic": {"behaviour": "rough"}},
-}
 FAULTS = {
     "none": None,
     "8deg": {"mode": "misaligned", "angle_deg": 8},
@@ -63,7 +60,7 @@ def measure_case(
         "site": site,
         "events": [event] * bool(event),
     }
-    scenario = parse_scenario(document | WORLDS[world])
+    scenario = parse_scenario(document | WORLD_KEYS[world])
     healths = record_health(scenario)
     is_excluded = np.array([health.weights == 0 for health in healths])
     is_reported = is_excluded | [health.is_misaligned | health.is_stale for health in healths]
@@ -84,7 +81,7 @@ def measure_case(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--worlds", nargs="+", choices=WORLDS, default=list(WORLDS))
+    parser.add_argument("--worlds", nargs="+", choices=WORLD_KEYS, default=list(WORLD_KEYS))
     parser.add_argument("--budgets", nargs="+", type=float, default=[20, 0.25])
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--seeds", nargs="+", type=int, default=[4101])

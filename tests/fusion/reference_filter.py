@@ -45,8 +45,10 @@ def predict_mode(gaussian, mode, model, is_pedestrian, has_heading):
     """Return x' = F x + c and P' = F P F' + Q."""
     (mean, covariance), period = gaussian, FRAME_PERIOD_S
     ratio = np.sum(mean[VELOCITY] ** 2) / TURNING_SPEED_M_S**2
-    agility = MIN_YAW_NOISE_SHARE + 2 * ratio / (1 + ratio**2)
-    yaw_noise = model.yaw_rate_noise[mode] * (1 / (1 + 4 * ratio) if is_pedestrian else agility)
+    yaw_noise_scale = MIN_YAW_NOISE_SHARE + 2 * ratio / (1 + ratio**2)
+    yaw_noise = model.yaw_rate_noise[mode] * (
+        1 / (1 + 4 * ratio) if is_pedestrian else yaw_noise_scale
+    )
 
     # The yaw rate changes, and turns the heading.
     transition, noise_input = np.eye(STATE_SIZE), np.zeros(STATE_SIZE)

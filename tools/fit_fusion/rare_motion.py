@@ -16,7 +16,7 @@ CLASS_SHARES = (0.27, 0.1, 0.05, 0.2, 0.38)
 MAX_SPEEDS_M_S = (48.0, 30.0, 26.0, 30.0, 7.0)
 LENGTH_SCALE_RANGES = ((0.6, 1.4), (0.65, 2.8), (0.6, 1.6), (0.7, 1.4), (0.5, 1.5))
 STATIONARY_SHARE = 0.2
-DOORWAY_SHARE = 0.35  # of the tracks appear and disappear inside the intersection
+TRUNCATED_TRACK_SHARE = 0.35  # of the tracks appear and disappear inside the intersection
 MAX_RADIUS_M = 56.0
 APPROACHES_PER_TRACK = 0.5
 OBSTACLE_SHARES = (0.2, 0.4, 0.2, 0.08, 0.12)  # by class
@@ -98,7 +98,7 @@ def _draw_track(frame_count: int, generator: np.random.Generator) -> Columns:
     )
     visits = (abs(position) > MAX_RADIUS_M).cumsum()
     frames = np.flatnonzero(visits == visits[anchor])
-    if generator.random() < DOORWAY_SHARE:
+    if generator.random() < TRUNCATED_TRACK_SHARE:
         frames = frames[abs(frames - anchor) < generator.integers(20, 120)]
     return _build_track(_draw_body(class_index, generator), frames, position, course + slip)
 

@@ -102,7 +102,7 @@ def _shrink_pedestrians(tracks: Columns, generator: np.random.Generator) -> None
         tracks[name] = tracks[name] * scale ** (exponents * (tracks["class"] == PEDESTRIAN))
 
 
-def _list_struck_ids(tracks: Columns) -> np.ndarray:
+def _list_colliding_ids(tracks: Columns) -> np.ndarray:
     """Return the tracks that a motor vehicle touches, taking each as a square of its width."""
     keys = 100.0 * tracks["intersection"], 100 * np.round(tracks["time_s"] / FRAME_PERIOD_S)
     tree = KDTree(np.column_stack([*keys, tracks["x_m"], tracks["y_m"]]))
@@ -111,16 +111,16 @@ def _list_struck_ids(tracks: Columns) -> np.ndarray:
     positions_m, widths_m, ids = tracks["x_m"] + 1j * tracks["y_m"], tracks["width_m"], tracks["id"]
     offsets_m = positions_m[others] - positions_m[vehicles]
     offsets_m *= np.exp(-1j * tracks["heading_rad"][vehicles])
-    is_struck = (tracks["class"][vehicles] < CYCLIST) & (ids[vehicles] != ids[others])
-    is_struck &= 2 * abs(offsets_m.real) < tracks["length_m"][vehicles] + widths_m[others]
-    is_struck &= 2 * abs(offsets_m.imag) < widths_m[vehicles] + widths_m[others]
-    return np.unique(ids[others[is_struck]])
+    is_colliding = (tracks["class"][vehicles] < CYCLIST) & (ids[vehicles] != ids[others])
+    is_colliding &= 2 * abs(offsets_m.real) < tracks["length_m"][vehicles] + widths_m[others]
+    is_colliding &= 2 * abs(offsets_m.imag) < widths_m[vehicles] + widths_m[others]
+    return np.unique(ids[others[is_colliding]])
 
 
 def _avoid_collisions(tracks: Columns, id_count: int, generator: np.random.Generator) -> Columns:
     """Remove most struck tracks with IDs below id_count, so that near misses outnumber them."""
     is_removable = generator.random(id_count) < AVOIDED_COLLISION_FRACTION
-    removed_ids = np.intersect1d(_list_struck_ids(tracks), np.flatnonzero(is_removable))
+    removed_ids = np.intersect1d(_list_colliding_ids(tracks), np.flatnonzero(is_removable))
     is_kept = ~np.isin(tracks["id"], removed_ids)
     return {name: column[is_kept] for name, column in tracks.items()}
 

@@ -1,6 +1,7 @@
 """The motion filter of a slot: five interacting Kalman filters, one per kind of motion.
 
-docs/fusion.md has the equations, and tests/fusion/reference_filter.py has them in plain NumPy.
+docs/internals/fusion.md has the equations, and tests/fusion/reference_filter.py has them in
+plain NumPy.
 """
 
 import math
@@ -177,10 +178,10 @@ def _select_model(
         vehicle.yaw_rate_retention[mode], pedestrian.yaw_rate_retention[mode], share
     )
     ratio = (speed / TURNING_SPEED_M_S) ** 2
-    agility = MIN_YAW_NOISE_SHARE + 2 * ratio / (1 + ratio * ratio)
+    yaw_noise_scale = MIN_YAW_NOISE_SHARE + 2 * ratio / (1 + ratio * ratio)
     # A pedestrian's yaw noise is thousands of times a vehicle's, so a small share must not count.
     model.yaw_rate_noise = _interpolate(
-        agility * vehicle.yaw_rate_noise[mode],
+        yaw_noise_scale * vehicle.yaw_rate_noise[mode],
         pedestrian.yaw_rate_noise[mode] / (1 + 4 * ratio),
         share * share * share,
     )

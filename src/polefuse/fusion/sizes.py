@@ -25,7 +25,7 @@ _LOG_CLASS_SIZES: Final = np.log(CLASS_SIZES_M)
 # The share of a size's error variance that is constant for one sensor and object.
 _CONSTANT_ERROR_SHARE: Final = 0.5
 # A measured size beyond this many standard deviations from the typical one is believed.
-_UNUSUAL_SIGMAS: Final = 2.0
+_OUTLIER_SIGMAS: Final = 2.0
 # Within a class, the width grows as this power of the length, by at most this log ratio.
 _WIDTH_EXPONENT: Final = 0.5
 _MAX_WIDTH_SHIFT: Final = 0.08
@@ -69,7 +69,7 @@ def estimate_size(slot: Block) -> None:
         prior_mean = gather_vector(_LOG_CLASS_SIZES, entries)
         prior_mean += axis * width_shift
         prior_variance = gather_vector(_CLASS_SIGMAS, entries) ** 2
-        excess = (mean - prior_mean) ** 2 - _UNUSUAL_SIGMAS**2 * (prior_variance + variance)
+        excess = (mean - prior_mean) ** 2 - _OUTLIER_SIGMAS**2 * (prior_variance + variance)
         prior_variance += max(0.0, excess)
         gain = prior_variance / (prior_variance + variance)
         size_m = compute_exp(prior_mean + gain * (mean - prior_mean))

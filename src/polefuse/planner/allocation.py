@@ -233,11 +233,13 @@ def grant_tokens(
         threshold = max(threshold, prices.min_gain_per_byte)
         for sender in senders:
             if sender["is_open"]:
-                paid_bytes = max(sender["wire_bytes"], min_bytes)
-                limit = min(paid_bytes + remaining_bytes, sender["max_wire_bytes"] or full_bytes)
+                allocated_bytes = max(sender["wire_bytes"], min_bytes)
+                limit = min(
+                    allocated_bytes + remaining_bytes, sender["max_wire_bytes"] or full_bytes
+                )
                 gains = threshold * token_bytes, prices.gain_per_byte
                 _grant_tokens(sender, targets, candidates, rates, *gains, limit)
-                remaining_bytes -= max(sender["wire_bytes"], min_bytes) - paid_bytes
+                remaining_bytes -= max(sender["wire_bytes"], min_bytes) - allocated_bytes
     for sender in senders:
         sender["wire_bytes"] = max(sender["wire_bytes"], sender["is_open"] * min_bytes)
     return threshold

@@ -25,7 +25,7 @@ from polefuse.planner.value import (
 
 _MAX_AGE_FRAMES: Final = 255
 _NO_TARGET: Final = -1
-_CROSSWISE_SPEED_INFORMATION: Final = 0.2  # relative to a radar that looks along the motion
+_LATERAL_SPEED_INFORMATION: Final = 0.2  # relative to a radar that looks along the motion
 
 # One per age in frames.
 _DECAY: Final = np.dtype(
@@ -71,8 +71,8 @@ def _describe_candidate(
     information[ACROSS] = independence * prior_m2[ACROSS]
     information[ACROSS] /= across_m2 - cross_m2**2 / (along_m2 + prior_m2[ALONG])
     sight = token["radar_direction"] * rotation
-    crosswise = _CROSSWISE_SPEED_INFORMATION * sight.imag**2
-    information[SPEED] = independence * (sight.real**2 + crosswise)
+    lateral_information = _LATERAL_SPEED_INFORMATION * sight.imag**2
+    information[SPEED] = independence * (sight.real**2 + lateral_information)
     information[APPEARANCE] = independence * token["has_camera"]
     candidate["rate_index"], candidate["gain"] = NOT_GRANTED, compute_gain(target, candidate)
 

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 
 class PlanMode(IntEnum):
-    """Each mode is cheaper and less accurate than the one before: see docs/planner.md."""
+    """Modes by decreasing cost and accuracy: see docs/internals/planner.md."""
 
     NORMAL = 0
     ECONOMY = 1  # standing grants, under which poles upload in alternate frames

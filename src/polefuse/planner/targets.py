@@ -32,7 +32,8 @@ SLOT_FEATURES: Final = np.dtype(
             for name in ("bias", "supply", "existence", "log_absence", "class_uncertainty")
         ),
         *((name, "f4") for name in ("along_variance", "across_variance", "velocity_variance")),
-        *((name, "f4") for name in ("speed", "staleness", "youth", "radius", "outside_distance")),
+        *((name, "f4") for name in ("speed", "staleness", "inverse_age")),
+        *((name, "f4") for name in ("radius", "outside_distance")),
         *((name, "f4") for name in ("forecast", "log_forecast", "peak_forecast", "proximity")),
         ("pole_count", "f4"),
         ("classes", "f4", CLASS_COUNT),
@@ -98,7 +99,7 @@ def _describe_history(
     is_continued = history["object_id"] == slots.object_ids[slot]
     if not is_continued:
         history["object_id"], history["first_frame"] = slots.object_ids[slot], frame
-    features["youth"] = 10 / (5 + abs(frame - history["first_frame"]))
+    features["inverse_age"] = 10 / (5 + abs(frame - history["first_frame"]))
     forecast = slots.hazard_forecast[slot]
     history["peak_forecast"] = max(is_continued * _PEAK_DECAY * history["peak_forecast"], forecast)
     features["forecast"], features["proximity"] = 2 * forecast, slots.hazard_proximity[slot]

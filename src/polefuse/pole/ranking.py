@@ -23,7 +23,7 @@ TOKEN_FEATURES: Final = np.dtype(
         *((name, "f4") for name in ("bias", "price", "is_window", "has_levels")),
         *((name, "f4") for name in ("has_gain", "gain", "is_improbable")),
         # The token and its track.
-        *((name, "f4") for name in ("confidence", "youth", "variance", "range", "surprise")),
+        *((name, "f4") for name in ("confidence", "inverse_age", "variance", "range", "surprise")),
         *((name, "f4") for name in ("has_camera", "has_radar", "radial_speed", "speed")),
         ("classes", "f4", CLASS_COUNT),
         # The change since the pole last sent a token of the track.
@@ -75,7 +75,7 @@ def describe_token(features: Record, state: Record, level: int, header: Record) 
         _describe_change(features, state)
         features.has_gain, features.is_improbable = level > 0, level == 0
         features.gain = features.has_gain * _scale_level(header, level)
-    features.confidence, features.youth = 4 * token.confidence - 3, 6 / (2 + token.view_count)
+    features.confidence, features.inverse_age = 4 * token.confidence - 3, 6 / (2 + token.view_count)
     features.variance = min(max(math.log(token.variance_m2), -3.0), 3.0)
     features.range = min(token.range_m, 120.0) / 25 - 1.5
     features.surprise = math.sqrt(token.surprise)

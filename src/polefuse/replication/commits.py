@@ -14,7 +14,7 @@ from polefuse.replication.values import Span
 from polefuse.replication.voters import UNFENCED_WEIGHT
 
 
-class _Tally(msgspec.Struct, gc=False):
+class _FrameVotes(msgspec.Struct, gc=False):
     """The highest Accept for a frame, and each node's latest unfenced vote."""
 
     accept: Accept | None = None
@@ -38,42 +38,42 @@ class CommitReceiver:
         self._learner = learner
         self._losses = losses
         self._learn_span = learn_span
-        self._tallies: dict[int, _Tally] = {}  # by frame
+        self._votes_by_frame: dict[int, _FrameVotes] = {}
 
     def observe_accept(self, message: Accept) -> None:
         """Keep a peer's Accept until its votes have arrived."""
-        tally = self._get_tally(message.span.start)
-        if tally.accept is None or message.ballot >= tally.accept.ballot:
-            tally.accept = message
-            self._count_votes(tally)
+        frame_votes = self._get_frame_votes(message.span.start)
+        if frame_votes.accept is None or message.ballot >= frame_votes.accept.ballot:
+            frame_votes.accept = message
+            self._count_votes(frame_votes)
 
     def receive_accepted(self, node: int, message: Accepted) -> None:
         """Count a vote in a peer's round."""
         if message.weight == UNFENCED_WEIGHT and message.start not in self._learner.known:
-            tally = self._get_tally(message.start)
-            tally.votes[node] = message
-            self._count_votes(tally)
+            frame_votes = self._get_frame_votes(message.start)
+            frame_votes.votes[node] = message
+            self._count_votes(frame_votes)
 
     def receive_decided(self, _node: int, message: Decided) -> None:
         """Learn the values in message."""
         for span in message.spans:
             self._receive_span(span, message)
 
-    def _get_tally(self, frame: int) -> _Tally:
-        if frame not in self._tallies:
-            if len(self._tallies) >= LIVE_FRAMES:
-                del self._tallies[min(self._tallies)]
-            self._tallies[frame] = _Tally()
-        return self._tallies[frame]
+    def _get_frame_votes(self, frame: int) -> _FrameVotes:
+        if frame not in self._votes_by_frame:
+            if len(self._votes_by_frame) >= LIVE_FRAMES:
+                del self._votes_by_frame[min(self._votes_by_frame)]
+            self._votes_by_frame[frame] = _FrameVotes()
+        return self._votes_by_frame[frame]
 
-    def _count_votes(self, tally: _Tally) -> None:
-        if (accept := tally.accept) is None or len(tally.votes) <= REPLICA_COUNT // 2:
+    def _count_votes(self, frame_votes: _FrameVotes) -> None:
+        if (accept := frame_votes.accept) is None or len(frame_votes.votes) <= REPLICA_COUNT // 2:
             return
         span, epochs = accept.span, self._membership.epochs
         members = epochs.get_members(span.start)
         voters = [
             node
-            for node, vote in tally.votes.items()
+            for node, vote in frame_votes.votes.items()
             if vote.ballot == accept.ballot
             and node in members
             and self._membership.is_vote_current(node, vote.incarnation)
@@ -81,7 +81,7 @@ class CommitReceiver:
         has_epoch = accept.revision == epochs.get_plan_revision(span.stop - 1)
         is_quorum = has_epoch and len(voters) > REPLICA_COUNT // 2
         if is_quorum and self._losses.may_decide(span.start, span.stop):
-            del self._tallies[span.start]
+            del self._votes_by_frame[span.start]
             self._receive_span(span, accept)
 
     def _receive_span(self, span: Span, message: Accept | Decided) -> None:

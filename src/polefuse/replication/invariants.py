@@ -1,4 +1,4 @@
-"""Stops a replica whose state contradicts the safety argument of docs/replication.md."""
+"""Stops a replica that contradicts the safety argument of docs/internals/replication.md."""
 
 
 class InvariantError(AssertionError):

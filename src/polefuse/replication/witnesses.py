@@ -93,7 +93,7 @@ class OutageWitnesses:
         for record in accepted:
             if record.span.value.author is not None:
                 served.add_range(record.span.start, record.span.stop)
-        is_outage = _judge_by_poles(start, stop, served.bounds, reports)
+        is_outage = _evaluate_pole_reports(start, stop, served.bounds, reports)
         if is_outage is None:
             is_outage = _find_majority_frame([item.boot_frame for item in reports]) <= start
         if is_outage and waited_ns >= self._pole_timeout_ns:
@@ -112,7 +112,7 @@ def _find_majority_frame(first_frames: list[int]) -> int:
     return min(sorted(first_frames)[REPLICA_COUNT // 2 :], default=MAX_FRAME)
 
 
-def _judge_by_poles(
+def _evaluate_pole_reports(
     start: int, stop: int, served_bounds: list[int], reports: list[WitnessReport]
 ) -> bool | None:
     """Return whether the grants ended with the service before start; None if no pole knows."""

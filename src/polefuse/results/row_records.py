@@ -1,6 +1,6 @@
 """The subscriber's side of the binary streams, which needs no compiled code.
 
-docs/api.md specifies the records. row_stream.py writes them.
+docs/operating/api.md specifies the records. row_stream.py writes them.
 """
 
 import functools

@@ -1,4 +1,7 @@
-"""Labelled tokens as a Parquet file. A null is a masked label; docs/models.md lists the columns."""
+"""Labelled tokens as a Parquet file.
+
+A null is a masked label. docs/operating/models.md lists the columns.
+"""
 
 from pathlib import Path
 from typing import Any, Final

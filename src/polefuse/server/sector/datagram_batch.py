@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.jit import inline_kernel, kernel
+from polefuse.wire.body import copy_bytes
 
 # Opaque to the replica. On a real socket, it is a struct sockaddr_in or sockaddr_in6.
 Address = bytes
@@ -52,12 +53,9 @@ def compute_entry_bytes(datagram_bytes: int) -> int:
 
 
 @kernel
-def copy_bytes(target: NDArray[np.uint8], start: int, source: NDArray[np.uint8]) -> int:
+def write_bytes(target: NDArray[np.uint8], start: int, source: NDArray[np.uint8]) -> int:
     """Copy source to start in target, and return the position after it."""
-    target = target[start:]
-    for index in range(len(source)):
-        target[index] = source[index]
-    return start + len(source)
+    return start + copy_bytes(source, target[start:])
 
 
 @inline_kernel
@@ -71,5 +69,5 @@ def write_entry(
     """Write an entry at position, and return the position of the next."""
     words = batch[position : position + ADDRESS_OFFSET].view(np.int64)
     words[LENGTH_WORD], words[ARRIVAL_WORD] = len(datagram), arrival_ns
-    copy_bytes(batch, copy_bytes(batch, position + ADDRESS_OFFSET, address), datagram)
+    write_bytes(batch, write_bytes(batch, position + ADDRESS_OFFSET, address), datagram)
     return position + compute_entry_bytes(len(datagram))

@@ -12,7 +12,7 @@ from polefuse.server.native_ciphers import Bytes, encrypt_gcm
 from polefuse.server.sector.datagram_batch import (
     ADDRESS_BYTES,
     ENTRY_HEADER_BYTES,
-    copy_bytes,
+    write_bytes,
     write_entry,
 )
 from polefuse.server.sector.frame_plan import GrantSet
@@ -49,11 +49,11 @@ _EMPTY_BINARY: Final = bytes([_BINARY_8, 0])
 def _append_record(draft: np.void, prefix: Bytes, grant: Bytes) -> None:
     datagram = draft["datagram"][:]
     datagram[DOWNLINK_HEADER_BYTES] += 1
-    position, is_long = copy_bytes(datagram, draft["length"], prefix), len(grant) >> 8 != 0
+    position, is_long = write_bytes(datagram, draft["length"], prefix), len(grant) >> 8 != 0
     datagram[position] = _BINARY_16 if is_long else _BINARY_8
     datagram[position + 1] = len(grant) >> 8
     datagram[position + 1 + is_long] = len(grant) & 0xFF
-    draft["length"] = copy_bytes(datagram, position + 2 + is_long, grant)
+    draft["length"] = write_bytes(datagram, position + 2 + is_long, grant)
 
 
 @kernel
@@ -86,7 +86,7 @@ def _append_records(
         ):
             draft, draft_indices[row], count = drafts[count], count, count + 1
             draft["session_index"], draft["cipher"] = target["session_index"], target["cipher"]
-            draft["length"] = copy_bytes(draft["datagram"][:], 0, target["header"][:]) + 1
+            draft["length"] = write_bytes(draft["datagram"][:], 0, target["header"][:]) + 1
             draft["datagram"][DOWNLINK_HEADER_BYTES] = _EMPTY_ARRAY
         _append_record(draft, prefix, grant)
     return count

@@ -51,10 +51,10 @@ class PoseCorrection(msgspec.Struct, frozen=True):
 
     def describe_offsets(self) -> str:
         """Return the offsets as text for operators."""
-        caveat = " (ambiguous: any poles of its intersection may be the displaced ones)"
+        suffix = " (ambiguous: any poles of its intersection may be the displaced ones)"
         return (
             f"{self.east_m:+.2f} m east, {self.north_m:+.2f} m north, "
-            f"{self.heading_deg:+.2f} degrees clockwise{caveat if self.is_ambiguous else ''}"
+            f"{self.heading_deg:+.2f} degrees clockwise{suffix if self.is_ambiguous else ''}"
         )
 
 

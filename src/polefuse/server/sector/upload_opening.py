@@ -14,7 +14,7 @@ from polefuse.server.sector.datagram_batch import (
     LENGTH_WORD,
     WORD_BYTES,
     compute_entry_bytes,
-    copy_bytes,
+    write_bytes,
 )
 from polefuse.wire.crypto import NONCE_BYTES
 from polefuse.wire.drops import DropReason
@@ -73,7 +73,7 @@ def _authenticate_upload(
         return _UNKNOWN_POLE
     if not key["cipher"]:
         return _UNGRANTED
-    copy_bytes(context, _NONCE_PREFIX_BYTES, datagram[:UPLOAD_HEADER_BYTES])
+    write_bytes(context, _NONCE_PREFIX_BYTES, datagram[:UPLOAD_HEADER_BYTES])
     destination, sealed = context[NONCE_BYTES : NONCE_BYTES + 2], datagram[UPLOAD_HEADER_BYTES:]
     for cipher in (key["cipher"], key["previous_cipher"] * (frame <= key["previous_last_frame"])):
         if cipher and decrypt_ccm(cipher, context, destination, sealed, body, context[-4:]):
@@ -105,7 +105,7 @@ def open_uploads(
         np.frombuffer(addresses, np.uint8),
     )
     context = np.empty(NONCE_BYTES + 8, np.uint8)
-    copy_bytes(context, 0, np.frombuffer(nonce_and_destination, np.uint8))
+    write_bytes(context, 0, np.frombuffer(nonce_and_destination, np.uint8))
     positions, residues, verdicts, verdict_rows = entries[0], entries[1], entries[2], entries[3]
     log_bytes = verdict_count = 0
     for index in range(entry_count):
@@ -122,7 +122,7 @@ def open_uploads(
         if verdict == ACCEPTED:
             masks[row] |= 1 << ordinal
             address = content[start - ADDRESS_BYTES : start]
-            copy_bytes(address_table, keys[row]["session_index"] * ADDRESS_BYTES, address)
+            write_bytes(address_table, keys[row]["session_index"] * ADDRESS_BYTES, address)
             body_bytes = len(datagram) - UPLOAD_HEADER_BYTES - UPLOAD_TAG_BYTES
             offset_ns = words[header_word + ARRIVAL_WORD] - capture_ns
             write_entry_header(log, log_bytes, datagram, offset_ns, body_bytes)

@@ -12,7 +12,7 @@ import numpy as np
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel, kernel
 from polefuse.server.native_ciphers import Bytes, decrypt_gcm, encrypt_gcm
-from polefuse.server.sector.datagram_batch import copy_bytes
+from polefuse.server.sector.datagram_batch import write_bytes
 from polefuse.server.transport.erasure_code import MAX_SHARD_COUNT, compute_parity, restore_data
 from polefuse.wire.crypto import FULL_TAG_BYTES
 
@@ -50,14 +50,14 @@ def _seal_packets(cipher: int, block: bytes, is_protected: bool, packets: Bytes)
     data_count, count, shard_bytes = _compute_layout(len(block) - _HEADER_BYTES)
     count = count if is_protected else data_count + 1
     sealed, position = np.zeros(_HEADER_BYTES + count * shard_bytes, np.uint8), 0
-    copy_bytes(sealed, 0, np.frombuffer(block, np.uint8))
+    write_bytes(sealed, 0, np.frombuffer(block, np.uint8))
     encrypt_gcm(cipher, sealed[: len(block) + FULL_TAG_BYTES], _HEADER_BYTES, packets)
     shards = sealed[_HEADER_BYTES:].reshape(count, shard_bytes)
     compute_parity(shards, data_count)
     for index in range(count):
-        position = copy_bytes(packets, position, sealed[:_HEADER_BYTES])
+        position = write_bytes(packets, position, sealed[:_HEADER_BYTES])
         packets[position] = index
-        position = copy_bytes(packets, position + 1, shards[index])
+        position = write_bytes(packets, position + 1, shards[index])
     return position, position // count
 
 
@@ -98,13 +98,13 @@ def add_packets(
         start += _HEADER_BYTES + 1 + shard_bytes
         if index < count:
             is_present[index] = 1
-            copy_bytes(shards[index], 0, packets[start - shard_bytes : start])
+            write_bytes(shards[index], 0, packets[start - shard_bytes : start])
     if is_present.sum() < data_count:
         return start, INCOMPLETE
     result = COMPLETE
     if is_present[:data_count].sum() < data_count:
         restore_data(shards, is_present, data_count)
         result = REPAIRED
-    copy_bytes(state, MAX_SHARD_COUNT, header)
+    write_bytes(state, MAX_SHARD_COUNT, header)
     sealed = state[MAX_SHARD_COUNT : CONTENT_OFFSET + content_bytes + FULL_TAG_BYTES]
     return start, result if decrypt_gcm(cipher, sealed, _HEADER_BYTES, state) else FORGED

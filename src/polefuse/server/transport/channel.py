@@ -97,7 +97,7 @@ class Channel:
         self._unacknowledged_bytes = self._queued_bytes = 0
         self._failed_sequence = 0  # the highest in use when the channel last timed out
         self._probe_ns, self._probe_delay_ns = 0, _MIN_PROBE_DELAY_NS
-        self._owes_reply = False
+        self._is_reply_pending = False
         # By sequence number, the content size and the assembly of each incomplete block.
         self._assemblies: dict[int, tuple[int, bytearray]] = {}
         self._missing_sequences: set[int] = set()
@@ -142,7 +142,7 @@ class Channel:
         if is_probe_due := now_ns >= self._probe_ns:
             self._probe_delay_ns = min(2 * self._probe_delay_ns, _MAX_PROBE_DELAY_NS)
             self._probe_ns = now_ns + self._probe_delay_ns
-        if is_probe_due or self._owes_reply:
+        if is_probe_due or self._is_reply_pending:
             bursts.append(self._seal_block([], is_probe_due, has_loss, is_protected=False))
         self.deadline_ns = self._probe_ns
         return bursts
@@ -176,7 +176,7 @@ class Channel:
             self._apply_report(block)
         else:
             self._missing_sequences.remove(sequence)
-        has_output = self._owes_reply or self._repeated_bursts or self._queued_blocks
+        has_output = self._is_reply_pending or self._repeated_bursts or self._queued_blocks
         self.deadline_ns = 0 if has_output else self._probe_ns
         return end, block.messages
 
@@ -184,7 +184,7 @@ class Channel:
         self, messages: list[SectorMessage], needs_reply: bool, has_loss: bool, is_protected: bool
     ) -> Burst:
         self.sent_sequence = sequence = self.sent_sequence + 1
-        self._owes_reply, missing = False, {}
+        self._is_reply_pending, missing = False, {}
         for number in self._missing_sequences:
             flags = self._assemblies.get(number, (0, b""))[1][:MAX_SHARD_COUNT]
             missing[number] = bytes([index for index, flag in enumerate(flags) if flag])
@@ -218,7 +218,7 @@ class Channel:
             self._missing_sequences = {item for item in numbers if item >= block.oldest_sequence}
             self.loss_count += len(skipped)
         if skipped or block.needs_reply:
-            self._owes_reply = True
+            self._is_reply_pending = True
         self.received_sequence, self.peer_has_loss = sequence, block.has_recent_loss
 
     def _apply_report(self, report: _Block) -> None:

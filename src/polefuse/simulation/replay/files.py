@@ -1,4 +1,4 @@
-"""Reads and validates the files of a recording. docs/recordings.md lists their columns."""
+"""Reads and validates a recording's files. docs/operating/recordings.md lists their columns."""
 
 import functools
 import math
