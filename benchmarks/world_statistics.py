@@ -12,13 +12,12 @@ import numpy as np
 from msgspec.structs import replace
 from scipy.spatial import KDTree
 
-from polefuse.constants import BUS, CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import BUS, CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.simulation.scenario import WARM_UP_FRAMES, BusHerd
 from polefuse.simulation.scenario_file import load_scenario
 from polefuse.simulation.world.grid import build_sector_layout
 from polefuse.simulation.world.hazards import compute_time_to_collision
 from polefuse.simulation.world.labelled_tokens import label_frame
-from polefuse.simulation.world.objects import SCORED_RADIUS_M
 from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.simulation.world.traffic.generated_traffic import GeneratedTraffic
 from polefuse.simulation.world.truth import build_truth

@@ -39,6 +39,9 @@ CLASS_NAMES: Final = ("car", "truck", "bus", "cyclist", "pedestrian")
 CLASS_COUNT: Final = len(CLASS_NAMES)
 CAR, TRUCK, BUS, CYCLIST, PEDESTRIAN = range(CLASS_COUNT)
 
+# Accuracy counts the objects within this distance of an intersection's centre.
+SCORED_RADIUS_M: Final = 40.0
+
 MODALITY_NAMES: Final = ("camera", "radar", "microphone")
 CAMERA, RADAR, MICROPHONE = range(len(MODALITY_NAMES))
 

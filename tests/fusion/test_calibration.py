@@ -291,8 +291,17 @@ def test_frozen_and_meaningless_poles_cost_no_more_than_cut_poles(bundle, mode):
     assert mean_aps[0] > mean_aps[1] - 1
 
 
+def export_priors(fusion):
+    """Return the estimates as the `calibration` section of a bundle's fusion parameters."""
+    calibration = fusion.calibration
+    errors = calibration._state.groups["current"]["errors"][calibration._pole_index]
+    rows = np.column_stack([errors, calibration._poles["variance_scale"]]).round(5).tolist()
+    priors = (dict(zip(PolePrior.__struct_fields__, row, strict=True)) for row in rows)
+    return {"poles": {str(pole_id): prior for pole_id, prior in enumerate(priors)}}
+
+
 def list_estimates(fusion, name):
-    return np.array([prior[name] for prior in fusion.calibration.export_priors()["poles"].values()])
+    return np.array([prior[name] for prior in export_priors(fusion)["poles"].values()])
 
 
 def test_range_scale_of_a_pole_is_estimated():
@@ -345,7 +354,7 @@ def test_field_of_view_is_estimated():
 def test_declared_priors_apply_from_the_first_frame_and_are_not_reported():
     layout, batches, _ = simulate_world()
     layout = survey_wrongly(layout, IS_FAULTY, 90, (2, 2))
-    section = fuse_batches(layout, batches)[0].calibration.export_priors()
+    section = export_priors(fuse_batches(layout, batches)[0])
     parameters = {**BUNDLE.fusion_parameters, "calibration": section}
     bundle = dataclasses.replace(BUNDLE, fusion_parameters=parameters)
     fusion, results, _ = fuse_batches(layout, batches, bundle)

@@ -23,7 +23,7 @@ FIRST_SEED = 1_100_000
 EPISODE_DURATION_S = 37
 INTERSECTION_COUNT = 12
 DISTORTED_EPISODE_PERIOD = 3
-UNUSUAL_DETECTOR_PERIOD = 5
+RANDOM_DETECTOR_PERIOD = 5
 NARROW_CAMERA_PERIOD = 8
 NARROW_CAMERA_RANGE_DEG = (45, 180)
 # The share of a sensor profile's properties that an episode draws anew.
@@ -139,7 +139,7 @@ def record_fitting_episode(index: int, bundles: dict[str, ModelBundle]) -> Episo
     generator = np.random.default_rng([scenario.seed, 1])
     share = generator.choice(SENSOR_VARIATION_SHARES)
     model = vary_sensor_model(build_sensor_model(scenario), share, generator)
-    detector = draw_detector(generator) if index % UNUSUAL_DETECTOR_PERIOD == 1 else None
+    detector = draw_detector(generator) if index % RANDOM_DETECTOR_PERIOD == 1 else None
     if index % NARROW_CAMERA_PERIOD == 2:
         model = model._replace(camera_field_deg=generator.uniform(*NARROW_CAMERA_RANGE_DEG))
     with tempfile.TemporaryDirectory() as directory:

@@ -1,17 +1,15 @@
 """The area around each intersection in which objects and hazards are scored."""
 
 from collections.abc import Mapping
-from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.constants import SCORED_RADIUS_M
 from polefuse.evaluation.columns import Columns, Mask
 
 # By intersection ID: the vertices of a polygon as x + iy. Any other intersection has the circle.
 Areas = Mapping[int, NDArray[np.complex128]]
-
-SCORED_RADIUS_M: Final = 40.0
 
 
 def group_areas(vertices: Columns) -> Areas:

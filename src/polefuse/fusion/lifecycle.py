@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.deferral import CLUTTER_EXISTENCE, choose_period
 from polefuse.fusion.grid import SlotGrid, clear_grid, insert_slot
 from polefuse.fusion.interface import NO_SLOT
@@ -41,7 +41,6 @@ from polefuse.simd.vectors import (
 )
 
 # Objects are tracked for about 1 s before they enter a result, so that they enter it confirmed.
-_SCORED_RADIUS_M: Final = 40.0
 _LEAD_TIME_S: Final = 1.0
 _TRACKED_RADIUS_RANGE_M: Final = (50.0, 75.0)
 MAX_SILENT_FRAMES: Final = 60
@@ -77,7 +76,7 @@ def _find_nearest_intersection(
 @internal_kernel
 def _get_tracked_radius(speed_m_s: Value) -> Value:
     lowest_m, highest_m = _TRACKED_RADIUS_RANGE_M
-    return min(max(_SCORED_RADIUS_M + _LEAD_TIME_S * speed_m_s, lowest_m), highest_m)
+    return min(max(SCORED_RADIUS_M + _LEAD_TIME_S * speed_m_s, lowest_m), highest_m)
 
 
 @internal_kernel

@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PLAN_LEAD_FRAMES
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PLAN_LEAD_FRAMES, SCORED_RADIUS_M
 from polefuse.fusion.interface import SlotView
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.networks import Weights, evaluate_network
@@ -43,7 +43,6 @@ SLOT_FEATURES: Final = np.dtype(
 )
 SLOT_FEATURE_COUNT: Final = SLOT_FEATURES.itemsize // 4
 _MIN_EXISTENCE: Final = 0.05  # a less probable slot is left out of the plan
-_SCORED_RADIUS_M: Final = 40.0
 _PREVIEW_S: Final = 0.5
 _PEAK_DECAY: Final = 0.8  # per plan
 
@@ -74,9 +73,9 @@ def _describe_motion(
     features["velocity_variance"] = 1 + math.log(np.float32(velocity_m2_s2)) / 2
     features["speed"] = math.sqrt(min(speed_m_s, 16.0)) / 2
     position_m = complex(state[0], state[1]) - centre_m + (lead_s + _PREVIEW_S) * velocity_m_s
-    radius_m = min(math.sqrt(position_m.real**2 + position_m.imag**2), 1.5 * _SCORED_RADIUS_M)
+    radius_m = min(math.sqrt(position_m.real**2 + position_m.imag**2), 1.5 * SCORED_RADIUS_M)
     features["radius"] = radius_m / 20 - 1
-    features["outside_distance"] = max(radius_m - _SCORED_RADIUS_M, 0.0) / 5
+    features["outside_distance"] = max(radius_m - SCORED_RADIUS_M, 0.0) / 5
 
 
 @internal_kernel

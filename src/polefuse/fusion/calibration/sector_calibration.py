@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.health import INITIAL_DETECTION_RATE, INITIAL_MATCH_RATE
-from polefuse.fusion.calibration.priors import PolePrior, read_pole_priors
+from polefuse.fusion.calibration.priors import read_pole_priors
 from polefuse.fusion.calibration.scheduling import (
     MAX_SEARCH_CREDIT,
     calibrate_frame,
@@ -70,8 +70,8 @@ class SectorCalibration:
         origin_xy_m: NDArray[np.float64],
     ) -> None:
         """section is the bundle's `calibration`. The positions in poles are from origin_xy_m."""
-        self._poles, self._pole_ids = poles, layout.pole_ids.tolist()
-        priors = read_pole_priors(section, self._pole_ids)
+        self._poles = poles
+        priors = read_pole_priors(section, layout.pole_ids.tolist())
         prior_values = np.array([msgspec.structs.astuple(prior) for prior in priors])
         groups: RecordArray = np.zeros(layout.intersection_count, GROUP_DTYPE)
         members = np.zeros(layout.pole_count, np.int64)
@@ -130,13 +130,6 @@ class SectorCalibration:
     def find_ambiguous_poles(self) -> NDArray[np.bool_]:
         """Return by pole row whether it is unknown which poles of its intersection have moved."""
         return np.asarray(self._state.groups["is_ambiguous"][self._pole_index[0]], np.bool_)
-
-    def export_priors(self) -> dict[str, Any]:
-        """Return the estimates as the `calibration` section of a bundle's fusion parameters."""
-        errors = self._state.groups["current"]["errors"][self._pole_index]
-        values = np.column_stack([errors, self._poles["variance_scale"]]).round(5).tolist()
-        priors = (msgspec.structs.asdict(PolePrior(*row)) for row in values)
-        return {"poles": dict(zip(map(str, self._pole_ids), priors, strict=True))}
 
     def pack_snapshot(self) -> bytes:
         """Return what a standby, or the fusion of a changed layout, needs to continue."""

@@ -38,7 +38,6 @@ CLASS_WIDTHS_M = np.array([1.8, 2.5, 2.55, 0.6, 0.6])
 CLASS_HEIGHTS_M = np.array([1.5, 3.4, 3.2, 1.7, 1.7])
 SIZE_SCALE_RANGE = (0.9, 1.1)
 
-SCORED_RADIUS_M = 40.0
 RECORDED_RADIUS_M = 44.0
 
 

@@ -2,9 +2,9 @@
 
 import math
 
-from polefuse.constants import BUS, CYCLIST, FRAME_PERIOD_S
+from polefuse.constants import BUS, CYCLIST, FRAME_PERIOD_S, SCORED_RADIUS_M
 from polefuse.jit import internal_kernel, kernel
-from polefuse.simulation.world.objects import SCORED_RADIUS_M, Record, RecordArray, compute_norm
+from polefuse.simulation.world.objects import Record, RecordArray, compute_norm
 from polefuse.simulation.world.random_numbers import derive_key, draw_uniform
 from polefuse.simulation.world.traffic.driving import (
     STANDSTILL_GAP_M,
