@@ -78,3 +78,11 @@ of that and the calibration snapshot 1.3 ms. Neither was optimized.
   the last member had restarted. That member was still excluded from the receivers, so the second member was the standby.
 - On separate machines, takeovers during a radio spike closed at 221 to 227 ms on busy workers, which is too late there.
   The likely cause is the rule that leaves a usual frame 1.5 times its work before any takeover.
+
+## An earlier last start
+
+On VMs, takeovers in a radio delay spike closed at 221 to 227 ms, and were late. The backward schedule
+allowed one and a half times a usual frame's work, but a takeover also waits for a durable promise, and its
+first fusion seeds the slots. It now allows three times. In virtual time, the slowest result at round trips of
+60, of 10, 60, 60 and of 10, 30, 60 ms fell from 228, 237 and 228 ms to 216, 210 and 216. The loaded failover was
+unchanged in five cases. In the sixth, which overloads a survivor, late frames rose from 48 to 60.

@@ -57,3 +57,14 @@ time. The workers were compiling kernels that only a rollout or large tokens rea
 bundles and with a lagging pole. After that, no command made a result late, empty or an abstain, also with the primary killed
 during `set-bundle`. Slowest results of 200 to 240 ms first looked like the cost of a new layout, but building the pipeline takes
 4 ms. In the one run with the benchmark's own garbage collector off, only the failover exceeded 153 ms.
+
+## The runbook under systemd
+
+We ran the runbook's install and upgrade commands, except `sysctl --system`, in a Debian 12 container with
+systemd. Its node was the primary of 25 loaded intersections. The upgrade between two commits with the same
+kernels took 39 s, and made no result late. Three stalls at 24, 49 and 117 s after the restart made 275 results
+late. Other programs were writing 34 GB to the disk that all three nodes shared, but we kept no trace to prove
+that cause.
+
+Reading the NTCIP 1202 MIB itself corrected our advice. A short `unitUserDefinedBackupTime` is restarted only by
+the objects of its own table, and a `pedestrianButtonPushTime` of 0 also disables accessible signals.
