@@ -19,6 +19,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [The field world](field-world.md)
 - [Calibrating poles by comparing their tokens](pole-calibration.md)
 - [Measuring a pole's motion from its own sightings](pole-motion.md)
+- [Recovering from wrong corrections](calibration-recovery.md)
 - [Poles whose views are older than they report](pole-latency.md)
 - [What a pole knows about its own view](pole-views.md)
 - [Fitting and replaying recordings](recordings.md)

@@ -95,3 +95,17 @@ straggler radio that scores 96.27 against 96.30 for always waiting, and raises t
   calling the intersection ambiguous: in 7 of 8 seeds after 20 s, against 4 before. A wider margin for a
   single anchor brought that to 3. Its evidence is biased towards the neighbour's axis, for a reason
   that we did not find.
+
+## What the cheaper frame path costs
+
+The baselines led by 0.7 to 0.9 points at 20 Mbit/s, so we undid each saving in turn. Each row pools field
+seeds 9401 to 9406, with 50 intersections for 30 s.
+
+| Variant | Accuracy | Median latency, ms |
+|---|--:|--:|
+| As shipped | 95.84 | 48 |
+| No frame closes before 72 ms | 95.89 | 89 |
+| Every token in every frame | 95.83 | 51 |
+| Every upload is repeated | 95.96 | 83 |
+
+None of them explains the lead, which was all in hazard AP and came from a sample of under half this size.
