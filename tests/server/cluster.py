@@ -13,10 +13,8 @@ import time
 
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory, write_site_directory
-from polefuse.errors import InputError
 from polefuse.server.admin.histories import bootstrap_site
 from polefuse.server.credentials import InstalledCredentials
-from polefuse.server.sockets import bind_socket
 from polefuse.server.tls import TlsContexts
 from tests.config.sites import build_test_site
 
@@ -40,10 +38,12 @@ def find_free_port():
     """Return a port with PORTS_PER_NODE free ports on each side, and never the same one twice."""
     while True:
         first_port = UNUSED_PORTS.pop(random.SystemRandom().randrange(len(UNUSED_PORTS)))
-        with contextlib.suppress(InputError):
+        with contextlib.suppress(OSError):
             for port in range(first_port - PORTS_PER_NODE, first_port + PORTS_PER_NODE):
                 for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                    bind_socket("127.0.0.1", port, kind).close()
+                    # With SO_REUSEADDR, this would succeed on a port that reserve_ports holds.
+                    with socket.socket(type=kind) as probe:
+                        probe.bind(("127.0.0.1", port))
             return first_port
 
 

@@ -1,6 +1,9 @@
+import sys
+
 import pytest
 
 from polefuse.simulation.real import ports
+from tests.server import cluster
 
 
 @pytest.mark.parametrize(
@@ -15,3 +18,11 @@ def test_ports_lie_below_the_ephemeral_range_if_possible(
     for _ in range(20):
         with ports.reserve_ports(32) as first_port:
             assert 10_000 <= first_port <= expected_limit - 32
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux keeps the ports reserved")
+def test_find_free_port_skips_reserved_ports(monkeypatch):
+    with ports.reserve_ports(2 * cluster.PORTS_PER_NODE) as first_port:
+        monkeypatch.setattr(cluster, "UNUSED_PORTS", [first_port + cluster.PORTS_PER_NODE])
+        with pytest.raises(ValueError, match="empty range"):
+            cluster.find_free_port()
