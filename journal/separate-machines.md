@@ -85,6 +85,37 @@ the fault, so we did not run the full size. Half that load was still late for a 
 loss. Its traces show fusion taking up to 40 ms instead of 6, and votes 70 to 80 ms, while takeovers were
 scheduled from the durations before the fault. Scheduling from the worker's queue is the next thing to try.
 
+### Three 2-core servers
+
+Each run lasts 215 s, with an MTU of 1,500. It has one fault at a time: a power loss, a pause, a
+partition from the peers, 60 ms of delay, 5% loss, a one-way partition in each direction, a slow disk, busy
+loops, and a restart with an empty disk. Finally one server stays down, with 1% loss between the survivors.
+
+| Intersections | Late | Abstains | Median, slowest | Accuracy | CPU | Highest steal |
+|---|---|---|---|---|---|---|
+| 200 | 0 of 430,000 | 0 | 56, 179 ms | 97.7 | 33-49% | 3% |
+| 200, `dense` | 0 of 430,000 | 0 | 95, 210 ms | 97.3 | 34-44% | 3% |
+| 300 | 125 of 645,000 | 25 | 64, 283 ms | 97.6 | 43-59% | 5% |
+| 500 | 16% | 48% | 142, 961 ms | 44.7 | 69-76% | 12% |
+
+The target of 500 intersections is missed. `dense` has little margin at 200: two shorter runs on other
+VMs had 25 and 75 late results when a server stopped receiving.
+
+### Three 8-core servers in three zones
+
+The zones are 10 ms apart, and the MTU is 60,000. Each run lasts 80 s. One server loses power after
+30 s, and returns 15 s later with an empty disk.
+
+| Intersections | Late | Abstains | Slowest | ms per result | Survivors' CPU | Highest steal |
+|---|---|---|---|---|---|---|
+| 1,125 | 75 of 900,000 | 25 | 351 ms | 0.64 | 52-54% | 6% |
+| 1,500 | 350 of 1,200,000 | 75 | 354 ms | 0.65 | 66-68% | 2% |
+| 2,250 | 2.7% | 3.5% | 925 ms | 0.57 | 81-87% | 3% |
+
+In the first two rows, every late result was in the 3 s after the power loss, while the survivors took
+over many sectors at once. The last row has the load per core of 13,500 intersections on 144 cores, so
+that target is missed.
+
 ## After the takeover, shedding and CPU work
 
 Each row is one run. Late includes outcomes that never arrived. Steal is the highest average of a server in the periods
@@ -136,3 +167,11 @@ What they showed:
   where the loss gave 56 and 91%.
 - **`polefuse trace` timed out on 13,500 intersections,** because it opened 1,620 TLS connections at once. With 32 sectors
   at a time, it took 7 s and every sector answered.
+
+The documented runs used `b70dc9c`. Their servers had no bytecode cache, except at 7,200 intersections and at the start of the
+run on 144 cores, so a restart took about 7 s. We chose 288 cores because 1,500 intersections on three servers had been late.
+Among 36 shared VMs, one had 30% steal or more in every run, so no number of them that we tried was on time.
+
+**A slow server is still open.** At 7,200 intersections, one server returned with 57% steal. It owned frames again, standbys
+kept taking them over, and 861 results of its sectors were late within 35 s. The busy loops among the 46 faults last
+only 4 s, and did not show this.
