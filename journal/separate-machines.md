@@ -85,7 +85,7 @@ the fault, so we did not run the full size. Half that load was still late for a 
 loss. Its traces show fusion taking up to 40 ms instead of 6, and votes 70 to 80 ms, while takeovers were
 scheduled from the durations before the fault. Scheduling from the worker's queue is the next thing to try.
 
-### Three 2-core servers
+### Three 2-core servers with that timing
 
 Each run lasts 215 s, with an MTU of 1,500. It has one fault at a time: a power loss, a pause, a
 partition from the peers, 60 ms of delay, 5% loss, a one-way partition in each direction, a slow disk, busy
@@ -101,7 +101,7 @@ loops, and a restart with an empty disk. Finally one server stays down, with 1% 
 The target of 500 intersections is missed. `dense` has little margin at 200: two shorter runs on other
 VMs had 25 and 75 late results when a server stopped receiving.
 
-### Three 8-core servers in three zones
+### Three 8-core servers with that timing
 
 The zones are 10 ms apart, and the MTU is 60,000. Each run lasts 80 s. One server loses power after
 30 s, and returns 15 s later with an empty disk.
