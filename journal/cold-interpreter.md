@@ -52,3 +52,35 @@ thread, and again after fusion or 25 sends. Debian's optimized interpreter was 1
 One sector of 100 intersections took 40% less CPU time than four of 25, so we expected more from sharing.
 A timeline showed why it fails: the fourth fusion in a row still took 4.5 ms against 5.5 for the first,
 each sector's 25 sends cooled the interpreter again, and the votes completed in separate wake-ups.
+
+## The result against 0.1.0
+
+Commit `b70dc9c` alternated with 0.1.0 on a 32-core AMD EPYC VM without AVX-512 that ran nothing else. Each run
+played `bolinas` for 25 s with seed 7741. Subscribers followed two replicas, and three in 0.1.0. The kernel
+worker that flushes vote writes is not counted. A cell has the CPU time per result, then the median and the
+slowest latency, all in ms.
+
+| Run | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| 0.1.0, `compact` | 0.638; 90, 145 | 0.506; 86, 135 | 0.609; 93, 162 |
+| 0.1.0, `dense` | 0.596; 88, 141 | 0.535; 87, 141 | 0.640; 89, 141 |
+| `compact` | 0.422; 45, 136 | 0.671; 68, 171 | 0.497; 47, 132 |
+| `dense` | 0.564; 77, 148 | 0.655; 88, 238 | 0.537; 76, 143 |
+| Field sensors, rough traffic | 0.457; 46, 133 | | |
+| `subscribers.replicas=all` | | 0.699; 65, 272 | |
+| One packed stream per sector | | | 0.464; 46, 135 |
+
+The host was not quiet. The VM's cores waited 19, 0 and 72 s for it in the rounds of 0.1.0, which took about
+90 s each, and 10, 418 and 5 s in the others, which took about 190 s. The run with all replicas had 50 late
+results and was reported as invalid. No other run had a late result.
+
+The medians are 18% lower for `compact` and 5% lower for `dense`, but both differences are smaller than the
+range of 0.1.0. Even the best run is far from the target of half. An earlier comparison, with seed 9127, AVX-512 and
+three replicas followed, gave 0.54 ms against 0.49 for `compact`, and 0.58 against 0.59 for `dense`.
+
+The median accuracy of `compact` was 98.51 against 98.53. That of `dense` was 97.82 against 98.40, and lower in
+every round; we did not look for the cause here.
+
+Each round also had a run of 24 s without delay spikes, with seeds 88311 to 88313. It killed the primary of
+sector 0 at 3.03 s for 3 s, and paused that of sector 1 at 20.03 s for 2 s. The slowest results took 143, 192 and
+140 ms, and none was an abstain. The second of these runs was reported as invalid.
