@@ -341,3 +341,23 @@ Every planted fault of the schedule, accident, report and audit checkers was sti
 | Accidents without a trace, or with a destroyed node, excuse the newest results. | The earlier kinds of accident excuse nothing more. | Kept. |
 | The planner must prefer a cyclist, instead of a pedestrian, to a car. Send counts are ordered instead of exact. | Not measured, because the value model was replaced. | **Still looser.** |
 | The audit gave a lower budget 5 s to apply. | The docs promise 1 s. | Tightened to 1 s. |
+
+### Runs
+
+[Fault testing](../docs/results/fault-testing.md#audit) lists the 30 final runs. Before them, `outages`, `membership` and
+`gray` passed on earlier commits with four cores. P6 was not measured again. These are the traces of the three failures.
+
+1. **`gray`, seed 930001, at 2.1 s. Not fixed.** The copies arrived at 180 to 186 ms from node 2, at 190 to 205 ms
+   from the lossy primary, and at 265 ms from node 1. The recorder's own timer was 45 ms late at 237 ms, and the client
+   yielded at 247 to 262 ms. Batch jobs shared the cores, which is the likely cause of the stall and not a proven one.
+2. **`slow-sensors`, seed 930035, at 18.1 s. Not fixed.** The last tokens arrived three frames earlier. Two frames earlier,
+   all four poles said that they had no newer image, and nothing arrived after that. The frame abstained with an
+   evidence age of 300 ms. An outcome does not record uploads without tokens, so the standby probably did not know of them.
+3. **`zones`, seed 930016, from 17.0 s. Fixed in the tests.** I first took this for lost results. Node 0's log had
+   `cannot listen on TCP 127.0.0.1:23472: Address already in use` at its restart. The launcher reserves its ports, but the
+   tests' `find_free_port` probed with `SO_REUSEADDR` and accepted reserved ones, which a new test reproduces. I did not
+   see which process held the port. Neither `polefuse run` nor the audit says that a node failed to restart.
+
+To test a real overload, `peak` also ran with 125 intersections on three cores (seed 920003). That run is invalid as a
+measurement, because the simulated poles fell 66 s behind. Of 77,500 outcomes, 10,323 were late or missing, but P2 to P5
+and P7 held. 850 abstains said `outage`, some of them before any fault, and 50 said `no_evidence` although uploads had arrived.
