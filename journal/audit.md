@@ -356,7 +356,7 @@ Every planted fault of the schedule, accident, report and audit checkers was sti
 3. **`zones`, seed 930016, from 17.0 s. Fixed in the tests.** I first took this for lost results. Node 0's log had
    `cannot listen on TCP 127.0.0.1:23472: Address already in use` at its restart. The launcher reserves its ports, but the
    tests' `find_free_port` probed with `SO_REUSEADDR` and accepted reserved ones, which a new test reproduces. I did not
-   see which process held the port. Neither `polefuse run` nor the audit says that a node failed to restart.
+   see which process held the port. `run.log` names the failed restart, but the verdict does not.
 
 To test a real overload, `peak` also ran with 125 intersections on three cores (seed 920003). That run is invalid as a
 measurement, because the simulated poles fell 66 s behind. Of 77,500 outcomes, 10,323 were late or missing, but P2 to P5
