@@ -84,3 +84,6 @@ every round; we did not look for the cause here.
 Each round also had a run of 24 s without delay spikes, with seeds 88311 to 88313. It killed the primary of
 sector 0 at 3.03 s for 3 s, and paused that of sector 1 at 20.03 s for 2 s. The slowest results took 143, 192 and
 140 ms, and none was an abstain. The second of these runs was reported as invalid.
+
+On the final source and an idle VM, three alternating rounds of `compact` with seed 7753 took 0.592, 0.578 and 0.602 ms
+per result, against 0.731, 0.693 and 0.647 for 0.1.0. The first scored 97.88 and the others 98.5; we do not know why.
