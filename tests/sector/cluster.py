@@ -49,15 +49,23 @@ class Cluster:
     """A pole's ID is its address. A filter returns a Transmission's delay, or None for loss."""
 
     def __init__(
-        self, bundle="compact", budget_mbit_s=1.6, routing="pair", spare_count=0, **placement
+        self,
+        bundle="compact",
+        budget_mbit_s=1.6,
+        routing="pair",
+        spare_count=0,
+        world=None,
+        **placement,
     ):
-        """The sector starts with two intersections; the world has spare_count more."""
+        """The world has spare_count more intersections than the sector, which has 2 by default."""
         self.bundle = get_bundle(bundle)
         self.bundles = {self.bundle.hash: self.bundle}
-        self.world = SectorWorld(parse_scenario({"site": {"intersections": 2 + spare_count}}), 0)
+        site_values = {"intersections": 2 + spare_count}
+        self.world = world or SectorWorld(parse_scenario({"site": site_values}), 0)
         [sector] = build_sectors([self.world.layout], budget_mbit_s)
         self.all_intersections = sector.intersections
-        sector = msgspec.structs.replace(sector, intersections=sector.intersections[:2])
+        used_count = len(sector.intersections) - spare_count
+        sector = msgspec.structs.replace(sector, intersections=sector.intersections[:used_count])
         nodes = [Node(index, f"node{index}", "127.0.0.1", 7400 + 100 * index) for index in range(4)]
         created_at = datetime.fromtimestamp(START_NS // SECOND_NS, UTC)
         site = build_site("test", nodes[:3], [sector], retention_days=1, created_at=created_at)
