@@ -31,7 +31,7 @@ async def wait_until(is_satisfied):
 
 
 @contextlib.asynccontextmanager
-async def open_links(directory, client_tls=None, environment=None):
+async def open_links(directory, client_tls=None, environment=None, host="127.0.0.1"):
     """Yield node 0's links, node 1's links and the messages that either has received."""
     messages = []
 
@@ -51,7 +51,8 @@ async def open_links(directory, client_tls=None, environment=None):
         for links, item in ((client, socket.create_server(("127.0.0.1", 0))), (server, listener)):
             stack.callback((await links.start_server(item)).close)
             stack.callback(links.peer_socket.close)
-        client.set_peers({(replace(SITE.nodes[1], port=listener.getsockname()[1] - 1), 0)})
+        node = replace(SITE.nodes[1], host=host, port=listener.getsockname()[1] - 1)
+        client.set_peers({(node, 0)})
         yield client, server, messages
         client.set_peers(set())
 

@@ -15,12 +15,13 @@ from polefuse.config.files import load_client_tls
 from polefuse.config.site import is_loopback_host
 from polefuse.config.topology import SectorRoute
 from polefuse.errors import InputError
+from polefuse.name_resolution import HostResolver
 
 # Errors after which another replica, or a later attempt, may succeed.
 TRANSIENT_ERRORS: Final = (aiohttp.ClientError, OSError)
 
 READ_TIMEOUT_S: Final = 3.0
-_TIMEOUT: Final = aiohttp.ClientTimeout(connect=3.0, sock_read=READ_TIMEOUT_S)
+_TIMEOUT: Final = aiohttp.ClientTimeout(sock_connect=3.0, sock_read=READ_TIMEOUT_S)
 # Each concurrent request needs a connection of its own, and so a TLS handshake.
 _MAX_ROUTE_REQUEST_COUNT: Final = 16
 _HEDGE_DELAY_S: Final = 0.1
@@ -86,7 +87,7 @@ class Connection:
         self.known_urls = [url.rstrip("/") for url in urls]
         self._route_slots = asyncio.Semaphore(_MAX_ROUTE_REQUEST_COUNT)
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=context or True),
+            connector=aiohttp.TCPConnector(limit=0, ssl=context or True, resolver=HostResolver()),
             headers={"Authorization": f"Bearer {token}"},
             timeout=_TIMEOUT,
             read_bufsize=_READ_BUFFER_BYTES,

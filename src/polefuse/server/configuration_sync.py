@@ -12,6 +12,7 @@ import aiohttp
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.site import Node
 from polefuse.errors import InputError
+from polefuse.name_resolution import HostResolver
 from polefuse.server.api.node_endpoints import format_configuration_tag
 from polefuse.server.control import RequestKind, SupervisorChannel
 from polefuse.server.logs import log_warning
@@ -22,7 +23,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 
 _POLL_INTERVAL_S: Final = 3.0
 _NODES_PER_POLL: Final = 3
-_REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=10, connect=1, sock_read=2)
+_REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=30, sock_connect=1, sock_read=2)
 
 
 class ConfigurationSynchronizer:
@@ -39,7 +40,9 @@ class ConfigurationSynchronizer:
         self._supervisor = supervisor
         self._get_configuration = get_configuration
         self._tls, self._bundles = tls, context.bundles
-        self._session = aiohttp.ClientSession(timeout=_REQUEST_TIMEOUT)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(resolver=HostResolver()), timeout=_REQUEST_TIMEOUT
+        )
         self._requests: set[asyncio.Task[bool]] = set()
 
     async def poll_forever(self) -> None:

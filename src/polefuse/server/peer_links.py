@@ -21,6 +21,7 @@ from polefuse.config.certificates import format_peer_name
 from polefuse.config.site import Node, Replica
 from polefuse.constants import PEER_PROTOCOL_VERSION
 from polefuse.errors import InputError
+from polefuse.name_resolution import resolve_host
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.logs import log_info, log_warning
 from polefuse.server.peer_listener import PeerListener
@@ -366,21 +367,32 @@ class PeerLinks:
                 self._endpoint.close_channel((key.node, key.worker))
                 log_warning("peer_disconnected", peer=key.node, peer_worker=key.worker)
 
+    async def _open_connection(
+        self, node: Node, worker: int, is_bulk: bool
+    ) -> tuple[asyncio.Transport, _Connection]:
+        """Try each address of node in turn, and raise the error of the last."""
+        for address in await resolve_host(node.host):
+            try:
+                async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                    return await asyncio.get_running_loop().create_connection(
+                        lambda: _Connection(self, _LinkKey(node.id, worker, is_bulk)),
+                        address,
+                        node.get_peer_port(worker),
+                        ssl=self._tls.peer_client,
+                        server_hostname=format_peer_name(node.id),
+                    )
+            except OSError as error:
+                failure = error
+        raise failure
+
     async def _maintain_connection(self, node: Node, worker: int, is_bulk: bool) -> None:
         previous_failure, interval_s = "", _MIN_RECONNECT_INTERVAL_S
         while True:
             while is_bulk and not self.is_connected(Replica(node.id, worker)):
                 await self._peer_connected.wait()
             try:
-                async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-                    transport, connection = await asyncio.get_running_loop().create_connection(
-                        lambda: _Connection(self, _LinkKey(node.id, worker, is_bulk)),
-                        node.host,
-                        node.get_peer_port(worker),
-                        ssl=self._tls.peer_client,
-                        server_hostname=format_peer_name(node.id),
-                    )
-            except OSError as error:
+                transport, connection = await self._open_connection(node, worker, is_bulk)
+            except Exception as error:  # such as OverflowError for a port above 65535
                 if repr(error) != previous_failure and not is_bulk:
                     log_warning("peer_unreachable", peer=node.id, error=repr(error))
                 previous_failure = repr(error)
