@@ -296,3 +296,19 @@ def test_owner_that_misses_one_peer_keeps_the_other_as_a_receiver(priority):
     cluster.run_frames(40)
     del cluster.replicas[primary]
     assert_fresh_results(cluster, cluster.run_frames(12))
+
+
+def test_primary_without_credentials_does_not_own_frames_until_it_has_them():
+    cluster = start_cluster()
+    replica = cluster.replicas[primary := cluster.owner_node]
+    keys = {pole: session.key.secret for pole, session in replica._sessions.by_pole.items()}
+    replica.set_pole_keys({})
+    replica.set_can_own(False)
+    cluster.run_frames(15)
+    for _ in range(200):  # longer than the first back-offs of a starved owner
+        assert not cluster.run_frames(1)[-1].abstain_reasons[:2].any()
+        assert cluster.owner_node != primary
+    replica.set_pole_keys(keys)
+    replica.set_can_own(True)
+    assert not any(item.abstain_reasons[:2].any() for item in cluster.run_frames(80))
+    assert cluster.owner_node == primary

@@ -1,5 +1,6 @@
 """The site's certificate authority and the node certificates that it signs."""
 
+import contextlib
 import ipaddress
 import re
 import secrets
@@ -7,6 +8,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Final, NamedTuple
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -48,6 +50,24 @@ def find_private_key(certificate: str, private_keys: str) -> str:
     raise InputError(
         "it lacks the key of the authority in use, which is in the site directory in which "
         "`polefuse keys rotate-authority` ran"
+    )
+
+
+def is_issued_by(certificate: x509.Certificate, authorities_pem: str) -> bool:
+    """Return whether one of the authorities signed certificate, whatever its validity period."""
+    for authority in x509.load_pem_x509_certificates(authorities_pem.encode()):
+        with contextlib.suppress(ValueError, TypeError, InvalidSignature):
+            certificate.verify_directly_issued_by(authority)
+            return True
+    return False
+
+
+def names_node(certificate: x509.Certificate, node_id: int) -> bool:
+    """Return whether certificate identifies the node with node_id to its peers."""
+    return any(
+        x509.DNSName(format_peer_name(node_id)) in extension.value
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
     )
 
 

@@ -76,6 +76,7 @@ class Ownership:
     ) -> None:
         self.owner_node: int | None = None
         self.takeover_count = 0
+        self.can_own = True
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
@@ -182,7 +183,8 @@ class Ownership:
 
     def build_health(self, frame: int, is_ready: bool) -> OwnerHealth:
         """Return how well this replica can own frames, as of frame."""
-        starvation = self._starvation
+        # The newest failure is the last choice, so one at MAX_FRAME follows every real one.
+        starvation = self._starvation if self.can_own else _Penalty(MAX_FRAME)
         return OwnerHealth(
             is_ready,
             are_peers_ready=self.are_peers_ready(frame),

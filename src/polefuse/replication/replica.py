@@ -234,6 +234,10 @@ class Replica:
         """Let peers own the frames from frame on, since this replica cannot use the uploads."""
         self._ownership.report_starvation(frame)
 
+    def set_can_own(self, can_own: bool) -> None:
+        """Without can_own, this replica owns frames only if no other one can."""
+        self._ownership.can_own = can_own
+
     def add_ungranted_range(self, granted_frame: int, frame: int) -> None:
         """State that at frame, the newest grant that a pole had received was for granted_frame."""
         self._witnesses.add_ungranted_range(granted_frame, frame)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from polefuse.config.access import AccessList, select_root_keys
 from polefuse.config.certificates import compute_expiry
 from polefuse.config.files import load_client_tls, read_file
+from polefuse.config.node_proofs import create_node_proof
 from polefuse.config.node_secrets import NodeSecrets, decrypt_secrets, extract_public_key
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
@@ -33,6 +34,12 @@ class InstalledCredentials:
         self._secrets = NodeSecrets(read_file(path, str), directory.load_root_keys(node))
         load_client_tls(directory.ca_path)
         self._authorities_pem = read_file(directory.ca_path, str)
+
+    def create_proof(self, credentials: Credentials, recipient: int) -> str:
+        """Return the proof of this node's identity for the node with the ID recipient."""
+        return create_node_proof(
+            self._node_id, recipient, self._secrets.pem, credentials.secrets.pem
+        )
 
     def select_credentials(self, access: AccessList) -> Credentials:
         """Return the credentials under access. Their status says if some are missing."""

@@ -1,6 +1,8 @@
 """What a worker inherits from its supervisor."""
 
-from dataclasses import dataclass
+import ctypes
+import mmap
+from dataclasses import dataclass, field
 
 from polefuse.config.site import Node
 from polefuse.server.bundle_store import BundleStore
@@ -22,3 +24,7 @@ class NodeContext:
     bundles: BundleStore
     environment: NodeEnvironment
     status: StatusExchange
+    # The access revision that peers are known to use, in memory that all workers share.
+    peer_access_revision: ctypes.c_int64 = field(
+        default_factory=lambda: ctypes.c_int64.from_buffer(mmap.mmap(-1, 8))
+    )

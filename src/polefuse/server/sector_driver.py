@@ -126,6 +126,10 @@ class SectorDriver:
                 {pole: valid[1:] for pole, valid in keys.items()},
             )
 
+    def set_can_own(self, can_own: bool) -> None:
+        """State whether the node has the credentials that an owner needs."""
+        self._replica.set_can_own(can_own)
+
     def configure_sector(self, site: Site, sector: Sector) -> None:
         """Start the replica, or give it a new target configuration."""
         self._sector = sector

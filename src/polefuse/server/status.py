@@ -62,6 +62,9 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     peer_dropped_message_count: int
     peer_loss_count: int = 0
     stream_only_nodes: tuple[int, ...] = ()  # connected peers that answer no UDP datagram
+    problems: tuple[str, ...] = ()  # with the configuration, for operators
+    # By node ID, the CredentialStatus.public_key of the nodes that have contacted this one.
+    peer_public_keys: dict[int, bytes] = msgspec.field(default_factory=dict)
 
 
 class DiskUsage(msgspec.Struct, frozen=True):

@@ -29,13 +29,18 @@ _get_logged_fields: Final = attrgetter("unready_reason", "owner_node", "disk_err
 
 
 class StatusReporter:
-    """Reports on drivers, which is by sector ID."""
+    """Reports on drivers, which is by sector ID. peer_public_keys is by node ID."""
 
     configuration: WorkerConfiguration
 
     def __init__(
-        self, exchange: StatusExchange, links: PeerLinks, drivers: Mapping[int, SectorDriver]
+        self,
+        exchange: StatusExchange,
+        links: PeerLinks,
+        drivers: Mapping[int, SectorDriver],
+        peer_public_keys: dict[int, bytes],
     ) -> None:
+        self._peer_public_keys = peer_public_keys
         self._is_ready = False
         self._exchange = exchange
         self._cpu_meter = RateMeter()
@@ -77,10 +82,11 @@ class StatusReporter:
         self._logged_statuses = {status.id: status.replication for status in sectors}
         checksum, credentials = self.configuration.checksum, self.configuration.credentials.status
         has_credentials = not credentials.error and time.time() < credentials.expires_at.timestamp()
-        usage = measure_usage()
+        usage, outdated_reason = measure_usage(), self.configuration.outdated_reason
         self._is_ready = (
             bool(checksum)
             and has_credentials
+            and not outdated_reason
             and all(
                 item.id in statuses and statuses[item.id].replication.is_ready
                 for item in site.sectors
@@ -96,6 +102,8 @@ class StatusReporter:
             peer_dropped_message_count=self._links.dropped_message_count,
             peer_loss_count=self._links.loss_count,
             stream_only_nodes=tuple(self._links.list_stream_only_nodes()),
+            problems=(outdated_reason,) if outdated_reason else (),
+            peer_public_keys=self._peer_public_keys,
         )
         self._exchange.publish_report(
             WorkerReport(site.revision, access.revision, checksum, credentials, worker, sectors)

@@ -36,6 +36,7 @@ from polefuse.server.logs import (
     log_warning,
 )
 from polefuse.server.node_context import NodeContext
+from polefuse.server.peer_identities import PeerIdentities
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.pole_socket import PoleSocket
 from polefuse.server.scheduler import CHECK_INTERVAL_NS, Scheduler
@@ -49,6 +50,8 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 # The longest time for which a disk thread waits for the GIL; the default is 5 ms.
 _SWITCH_INTERVAL_S: Final = 0.001
 _START_RETRY_INTERVAL_S: Final = 0.25
+# A change that a peer already uses normally arrives within this time, so the streams stay open.
+_MAX_OUTDATED_CHECKS: Final = 2 * SECOND_NS // CHECK_INTERVAL_NS
 _CHECKS_PER_HEAP_TRIM: Final = 10 * SECOND_NS // CHECK_INTERVAL_NS
 
 
@@ -70,11 +73,14 @@ class _Worker:
             Replica(context.node.id, index), self._tls, self._handle_messages, context.environment
         )
         self._scheduler = Scheduler(self._drivers, self._links.flush_messages, self._run_checks)
-        self._check_count = 0
+        self._check_count = self._outdated_check_count = 0
+        self._identities = identities = PeerIdentities(context.node.id, context.data_directory.path)
         self._worker_load = load = WorkerLoad()
-        self._reporter = StatusReporter(context.status, self._links, self._drivers)
+        self._reporter = StatusReporter(
+            context.status, self._links, self._drivers, identities.public_keys
+        )
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
-        self._authorizer = Authorizer()
+        self._authorizer = Authorizer(identities.verify_proof)
         self._throttle = BackgroundThrottle(load, lambda: load.connection_share)
         self._read_throttle = BackgroundThrottle(load, lambda: load.read_share)
         self._results = ResultEndpoints(self._drivers, self._read_throttle)
@@ -92,6 +98,8 @@ class _Worker:
         await self._links.start_server(listeners.peers, port, self._serve_segment)
         # The configuration on disk may predate a revocation, so nothing is served before this.
         await self._synchronizer.poll_nodes()
+        self._outdated_check_count = _MAX_OUTDATED_CHECKS
+        self._check_access_revision()
         application = build_application(
             self._authorizer,
             self._node,
@@ -105,25 +113,43 @@ class _Worker:
             serve_application(application, listeners.api, self._tls.api, self._throttle),
         ]
         if self._links.local.worker == 0:
-            tasks.append(self._synchronizer.poll_forever())
+            tasks += [self._synchronizer.poll_forever(), self._identities.save_forever()]
         gc.freeze()
         # A full collection waits for a quarter as many new objects as the previous one counted.
         gc.collect()
         await asyncio.gather(*tasks)
 
     def _apply_configuration(self, configuration: WorkerConfiguration) -> None:
-        site = configuration.site
+        self._supervisor_configuration, site = configuration, configuration.site
+        self._is_outdated = self._outdated_check_count >= _MAX_OUTDATED_CHECKS and self._is_behind
+        if self._is_outdated:
+            reason = "another node has a newer access list, which this one has not adopted"
+            configuration = configuration._replace(outdated_reason=reason)
         self._node.configuration = configuration
         self._results.routes = configuration.routes
         self._results.assigned_sectors = {sector.id for sector in site.sectors}
         self._reporter.configuration = configuration
         self._tls.set_credentials(configuration.credentials)
         node_tokens = map(derive_node_token, configuration.credentials.secrets.root_keys)
-        self._authorizer.set_access_list(configuration.access, node_tokens)
+        self._authorizer.set_access_list(
+            configuration.access, node_tokens, is_current=not configuration.outdated_reason
+        )
         self._node_ids = {node.id for node in site.nodes} - set(site.destroyed_node_ids)
+        self._identities.set_members(self._node_ids, configuration.credentials.authorities_pem)
         peers = {peer for sector in site.sectors for peer in sector.replicas + sector.retiring}
         self._links.set_peers({(site.get_node(peer.node), peer.worker) for peer in peers})
         self._reconfigured.set()
+
+    @property
+    def _is_behind(self) -> bool:
+        revision = self._supervisor_configuration.access.revision
+        return revision < self._context.peer_access_revision.value
+
+    def _check_access_revision(self) -> None:
+        """Stop using an access list whose successor does not arrive."""
+        self._outdated_check_count = self._outdated_check_count + 1 if self._is_behind else 0
+        if self._is_outdated != (self._outdated_check_count >= _MAX_OUTDATED_CHECKS):
+            self._apply_configuration(self._supervisor_configuration)
 
     def _handle_messages(self, received: list[tuple[tuple[int, int], list[SectorMessage]]]) -> None:
         for (node, worker), messages in received:
@@ -138,8 +164,12 @@ class _Worker:
         while True:
             await self._reconfigured.wait()
             self._reconfigured.clear()
-            site, access = self._node.configuration.site, self._node.configuration.access
-            root_keys = self._node.configuration.credentials.secrets.root_keys
+            site = self._node.configuration.site
+            # Revocations do not wait for a bundle, or for the start of another replica.
+            for sector in site.sectors:
+                if sector.id in self._drivers:
+                    self._set_pole_keys(sector)
+                    await self._throttle.acquire_slice()
             for sector_id in self._drivers.keys() - {sector.id for sector in site.sectors}:
                 await self._drivers.pop(sector_id).close()
                 log_info("replica_stopped", sector=sector_id)
@@ -148,18 +178,25 @@ class _Worker:
                 item for item in hashes if not await self._synchronizer.load_bundle(item)
             }
             for sector in site.sectors:
-                has_bundles = missing_hashes.isdisjoint(sector.bundle_hashes)
-                if sector.id in self._drivers or (
-                    has_bundles and await self._start_replica(site, sector)
-                ):
-                    driver, poles = self._drivers[sector.id], [pole.id for pole in sector.poles]
-                    driver.set_pole_keys(derive_valid_keys(root_keys, access, poles))
-                    if has_bundles:
-                        driver.configure_sector(site, sector)
+                if missing_hashes.isdisjoint(sector.bundle_hashes):
+                    if sector.id not in self._drivers and await self._start_replica(site, sector):
+                        self._set_pole_keys(sector)
+                    if sector.id in self._drivers:
+                        self._drivers[sector.id].configure_sector(site, sector)
                 await self._throttle.acquire_slice()
             if missing_hashes or len(self._drivers) < len(site.sectors):
                 await asyncio.sleep(_START_RETRY_INTERVAL_S)
                 self._reconfigured.set()
+
+    def _set_pole_keys(self, sector: Sector) -> None:
+        configuration, driver = self._node.configuration, self._drivers[sector.id]
+        # An outdated access list may still hold the key of a revoked pole.
+        root_keys = (
+            () if configuration.outdated_reason else configuration.credentials.secrets.root_keys
+        )
+        poles = [pole.id for pole in sector.poles]
+        driver.set_pole_keys(derive_valid_keys(root_keys, configuration.access, poles))
+        driver.set_can_own(bool(root_keys))
 
     async def _start_replica(self, site: Site, sector: Sector) -> bool:
         """Return False if the disk fails, or if another worker still runs the replica."""
@@ -204,6 +241,7 @@ class _Worker:
     def _run_checks(self) -> None:
         self._history.pacer.set_copy_share(self._worker_load.copy_share)
         self._links.check_liveness()
+        self._check_access_revision()
         self._check_count += 1
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
             release_free_pages()

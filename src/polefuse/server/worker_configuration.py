@@ -27,6 +27,7 @@ class WorkerConfiguration(NamedTuple):
     checksum: str  # empty while the node has only an edited site file, and runs no sector
     routes: dict[int, SectorRoute]  # by intersection ID, for the whole site
     documents: tuple[SharedDocument, ...]
+    outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
 
     @property
     def configuration_json(self) -> memoryview:

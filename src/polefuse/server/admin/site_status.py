@@ -85,6 +85,7 @@ def _add_node(
         )
     )
     reasons = {replica.disk_error or replica.unready_reason or "" for replica in replicas} - {""}
+    reasons.update(problem for worker in status.workers for problem in worker.problems)
     if not status.configuration_checksum:
         reasons.add("its site file was edited by hand, so it waits for the configuration in use")
     if status.credentials.error:

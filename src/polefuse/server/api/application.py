@@ -69,7 +69,7 @@ def build_application(
         return await _handle_errors(request, handler)
 
     application = web.Application(middlewares=[admit_request], client_max_size=_MAX_REQUEST_BYTES)
-    application.on_response_prepare.append(_add_shared_headers)
+    application.on_response_prepare.extend([_add_shared_headers, node.add_revision_header])
     router = application.router
     require_role = functools.partial(authorizer.require_role, verify_list=node.verify_access_list)
     read_handlers: dict[str, Handler] = {

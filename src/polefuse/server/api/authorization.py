@@ -10,6 +10,7 @@ from aiohttp.typedefs import Handler
 
 from polefuse.config.access import AccessList, hash_token
 from polefuse.config.configuration import KEY_PROOF_HEADER, derive_key_proof
+from polefuse.config.node_proofs import NODE_PROOF_HEADER
 from polefuse.server.api.responses import ApiError
 
 PEER_ROLE: Final = "peer"
@@ -29,14 +30,20 @@ def require_scope(scope: set[str], intersections: Collection[str | None]) -> Non
 class Authorizer:
     """Maps bearer tokens to roles, and disconnects the open requests of revoked tokens."""
 
-    def __init__(self) -> None:
+    def __init__(self, verify_node_proof: Callable[[str], bool] = lambda _: False) -> None:
+        self._verify_node_proof = verify_node_proof
         self._proof_digests: set[str] = set()  # of the proofs of the valid root keys
         self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
         self._roles: dict[str, str] = {}
         self._open_requests: dict[asyncio.Transport | None, str] = {}
 
-    def set_access_list(self, access: AccessList, node_tokens: Iterable[str]) -> None:
-        """Accept exactly the tokens of access and node_tokens from now on."""
+    def set_access_list(
+        self, access: AccessList, node_tokens: Iterable[str], is_current: bool = True
+    ) -> None:
+        """Accept exactly the tokens of access and node_tokens from now on.
+
+        Without is_current, any token may have been revoked, so all open requests end.
+        """
         node_tokens = list(node_tokens)
         self._roles = {token.sha256: token.role for token in access.tokens}
         self._roles |= dict.fromkeys(map(hash_token, node_tokens), PEER_ROLE)
@@ -47,7 +54,7 @@ class Authorizer:
             if token.intersections
         }
         for transport, digest in list(self._open_requests.items()):
-            if transport is not None and digest not in self._roles:
+            if transport is not None and not (is_current and digest in self._roles):
                 transport.abort()
 
     def require_role(
@@ -66,6 +73,8 @@ class Authorizer:
             scheme, _, token = request.headers.get("Authorization", "").partition(" ")
             digest = hash_token(token.strip())
             role = self._roles.get(digest)
+            if (proof := request.headers.get(NODE_PROOF_HEADER)) and self._verify_node_proof(proof):
+                role = PEER_ROLE
             if role is None or scheme.lower() != "bearer":
                 raise ApiError(HTTPStatus.UNAUTHORIZED, "missing or invalid bearer token")
             if role not in roles:

@@ -6,6 +6,7 @@ from typing import Final
 import msgspec
 from aiohttp import web
 
+from polefuse.config.node_proofs import NODE_PROOF_HEADER
 from polefuse.server.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from polefuse.server.api.openapi import Health, Revisions, build_openapi
 from polefuse.server.api.responses import ApiError, build_json_response
@@ -14,6 +15,8 @@ from polefuse.server.control import RequestKind, SupervisorChannel
 from polefuse.server.status_reporter import StatusReporter
 from polefuse.server.worker_configuration import WorkerConfiguration
 
+# The site's identity and the access revision, in each answer to a node.
+ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
 
@@ -41,7 +44,9 @@ class NodeEndpoints:
         self._is_access_list_current = False
 
     async def verify_access_list(self) -> None:
-        """Refuse while the node has only copies, whose access list may predate a revocation."""
+        """Refuse while the access list may predate a revocation, as that of a copy may."""
+        if reason := self.configuration.outdated_reason:
+            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, f"this node is behind: {reason}")
         if not self._is_access_list_current:
             status = await self._status.read_node_status()
             is_confirmed = any(sector.replication.is_confirmed for sector in status.sectors)
@@ -49,6 +54,14 @@ class NodeEndpoints:
                 message = "this node waits for its peers, `site bootstrap` or `site restore`"
                 raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
             self._is_access_list_current = True
+
+    async def add_revision_header(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Let a node learn that it is behind, even if its request is refused."""
+        if NODE_PROOF_HEADER in request.headers and self.configuration.checksum:
+            site, access = self.configuration.site, self.configuration.access
+            response.headers[ACCESS_REVISION_HEADER] = (
+                f"{site.compute_identity()}-{access.revision}"
+            )
 
     async def get_health(self, request: web.Request) -> web.Response:
         """Answer while this worker's event loop runs."""

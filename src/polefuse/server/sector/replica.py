@@ -179,6 +179,10 @@ class SectorReplica:
             for window in self._ledger.list_windows(newest.frame + 1):
                 self._sessions.merge_boots(newest.pole_ids, window.grants.boots)
 
+    def set_can_own(self, can_own: bool) -> None:
+        """Without can_own, this replica owns frames only if no other one can."""
+        self._replica.set_can_own(can_own)
+
     def take_effects(self) -> Effects:
         """Return the effects since the previous call, whose proposal_requests are handled."""
         effects, self._effects = self._effects, None
