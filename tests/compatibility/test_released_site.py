@@ -1,5 +1,7 @@
-"""A site that release 0.1.0 wrote opens as it is, and its results reread byte for byte."""
+"""A site that an earlier release wrote opens as it is, and its results reread byte for byte."""
 
+import contextlib
+import hashlib
 import json
 import re
 import shutil
@@ -11,37 +13,56 @@ from pathlib import Path
 import pytest
 
 from polefuse.config.certificates import create_authority
+from polefuse.config.revisions import compute_checksum, is_decided
+from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from tests.server.cluster import Cluster, find_free_port, wait_until
 
 pytestmark = pytest.mark.processes
 
-ARCHIVE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
-# Runs `polefuse` with a wall clock that is shifted by the first argument, in nanoseconds.
+# Runs `polefuse` with a wall clock that is shifted by the first argument, in nanoseconds. The
+# second maps the change times of extracted identity files to those of the originals.
 SHIFTED_MAIN = """
-import sys, time
+import json, sys, time
 from polefuse.cli.main import main
+from polefuse.replication.file_system import LocalFileSystem
 from polefuse.server.environment import NodeEnvironment
-offset_ns = int(sys.argv.pop(1))
+offset_ns, change_times = int(sys.argv.pop(1)), json.loads(sys.argv.pop(1))
 NodeEnvironment.read_wall_ns = lambda _: time.time_ns() + offset_ns
+get_real_times = LocalFileSystem.get_times
+def get_times(self, name):
+    times = get_real_times(self, name)
+    key = f"{self._directory / name} {times.changed_ns}"
+    return times._replace(changed_ns=change_times.get(key, times.changed_ns))
+LocalFileSystem.get_times = get_times
 main()
 """
+
+
+def assign_free_ports(path):
+    """Replace the ports in the configuration files under path, and the checksum over them."""
+    directory, ports = SiteDirectory(path / "site"), {}
+    site, paths = directory.load_site(), [directory.site_path, *path.rglob("configuration*.json")]
+    assert not site.lineage or (is_decided(site) and is_decided(directory.load_access()))
+    for item in paths:
+        text = re.sub(
+            r'(\bport = |"port":)(\d+)',
+            lambda match: f"{match[1]}{ports.setdefault(match[2], find_free_port())}",
+            item.read_text(),
+        )
+        item.write_text(text)
+    checksum = compute_checksum(directory.load_site())
+    for item in paths if site.lineage else ():
+        item.write_text(item.read_text().replace(site.lineage[-1], checksum))
 
 
 class ReleasedCluster(Cluster):
     """The archived site on free ports, with new certificates, a minute after it was stopped."""
 
-    def __init__(self, path):
-        with tarfile.open(ARCHIVE_PATH) as archive:
+    def __init__(self, path, version):
+        with tarfile.open(Path(__file__).with_name(f"release-{version}.tar.xz")) as archive:
             archive.extractall(path, filter="data")
-        ports = {}
-        for item in [path / "site" / "site.toml", *path.glob("*/configuration.json")]:
-            text = re.sub(
-                r'(\bport = |"port":)(\d+)',
-                lambda match: f"{match[1]}{ports.setdefault(match[2], find_free_port())}",
-                item.read_text(),
-            )
-            item.write_text(text)
+        assign_free_ports(path)
         self.open_site(path)
         authority = create_authority()
         self.directory.ca_path.write_text(authority.certificate)
@@ -51,7 +72,22 @@ class ReleasedCluster(Cluster):
         self.expected = (path / "expected.jsonl").read_bytes()
         self.last_frame = json.loads(self.expected.splitlines()[-1])["frame"]
         offset_ns = self.last_frame * FRAME_PERIOD_NS + 60 * SECOND_NS - time.time_ns()
-        self.node_command = (sys.executable, "-c", SHIFTED_MAIN, str(offset_ns), "serve")
+        arguments = (str(offset_ns), json.dumps(self.restore_host_state()), "serve")
+        self.node_command = (sys.executable, "-c", SHIFTED_MAIN, *arguments)
+
+    def restore_host_state(self):
+        """Undo what marks the extracted directories as copies. Return the original change times."""
+        change_times, records_path = {}, self.path / "cache" / "replicas"
+        records_path.mkdir(parents=True)
+        for record_path in self.path.glob("host-records/*/*"):
+            name = f"{record_path.parent.name}/{record_path.name}"
+            sector_path = self.path / name
+            shutil.copy(record_path, records_path / hashlib.sha256(bytes(sector_path)).hexdigest())
+            for vote_path in sector_path.glob("votes-*"):
+                vote_path.touch()
+            key = f"{sector_path / 'identity'} {(sector_path / 'identity').stat().st_ctime_ns}"
+            change_times[key] = json.loads((self.path / "change-times.json").read_text())[name]
+        return change_times
 
     def check_history(self):
         def is_caught_up(name):
@@ -60,15 +96,26 @@ class ReleasedCluster(Cluster):
             return not any(replica["missing_frame_count"] for replica in replicas)
 
         wait_until(lambda: all(map(is_caught_up, self.processes)))
-        query = f"first_frame={self.site.first_frame}&last_frame={self.last_frame}"
+        first_frames = {}  # Each sector has one intersection, of the same ID.
+        for result in map(json.loads, self.expected.splitlines()):
+            first_frames.setdefault(result["intersection"], result["frame"])
+        paths = [
+            f"/v1/sectors/{sector}/history?first_frame={frame}&last_frame={self.last_frame}"
+            for sector, frame in first_frames.items()
+        ]
         for node in self.site.nodes:
-            paths = [f"/v1/sectors/{sector.id}/history?{query}" for sector in self.site.sectors]
             history = b"".join(self.fetch_saved(node.get_api_url(), path) for path in paths)
             assert history.splitlines() == self.expected.splitlines()
 
 
-def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_path):
-    cluster = ReleasedCluster(tmp_path)
+@pytest.fixture(autouse=True)
+def set_cache_directory(tmp_path, monkeypatch):
+    monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0"])
+def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_path, version):
+    cluster = ReleasedCluster(tmp_path, version)
     results = list(map(json.loads, cluster.expected.splitlines()))
     assert {item["abstain_reason"] for item in results} >= {None, "outage", "no_evidence"}
     with cluster:
@@ -77,3 +124,20 @@ def test_released_site_rereads_identically_and_can_be_changed_and_rebuilt(tmp_pa
     shutil.rmtree(tmp_path / "node-2")
     with cluster:
         cluster.check_history()
+
+
+def test_released_backup_restores_results_and_revocations(tmp_path):
+    cluster = ReleasedCluster(tmp_path, "0.2.0")
+    shutil.rmtree(tmp_path / "cache")
+    with contextlib.ExitStack() as stack:
+        stack.push(cluster)
+        for node in cluster.site.nodes:
+            shutil.rmtree(tmp_path / node.name)
+            shutil.copytree(tmp_path / "backups" / node.name, tmp_path / node.name)
+            cluster.start_node(node.name)
+            cluster.wait_until_ready("/healthz")
+        cluster.run_command("site", "restore", "--yes")
+        cluster.wait_until_ready()
+        cluster.check_history()
+        headers = {"Authorization": f"Bearer {(tmp_path / 'revoked.token').read_text().strip()}"}
+        assert {cluster.fetch(url, "/v1/site", headers)[0] for url in cluster.get_urls()} == {401}

@@ -1,15 +1,21 @@
-"""Write a release fixture: a site directory, its data directories and the JSON that they serve.
+"""Write a release fixture: a site directory, its data directories, and the JSON that they serve.
+
+It also holds a backup of each node, the host records, and the change times of the identity files.
 
 Run it with the interpreter of the release: python write_release_fixture.py OUTPUT.tar.xz
-The archive omits the certificates, which expire. Its other credentials protect nothing.
+It omits the certificates, which expire, and the disk reserves. Its credentials protect nothing.
 """
 
+import hashlib
 import json
+import os
+import shutil
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -17,11 +23,14 @@ from polefuse.config.site_directory import SiteDirectory
 
 POLEFUSE = [sys.executable, "-P", "-m", "polefuse"]
 SCENARIO = """
-duration_s = 5
+duration_s = 8
 site = { intersections = 2, intersections_per_sector = 1 }
 cluster = { workers_per_node = 1 }
 traffic = { mean_objects = 10, hazards_per_minute = 20 }
-events = [{ at_s = 0, kind = "set_budget", sector = 0, budget_mbit_s = 1 }]
+events = [
+    { at_s = 0, kind = "set_budget", sector = 0, budget_mbit_s = 1 },
+    { at_s = 0, kind = "set_bundle", sector = 1, bundle = "dense" },
+]
 """
 RESTART_DURATION_S = 20
 
@@ -29,18 +38,42 @@ RESTART_DURATION_S = 20
 def fetch_history(directory, last_frame):
     site, token = directory.load_site(), directory.load_token("subscriber")
     for sector in site.sectors:
-        url = f"{site.get_replica_urls(sector)[0]}/v1/sectors/{sector.id}/history"
-        url += f"?first_frame={site.first_frame}&last_frame={last_frame}"
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
-        with urllib.request.urlopen(request) as response:
-            yield response.read()
+        for first_frame in range(site.first_frame, last_frame):
+            url = f"{site.get_replica_urls(sector)[0]}/v1/sectors/{sector.id}/history"
+            url += f"?first_frame={first_frame}&last_frame={last_frame}"
+            request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+            try:
+                with urllib.request.urlopen(request) as response:
+                    yield response.read()
+                break
+            except urllib.error.HTTPError as error:
+                assert error.code == 404  # before the sector's history began
+
+
+def run_command(*arguments):
+    return subprocess.run([*POLEFUSE, *arguments], check=True, stdout=subprocess.PIPE).stdout
+
+
+def save_host_state(path, data_paths):
+    """Save what identifies the data directories on this machine, which an archive would lose."""
+    change_times = {}
+    for sector_path in (item for data_path in data_paths for item in data_path.glob("sector-*")):
+        name = f"{sector_path.parent.name}/{sector_path.name}"
+        change_times[name] = (sector_path / "identity").stat().st_ctime_ns
+        (path / "host-records" / name).parent.mkdir(parents=True, exist_ok=True)
+        record_name = hashlib.sha256(bytes(sector_path)).hexdigest()
+        shutil.copy(path / "cache" / "replicas" / record_name, path / "host-records" / name)
+    (path / "change-times.json").write_text(json.dumps(change_times))
 
 
 def write_fixture(path, archive_path):
+    os.environ["CACHE_DIRECTORY"] = str(path / "cache")
     (path / "scenario.toml").write_text(SCENARIO)
-    subprocess.run([*POLEFUSE, "run", path / "scenario.toml", "--output", path / "run"], check=True)
+    # Exit status 1 and 3 report late results on a busy machine, which are as good for a fixture.
+    completed = subprocess.run([*POLEFUSE, "run", path / "scenario.toml", "--output", path / "run"])
+    assert completed.returncode in (0, 1, 3)
     directory = SiteDirectory(path / "run" / "site")
-    data_paths = [path / "run" / "nodes" / node.name for node in directory.load_nodes()]
+    data_paths = [path / "run" / "nodes" / node.name for node in directory.load_site().nodes]
     # A restart without poles adds an outage and abstains to the history.
     command = [*POLEFUSE, "serve", "--site", directory.path]
     nodes = [
@@ -49,6 +82,11 @@ def write_fixture(path, archive_path):
     try:
         time.sleep(RESTART_DURATION_S)
         expected = b"".join(fetch_history(directory, int(time.time() * 10) - 3))
+        token = run_command("keys", "add-token", "cabinet", "--site", directory.path)
+        (path / "revoked.token").write_bytes(token)
+        run_command("keys", "revoke-token", "cabinet", "--site", directory.path)
+        for item in data_paths:
+            run_command("backup", "--data", item, "--output", path / "backups" / item.name)
     finally:
         for node in nodes:
             node.terminate()
@@ -56,12 +94,14 @@ def write_fixture(path, archive_path):
             node.wait()
     assert any(json.loads(line)["hazards"] for line in expected.splitlines())
     (path / "expected.jsonl").write_bytes(expected)
+    save_host_state(path, data_paths)
+    names = ("expected.jsonl", "revoked.token", "backups", "host-records", "change-times.json")
 
     def filter_member(member):
-        return None if member.name.endswith((".pem", "ca.key")) else member
+        return None if member.name.endswith((".pem", "ca.key", "reserve")) else member
 
     with tarfile.open(archive_path, "w:xz") as archive:
-        for item in (directory.path, *data_paths, path / "expected.jsonl"):
+        for item in (directory.path, *data_paths, *(path / name for name in names)):
             archive.add(item, item.name, filter=filter_member)
 
 
