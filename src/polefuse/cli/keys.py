@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.cli.admin_options import SiteOption, connect_administrator, report_progress
 from polefuse.config.access import create_token, hash_token
-from polefuse.config.site import MAX_NAME_LENGTH
+from polefuse.config.site import MAX_NAME_LENGTH, Node
 from polefuse.errors import InputError
 from polefuse.server.admin import rotation
 
@@ -109,6 +109,15 @@ def revoke_token(name: TokenArgument, site: SiteOption = Path()) -> None:
         report_progress(f"Revoked token {name!r}.")
 
 
+def _report_skipped_nodes(nodes: list[Node]) -> None:
+    for node in nodes:
+        report_progress(
+            f"Node {node.name} gets no new secrets, because no running node has heard from it and "
+            f"nodes/{node.name}/ is in another copy of the site directory. When it runs, run "
+            "`polefuse keys renew-certificates`."
+        )
+
+
 def _report_new_pole_files(site: Path) -> None:
     report_progress(
         f"Old and new keys are valid. Install the files from {site / 'poles'} on the poles, "
@@ -127,7 +136,10 @@ def rotate_poles(
     with connect_administrator(site) as administrator:
         running = administrator.site
         chosen = [*map(running.get_pole, poles or ())] or [
-            pole for sector in running.sectors for pole in sector.poles
+            pole
+            for sector in running.sectors
+            for pole in sector.poles
+            if pole.id not in administrator.access.revoked_poles
         ]
         rotation.rotate_pole_keys(administrator, [pole.id for pole in chosen])
     _report_new_pole_files(site)
@@ -137,7 +149,7 @@ def rotate_poles(
 def rotate_root(site: SiteOption = Path()) -> None:
     """Replace the key from which all pole keys derive. The old keys work until retire-pole-keys."""
     with connect_administrator(site) as administrator:
-        rotation.rotate_root_key(administrator)
+        _report_skipped_nodes(rotation.rotate_root_key(administrator))
     _report_new_pole_files(site)
 
 
@@ -158,7 +170,10 @@ def retire_pole_keys(
 def renew_certificates(site: SiteOption = Path()) -> None:
     """Give every node a new private key and certificate, without a restart."""
     with connect_administrator(site) as administrator:
-        rotation.issue_node_secrets(administrator, administrator.access)
+        skipped_nodes = rotation.issue_node_secrets(administrator, administrator.access)
+    if skipped_nodes:
+        _report_skipped_nodes(skipped_nodes)
+        raise typer.Exit(1)
     report_progress("Every node has a new certificate.")
 
 

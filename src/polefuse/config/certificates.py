@@ -41,6 +41,11 @@ def load_private_key(pem: str) -> ec.EllipticCurvePrivateKey:
     return key
 
 
+def load_certificate(pem: str) -> x509.Certificate:
+    """Return the first certificate in pem."""
+    return x509.load_pem_x509_certificate(pem.encode())
+
+
 def find_private_key(certificate: str, private_keys: str) -> str:
     """Return the PEM block of private_keys that belongs to certificate."""
     public_key = x509.load_pem_x509_certificate(certificate.encode()).public_key()

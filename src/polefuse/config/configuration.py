@@ -13,7 +13,7 @@ from polefuse.config.revisions import (
     is_decided,
     seal_revision,
 )
-from polefuse.config.site import Record, Sector, Site, validate_site
+from polefuse.config.site import Record, Sector, Site, validate_new_host, validate_site
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
@@ -112,6 +112,10 @@ def validate_change(current: Site, target: Site) -> None:
 
 def _validate_zone_changes(current: Site, target: Site) -> None:
     """Refuse a move that costs a sector a zone. Assigning zones may reveal that it has too few."""
+    zones = {node.zone for node in target.nodes}
+    for link in set(target.zone_links) - set(current.zone_links):
+        if unknown_zones := set(link.zones) - zones:
+            raise InputError(f"zone_links names {min(unknown_zones)!r}, which is no node's zone")
     domains = {node.id: node.failure_domain for node in current.nodes + target.nodes}
     counts = {item.id: len({domains[node] for node in item.node_ids}) for item in current.sectors}
     for sector in target.sectors:
@@ -126,6 +130,14 @@ def _validate_node_changes(current: Site, target: Site) -> None:
     for key in ("removed_node_ids", "destroyed_node_ids"):
         if missing_ids := set(getattr(current, key)) - set(getattr(target, key)):
             raise InputError(f"{key} must keep {min(missing_ids)}; node IDs are never reused")
+    current_ids = {node.id for node in current.nodes}
+    former_ids = {*current_ids, *current.removed_node_ids, *current.destroyed_node_ids}
+    for key in ("removed_node_ids", "destroyed_node_ids"):
+        if unknown_ids := set(getattr(target, key)) - former_ids:
+            raise InputError(f"{key} names {min(unknown_ids)}, which never was a node's ID")
+    for node in target.nodes:
+        if node.id not in current_ids:
+            validate_new_host(node)
     target_nodes = {node.id: node for node in target.nodes}
     for node in current.nodes:
         if node.id not in target_nodes and node.id not in target.removed_node_ids:

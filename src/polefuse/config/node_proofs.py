@@ -14,7 +14,12 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from polefuse.config.certificates import is_issued_by, load_private_key, names_node
+from polefuse.config.certificates import (
+    is_issued_by,
+    load_certificate,
+    load_private_key,
+    names_node,
+)
 from polefuse.config.node_secrets import extract_public_key
 
 NODE_PROOF_HEADER: Final = "Polefuse-Node-Proof"
@@ -44,7 +49,7 @@ def create_node_proof(node: int, recipient: int, installed_pem: str, current_pem
     """Return the value of NODE_PROOF_HEADER for the requests of node to the node recipient."""
     identity = NodeIdentity(node, extract_public_key(installed_pem))
     statement = _encode_statement(identity, recipient)
-    certificate = x509.load_pem_x509_certificate(current_pem.encode())
+    certificate = load_certificate(current_pem)
     proof = _Proof(
         identity,
         certificate.public_bytes(serialization.Encoding.DER),

@@ -52,6 +52,20 @@ def seal_revision(document: Document, predecessor: Document | None = None) -> Do
     return replace(document, lineage=(*ancestors, compute_checksum(document)))
 
 
+def seal_released_revision(document: Document, running: Document, site: Site) -> Document:
+    """Return document with its checksum if version 0.1.0, which wrote none, can have decided it.
+
+    That holds if it is running, or follows it, and no later version has changed running.
+    """
+    is_candidate = not (site.id or is_decided(document) or document.lineage or running.lineage[1:])
+    if is_candidate and (
+        document.revision > running.revision
+        or compute_checksum(document) == compute_checksum(running)
+    ):
+        return seal_revision(document)
+    return document
+
+
 def descends_from(document: Document, ancestor: Document) -> bool:
     """Return whether document is ancestor or follows it, as far as its lineage reaches."""
     lineage, distance = _get_lineage(document), document.revision - ancestor.revision

@@ -228,6 +228,11 @@ class Site(Record, frozen=True):
     def retention_frames(self) -> int:
         return round(self.retention_days * SECONDS_PER_DAY * FRAMES_PER_SECOND)
 
+    @property
+    def trusted_nodes(self) -> list[Node]:
+        """The nodes without the destroyed ones, which stay listed until their replicas retire."""
+        return [node for node in self.nodes if node.id not in self.destroyed_node_ids]
+
     def compute_identity(self) -> int:
         """Return the 64-bit number by which stored files name this site."""
         return int.from_bytes(hashlib.sha256(f"{self.first_frame} {self.id}".encode()).digest()[:8])
@@ -335,6 +340,19 @@ def _validate_host(node: Node) -> None:
         raise InputError(
             f"node {node.name}: host = {node.host!r} must be the name or IP address at which "
             "others reach it, without a port"
+        )
+
+
+def validate_new_host(node: Node) -> None:
+    """Raise InputError if no resolver accepts node's host. A stored site may hold such a host."""
+    try:
+        last_label = node.host.encode("idna").rstrip(b".").rpartition(b".")[2]
+    except UnicodeError:
+        last_label = b""
+    if not _parse_ip_address(node.host) and (not last_label or last_label.isdigit()):
+        raise InputError(
+            f"node {node.name}: host = {node.host!r} is neither an IP address nor a name with 1 to "
+            "63 characters between its dots"
         )
 
 

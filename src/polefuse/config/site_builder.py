@@ -11,7 +11,15 @@ import numpy as np
 from polefuse.config.geography import LocalProjection, build_intersections
 from polefuse.config.layout import SectorLayout
 from polefuse.config.placement import place_sectors
-from polefuse.config.site import Node, Routing, Sector, Site, ZoneLink, validate_site
+from polefuse.config.site import (
+    Node,
+    Routing,
+    Sector,
+    Site,
+    ZoneLink,
+    validate_new_host,
+    validate_site,
+)
 
 # Latitude and longitude at which sites without real positions are drawn.
 _DEFAULT_ORIGIN: Final = (37.9, -122.7)
@@ -44,6 +52,8 @@ def build_site(
         zone_links=tuple(zone_links),
     )
     validate_site(site)
+    for node in nodes:
+        validate_new_host(node)
     return site
 
 

@@ -7,6 +7,7 @@ poles/ID.toml                     secret of that pole
 subscriber.token                  for subscribers, with ca.pem
 admin/                            secrets that stay with the administrator
 admin/bootstrap/sector-ID         exists until that sector's history is started
+admin/new-nodes/ID-NAME           exists from before a node is added until it has its secrets
 """
 
 import fcntl
@@ -30,6 +31,8 @@ from polefuse.config.certificates import (
     create_authority,
     create_node_certificate,
     find_private_key,
+    load_certificate,
+    names_node,
 )
 from polefuse.config.files import (
     SECRET_DIRECTORY_MODE,
@@ -39,6 +42,7 @@ from polefuse.config.files import (
     read_file,
     replace_file,
 )
+from polefuse.config.node_secrets import extract_public_key
 from polefuse.config.pole_file import build_pole_file, format_pole_file
 from polefuse.config.site import Node, Site, validate_site
 from polefuse.config.site_file import SiteHeader, format_site, parse_header, parse_site
@@ -81,6 +85,16 @@ class SiteDirectory:
             create_directory(path.parent)
             replace_file(path, "", SECRET_MODE)
 
+    def get_new_node_path(self, node: Node) -> Path:
+        """Return the file that exists while this copy still has to create the secrets of node."""
+        return self.path / "admin" / "new-nodes" / f"{node.id}-{node.name}"
+
+    def mark_new_nodes(self, nodes: Iterable[Node]) -> None:
+        """Record that this copy of the directory is about to add nodes."""
+        for path in map(self.get_new_node_path, nodes):
+            create_directory(path.parent)
+            replace_file(path, "", SECRET_MODE)
+
     def get_token_path(self, role: Role) -> Path:
         """Return the file with the initial bearer token of role."""
         return self.path / ("admin/admin.token" if role == "admin" else "subscriber.token")
@@ -119,6 +133,13 @@ class SiteDirectory:
         """Return the current key of each of poles that is not revoked, by pole ID."""
         access = access or self.load_access()
         return derive_pole_keys(select_root_keys(self.load_root_keys(), access)[0], access, poles)
+
+    def find_public_key(self, node: Node) -> bytes | None:
+        """Return the public key of node.pem, unless it is missing or a namesake's."""
+        if not (path := self.get_certificate_path(node)).exists():
+            return None
+        is_own = names_node(read_file(path, load_certificate), node.id)
+        return read_file(path, extract_public_key) if is_own else None
 
     def load_authority(self, access: AccessList) -> PemPair:
         """Read the certificate authority that signs under access."""

@@ -10,11 +10,13 @@ from typing import Final
 import aiohttp
 
 from polefuse.config.configuration import derive_node_token
+from polefuse.config.node_proofs import NODE_PROOF_HEADER
 from polefuse.config.site import Node
 from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
-from polefuse.server.api.node_endpoints import format_configuration_tag
-from polefuse.server.control import RequestKind, SupervisorChannel
+from polefuse.server.api.node_endpoints import ACCESS_REVISION_HEADER, format_configuration_tag
+from polefuse.server.control import ChangeReply, RequestKind, SupervisorChannel
+from polefuse.server.credentials import Credentials
 from polefuse.server.logs import log_warning
 from polefuse.server.node_context import NodeContext
 from polefuse.server.tls import TlsContexts
@@ -23,11 +25,16 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 
 _POLL_INTERVAL_S: Final = 3.0
 _NODES_PER_POLL: Final = 3
+# The supervisor does not answer while its disk stalls.
+_ADOPTION_TIMEOUT_S: Final = 5.0
 _REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=30, sock_connect=1, sock_read=2)
 
 
 class ConfigurationSynchronizer:
-    """Offers the supervisor any differing configuration that other nodes use."""
+    """Offers the supervisor any differing configuration that other nodes use.
+
+    It also sets context.peer_access_revision, by which the workers notice that they are behind.
+    """
 
     def __init__(
         self,
@@ -36,7 +43,7 @@ class ConfigurationSynchronizer:
         supervisor: SupervisorChannel,
         get_configuration: Callable[[], WorkerConfiguration],
     ) -> None:
-        self._node_id = context.node.id
+        self._context, self._node_id = context, context.node.id
         self._supervisor = supervisor
         self._get_configuration = get_configuration
         self._tls, self._bundles = tls, context.bundles
@@ -44,6 +51,10 @@ class ConfigurationSynchronizer:
             connector=aiohttp.TCPConnector(resolver=HostResolver()), timeout=_REQUEST_TIMEOUT
         )
         self._requests: set[asyncio.Task[bool]] = set()
+        self._adoption: asyncio.Task[ChangeReply] | None = None
+        self._proofs: dict[int, tuple[Credentials, str]] = {}  # by recipient
+        self._access_revisions: dict[int, int] = {}  # by node ID, as last reported
+        self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
 
     async def poll_forever(self) -> None:
         """Call poll_nodes periodically."""
@@ -75,33 +86,85 @@ class ConfigurationSynchronizer:
             log_warning("bundle_missing", bundle=bundle_hash, remedy="repeat `site set-bundle`")
         return bundle_hash in bundles.loaded
 
+    def _list_peers(self) -> list[Node]:
+        nodes = self._get_configuration().site.trusted_nodes
+        return [node for node in nodes if node.id != self._node_id]
+
     def _choose_nodes(self) -> list[Node]:
-        nodes = [node for node in self._get_configuration().site.nodes if node.id != self._node_id]
+        nodes = self._list_peers()
         return random.sample(nodes, min(len(nodes), _NODES_PER_POLL))
+
+    def _build_credential_headers(self, node: Node) -> dict[str, str]:
+        credentials = self._get_configuration().credentials
+        if node.id not in self._proofs or self._proofs[node.id][0] != credentials:
+            proof = self._context.installed_credentials.create_proof(credentials, node.id)
+            self._proofs[node.id] = credentials, proof
+        # The token serves for a peer that has missed the addition of this node.
+        tokens = map(derive_node_token, credentials.secrets.root_keys)
+        return {
+            "Authorization": f"Bearer {next(tokens, '')}",
+            NODE_PROOF_HEADER: self._proofs[node.id][1],
+        }
 
     async def _fetch_document(
         self, node: Node, path: str, headers: dict[str, str]
     ) -> tuple[int, bytes]:
         """Return the HTTP status and the body. An unreachable or incompatible node gives 503."""
-        tokens = map(derive_node_token, self._get_configuration().credentials.secrets.root_keys)
-        with contextlib.suppress(aiohttp.ClientError, OSError):
+        headers = headers | self._build_credential_headers(node)
+        # The resolver raises UnicodeError for some hosts, and the URL parser raises ValueError.
+        with contextlib.suppress(Exception):
             async with self._session.get(
                 node.get_api_url() + path,
-                headers=headers | {"Authorization": f"Bearer {next(tokens, '')}"},
+                headers=headers,
                 allow_redirects=False,
                 ssl=self._tls.peer_client,
             ) as response:
                 if not (problem := describe_incompatibility(response.headers)):
+                    self._record_revision(node, response.headers.get(ACCESS_REVISION_HEADER, ""))
                     return response.status, await response.read()
                 log_warning("peer_incompatible", peer=node.id, reason=problem)
         return HTTPStatus.SERVICE_UNAVAILABLE, b""
 
+    def _record_revision(self, node: Node, header: str) -> None:
+        identity, _, revision = header.partition("-")
+        if identity == str(self._get_configuration().site.compute_identity()):
+            self._access_revisions[node.id] = int(revision)
+            self._publish_revision()
+
+    def _publish_revision(self) -> None:
+        """Share the highest revision of the peers. One on another line of changes needs two."""
+        revisions = {node.id: self._access_revisions.get(node.id, 0) for node in self._list_peers()}
+        trusted = [item for node, item in revisions.items() if node not in self._conflicting_ids]
+        seconded = sorted(revisions.values())[:-1]
+        self._context.peer_access_revision.value = max(trusted + seconded, default=0)
+
     async def _poll_node(self, node: Node) -> bool:
-        headers = {"If-None-Match": format_configuration_tag(self._get_configuration())}
-        status, content = await self._fetch_document(node, "/v1/admin/configuration", headers)
+        configuration = self._get_configuration()
+        tag = "" if configuration.outdated_reason else format_configuration_tag(configuration)
+        status, content = await self._fetch_document(
+            node, "/v1/admin/configuration", {"If-None-Match": tag}
+        )
         if status != HTTPStatus.OK:
             return status == HTTPStatus.NOT_MODIFIED and bool(self._get_configuration().checksum)
-        reply = await self._supervisor.submit_request(RequestKind.CONFIGURATION, [content])
+        try:
+            async with asyncio.timeout(_ADOPTION_TIMEOUT_S):
+                reply = await self._offer_configuration(content)
+        except TimeoutError:
+            log_warning("configuration_refused", peer=node.id, error="the supervisor is blocked")
+            return False
+        self._conflicting_ids.discard(node.id)
+        if reply.status == HTTPStatus.CONFLICT:
+            self._conflicting_ids.add(node.id)
+        self._publish_revision()
         if error := reply.error:
             log_warning("configuration_refused", peer=node.id, error=error)
         return not error
+
+    async def _offer_configuration(self, content: bytes) -> ChangeReply:
+        """Submit one configuration at a time, so that none accumulate at a blocked supervisor."""
+        while self._adoption and not self._adoption.done():
+            await asyncio.wait([self._adoption])
+        self._adoption = asyncio.create_task(
+            self._supervisor.submit_request(RequestKind.CONFIGURATION, [content])
+        )
+        return await asyncio.shield(self._adoption)

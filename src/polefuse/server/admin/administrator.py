@@ -13,7 +13,14 @@ from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations, validate_change
 from polefuse.config.migration import plan_next_step
 from polefuse.config.pole_edits import record_removals
-from polefuse.config.revisions import choose_revision, compute_checksum, seal_revision
+from polefuse.config.revisions import (
+    choose_revision,
+    compute_checksum,
+    descends_from,
+    is_decided,
+    seal_released_revision,
+    seal_revision,
+)
 from polefuse.config.site import Node, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
@@ -44,9 +51,26 @@ class Administrator:
             raise ClusterError(f"no node answered: {next(iter(view.failures.values())).message}")
         running = self._fetch_newest_configuration(view)
         self.site, self.access = running.site, running.access
-        # A key stays revoked even if all nodes were started from earlier copies of their disks.
-        with contextlib.suppress(InputError):
-            self.access = choose_revision(running.access, directory.load_access())
+        self._client.destroyed_ids = self.site.destroyed_node_ids
+        self._adopt_local_access()
+
+    def _adopt_local_access(self) -> None:
+        """Keep a key revoked even if all nodes were started from earlier copies of their disks.
+
+        Raise InputError if rewriting access.json could erase the only record of a revocation.
+        """
+        if not self.directory.access_path.exists():
+            return
+        local = seal_released_revision(self.directory.load_access(), self.access, self.site)
+        older, newer = sorted((local, self.access), key=lambda access: access.revision)
+        if is_decided(local) and (descends_from(newer, older) or older.revision == 1):
+            self.access = newer
+        elif is_decided(local) or newer is local:
+            raise InputError(
+                f"{self.directory.access_path} has revision {local.revision}, which is damaged or "
+                f"of another line of changes than the nodes' revision {self.access.revision}; move "
+                "it elsewhere, run `polefuse site pull`, and repeat the revocations that it holds"
+            )
 
     def _fetch_newest_configuration(self, view: ClusterView) -> Configuration:
         checksums = {node: status.configuration_checksum for node, status in view.statuses.items()}
@@ -89,7 +113,9 @@ class Administrator:
 
     def fetch_primary_states(self) -> dict[int, SectorStatus]:
         """Return by sector ID the status of its primary, which alone judges the poles."""
-        sectors = (sector for node in self.fetch_statuses().values() for sector in node.sectors)
+        statuses = self.fetch_statuses().values()
+        current = (node for node in statuses if node.access_revision >= self.access.revision)
+        sectors = (sector for node in current for sector in node.sectors)
         return {
             item.id: item.state
             for item in sectors
@@ -120,7 +146,8 @@ class Administrator:
         validate_change(self.site, target)
         # After an interrupted command, the local files are older than the running site.
         initial = min(self.site, self.local_site, key=lambda site: site.revision)
-        initial_revision = self.site.revision
+        initial_revision, node_ids = self.site.revision, {node.id for node in self.site.nodes}
+        self.directory.mark_new_nodes(node for node in target.nodes if node.id not in node_ids)
         try:
             self._apply_steps(target)
         except ClusterError as error:
@@ -134,15 +161,14 @@ class Administrator:
             save_configuration(self.directory, self.site, self.access, initial)
 
     @contextlib.contextmanager
-    def _lock_directory(self) -> Iterator[None]:
+    def _lock_directory(self, *, adopts_site: bool = True) -> Iterator[None]:
         """Exclude other commands, and adopt the later revisions that they have already saved."""
         with self.directory.get_token_path("admin").open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             with contextlib.suppress(InputError):
-                if self.directory.load_header().revision > self.site.revision:
+                if adopts_site and self.directory.load_header().revision > self.site.revision:
                     self.site = choose_revision(self.site, self.directory.load_site())
-            with contextlib.suppress(InputError):
-                self.access = choose_revision(self.access, self.directory.load_access())
+            self._adopt_local_access()
             yield
 
     def describe_deletion(self, target: Site) -> str | None:
@@ -203,7 +229,8 @@ class Administrator:
 
     def push_directory(self) -> None:
         """Send the directory's decided revisions to nodes that were started from old copies."""
-        local = Configuration(self.local_site, self.directory.load_access())
+        site = seal_released_revision(self.local_site, self.site, self.site)
+        local = Configuration(site, self.access)
         newest = merge_configurations(Configuration(self.site, self.access), local)
         nodes = list(ClusterView(self._client.fetch_statuses(newest.site.nodes)).statuses)
         for node, failure in self._client.push_configuration(nodes, newest).items():
@@ -216,7 +243,8 @@ class Administrator:
             previous = self.local_site
         except InputError:
             previous = replace(self.site, sectors=())
-        save_configuration(self.directory, self.site, self.access, previous)
+        with self._lock_directory(adopts_site=False):
+            save_configuration(self.directory, self.site, self.access, previous)
 
     def _commit_configuration(self, proposed: Configuration, view: ClusterView) -> None:
         base = Configuration(self.site, self.access)
@@ -237,3 +265,4 @@ class Administrator:
             if node in self.site.nodes:
                 self._report(f"Node {node.name} will fetch the change later ({failure.message})")
         self.site, self.access = proposed.site, proposed.access
+        self._client.destroyed_ids = self.site.destroyed_node_ids

@@ -2,7 +2,7 @@
 
 import urllib.error
 import urllib.request
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from http.client import HTTPException
 from typing import Final, NamedTuple, TypeVar, cast
@@ -60,9 +60,11 @@ class ClusterClient:
     """Authenticates with the token of role from directory.
 
     A node that waits for a bootstrap or a restore answers only if directory also has the root key.
+    No request goes to the nodes in destroyed_ids, because a stolen server would learn the token.
     """
 
     def __init__(self, directory: SiteDirectory, role: Role) -> None:
+        self.destroyed_ids: Container[int] = ()
         self._headers = {
             "Authorization": f"Bearer {directory.load_token(role)}",
             "Content-Type": "application/json",
@@ -149,6 +151,8 @@ class ClusterClient:
         content: bytes | None = None,
         worker: int = 0,
     ) -> Body | Failure:
+        if node.id in self.destroyed_ids:
+            return Failure("it was declared destroyed")
         url = node.get_api_url(worker)
         request = urllib.request.Request(
             url + path, content, self._headers, method="PUT" if content else "GET"

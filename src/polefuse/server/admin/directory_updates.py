@@ -5,16 +5,19 @@ from collections.abc import Hashable
 from polefuse.config.access import AccessList
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.durability import sync_directory
 
 
 def save_configuration(
     directory: SiteDirectory, site: Site, access: AccessList, previous: Site
 ) -> None:
     """Write the key files that changed since previous, then access and site."""
-    previous_ids = {node.id for node in previous.nodes}
     for node in site.nodes:
-        if node.id not in previous_ids or not directory.get_certificate_path(node).exists():
+        # Any other copy of the directory would create another private key than the node has.
+        if (marker_path := directory.get_new_node_path(node)).exists():
             directory.create_node_secrets(node, access)
+            marker_path.unlink()
+            sync_directory(marker_path.parent)
     save_credentials(directory, site, access, previous)
     # Written last, so that repeating an interrupted command finds the same differences.
     directory.save_site(site)
@@ -24,7 +27,9 @@ def save_credentials(
     directory: SiteDirectory, site: Site, access: AccessList, previous: Site
 ) -> None:
     """Write the pole files that changed since previous, then access."""
-    previous_settings = _list_pole_settings(previous, directory.load_access())
+    previous_settings = set()
+    if directory.access_path.exists():
+        previous_settings = _list_pole_settings(previous, directory.load_access())
     if changed := _list_pole_settings(site, access) - previous_settings:
         directory.write_pole_files(site, access, [pole for pole, _ in changed])
     for sector in site.sectors:

@@ -4,28 +4,41 @@ Each rotation has two changes of the access list. The first makes the new creden
 the old one, and the second retires the old one once nothing uses it.
 """
 
-from collections.abc import Collection
+import statistics
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList, compute_key_id, select_root_keys
 from polefuse.config.certificates import create_node_certificate
-from polefuse.config.files import read_file
-from polefuse.config.node_secrets import NodeSecrets, encrypt_secrets, extract_public_key
+from polefuse.config.node_secrets import NodeSecrets, encrypt_secrets
+from polefuse.config.site import Node
 from polefuse.errors import InputError
 from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterError
+from polefuse.server.status import NodeStatus
 
 
 def rotate_pole_keys(administrator: Administrator, poles: Collection[int]) -> None:
-    """Issue a second key for those of poles that have one key. A revoked pole gets none."""
+    """Issue a second key for each of poles. One that has two must be using the newer one."""
     access = administrator.access
     select_root_keys(administrator.directory.load_root_keys(), access)
-    previous = {
-        pole: access.key_generations.get(pole, 0)
-        for pole in poles
-        if pole not in access.revoked_poles and pole not in access.previous_key_generations
-    }
+    if revoked := sorted(access.revoked_poles.intersection(poles)):
+        raise InputError(
+            f"poles {revoked[:10]} are revoked; `polefuse keys add-pole` issues a key for one"
+        )
+    if not poles:
+        raise InputError("every pole is revoked; `polefuse keys add-pole` issues a key for one")
+    if (unfinished := access.previous_key_generations.keys() & poles) and (
+        unconfirmed := sorted(unfinished.intersection(_list_unconfirmed_poles(administrator)))
+    ):
+        raise ClusterError(
+            f"{len(unconfirmed)} pole(s) may still need the key from before their last rotation, "
+            f"such as {unconfirmed[:10]}; nothing was changed. Run `polefuse keys "
+            "retire-pole-keys` first, or `polefuse site pull` to write the key files of an "
+            "interrupted rotation"
+        )
+    previous = {pole: access.key_generations.get(pole, 0) for pole in poles}
     administrator.change_access(
         replace(
             access,
@@ -35,8 +48,8 @@ def rotate_pole_keys(administrator: Administrator, poles: Collection[int]) -> No
     )
 
 
-def rotate_root_key(administrator: Administrator) -> None:
-    """Give the nodes a second root key, and thereby every pole a second key."""
+def rotate_root_key(administrator: Administrator) -> list[Node]:
+    """Give every pole a second key with a second root key. Return as issue_node_secrets does."""
     access, directory = administrator.access, administrator.directory
     keys = select_root_keys(directory.load_root_keys(), access)
     if len(keys) > 1:
@@ -45,7 +58,7 @@ def rotate_root_key(administrator: Administrator) -> None:
             "`polefuse site pull` to write the key files of an interrupted rotation"
         )
     key_ids = tuple(map(compute_key_id, (directory.add_root_key(), *keys)))
-    issue_node_secrets(administrator, replace(access, root_key_ids=key_ids))
+    return issue_node_secrets(administrator, replace(access, root_key_ids=key_ids))
 
 
 def retire_pole_keys(administrator: Administrator, force: bool) -> None:
@@ -76,10 +89,13 @@ def _list_unconfirmed_poles(administrator: Administrator) -> list[int]:
 def rotate_authority(administrator: Administrator) -> None:
     """Make the nodes trust a second certificate authority, which signs nothing yet."""
     access, directory = administrator.access, administrator.directory
-    if len(access.authorities) <= 1:
-        authorities = (directory.load_authority(access).certificate, directory.add_authority())
-        access = replace(access, authorities=authorities)
-    administrator.change_access(access)
+    if len(access.authorities) > 1:
+        raise InputError(
+            "there are two authorities; run `polefuse keys retire-authority` first, or "
+            "`polefuse site pull` to write the ca.pem of an interrupted rotation"
+        )
+    authorities = (directory.load_authority(access).certificate, directory.add_authority())
+    administrator.change_access(replace(access, authorities=authorities))
 
 
 def retire_authority(administrator: Administrator) -> None:
@@ -88,25 +104,39 @@ def retire_authority(administrator: Administrator) -> None:
     if len(access.authorities) <= 1:
         raise InputError("there is one authority; run `polefuse keys rotate-authority` first")
     statuses = administrator.fetch_statuses()
-    for node in administrator.site.nodes:
+    for node in administrator.site.trusted_nodes:
         # A node that does not trust the new authority could not fetch this change.
         if node not in statuses or statuses[node].access_revision < access.revision:
             raise ClusterError(f"node {node.name} is down or behind; nothing was changed")
     issue_node_secrets(administrator, replace(access, authorities=access.authorities[-1:]))
 
 
-def issue_node_secrets(administrator: Administrator, access: AccessList) -> None:
-    """Change to access, with a new private key and certificate for every node."""
+def issue_node_secrets(administrator: Administrator, access: AccessList) -> list[Node]:
+    """Change to access, with a new private key and certificate for every trusted node.
+
+    Return the nodes that keep their old secrets, because their public key is unknown.
+    """
     directory, statuses = administrator.directory, administrator.fetch_statuses()
     authority = directory.load_authority(access)
     root_keys = select_root_keys(directory.load_root_keys(), access)
-    encrypted = {}
-    for node in administrator.site.nodes:
-        if node in statuses:
-            public_key = statuses[node].credentials.public_key
+    encrypted, skipped_nodes = {}, []
+    for node in administrator.site.trusted_nodes:
+        if public_key := _find_public_key(node, statuses) or directory.find_public_key(node):
+            pair = create_node_certificate(authority, node)
+            secrets = NodeSecrets(pair.private_key + pair.certificate, root_keys)
+            encrypted[node.id] = encrypt_secrets(secrets, public_key)
         else:
-            public_key = read_file(directory.get_certificate_path(node), extract_public_key)
-        pair = create_node_certificate(authority, node)
-        secrets = NodeSecrets(pair.private_key + pair.certificate, root_keys)
-        encrypted[node.id] = encrypt_secrets(secrets, public_key)
+            skipped_nodes.append(node)
+            if node.id in access.node_secrets:
+                encrypted[node.id] = access.node_secrets[node.id]
     administrator.change_access(replace(access, node_secrets=encrypted))
+    return skipped_nodes
+
+
+def _find_public_key(node: Node, statuses: Mapping[Node, NodeStatus]) -> bytes | None:
+    """Return the key that node reports or, if it is down, the one that its peers saw last."""
+    if node in statuses:
+        return statuses[node].credentials.public_key
+    reported = (status.workers[0].peer_public_keys.get(node.id) for status in statuses.values())
+    keys = [key for key in reported if key]
+    return statistics.mode(keys) if keys else None
