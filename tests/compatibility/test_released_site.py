@@ -32,7 +32,7 @@ NodeEnvironment.read_wall_ns = lambda _: time.time_ns() + offset_ns
 get_real_times = LocalFileSystem.get_times
 def get_times(self, name):
     times = get_real_times(self, name)
-    key = f"{self._directory / name} {times.changed_ns}"
+    key = f"{self._directory.path}/{name} {times.changed_ns}"
     return times._replace(changed_ns=change_times.get(key, times.changed_ns))
 LocalFileSystem.get_times = get_times
 main()

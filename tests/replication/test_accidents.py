@@ -30,12 +30,12 @@ PLANTED_FAULTS = {
     "volume snapshots are not recognized": (
         AccidentKind.SNAPSHOT,
         PlantedFault(
-            copy_detection.detect_rollback, "position < host.position", "False", "check_agreement"
+            copy_detection.detect_rollback, "position < host_position", "False", "check_agreement"
         ),
     ),
     "three returning disks ignore their host records": (
         AccidentKind.UNMOUNTED,
-        PlantedFault(Storage._load_votes, "= host.confirmations", "= []", "check_agreement"),
+        PlantedFault(Storage._load_votes, "=host.confirmations", "=[]", "check_agreement"),
     ),
     "a returning disk ignores its replacement": (
         AccidentKind.UNMOUNTED,

@@ -6,12 +6,15 @@ import os
 import shutil
 import tarfile
 import time
+from pathlib import Path
 
 import pytest
 
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.errors import InputError
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.limits import MAX_FRAME, SEGMENT_FRAMES
+from polefuse.replication.open_directory import ReplacedFilesError
 from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaLocation
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import (
@@ -25,8 +28,8 @@ from polefuse.replication.storage_requests import (
 from polefuse.replication.values import Configuration, Epoch, HistoryEntry
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.sector.settings import build_sector_settings
-from tests.compatibility.test_released_site import ARCHIVE_PATH
 
+ARCHIVE_PATH = Path(__file__).parents[1] / "compatibility" / "release-0.1.0.tar.xz"
 LOCATION = ReplicaLocation(site=7, sector=1, node=2)
 HISTORY_ID = 99
 SEGMENT = "history-00000000000000"
@@ -149,3 +152,37 @@ def test_marker_declares_a_volume_snapshot_until_the_next_checkpoint(tmp_path):
     for expected in (True, False):
         DataDirectory(tmp_path).distribute_restored_marker()
         assert execute_requests(own, build_checkpoint())[0].is_copy == expected
+
+
+def read_files(path):
+    return {item.name: item.read_bytes() for item in path.iterdir()}
+
+
+@pytest.mark.parametrize("history_id", [None, HISTORY_ID])
+@pytest.mark.parametrize("replacement", ["directory", "moved files", "copied files"])
+def test_running_replica_changes_no_file_that_it_has_not_loaded(tmp_path, replacement, history_id):
+    volume, path = write_replica(tmp_path / "volume"), tmp_path / "mount-point"
+    expected = read_files(volume)
+    storage = Storage(LocalFileSystem(path), LOCATION)
+    checkpoint = build_checkpoint(history_id) if history_id else WriteVotes([], is_checkpoint=True)
+    storage.execute_requests([LoadVotes(), *[checkpoint] * 4])
+    if replacement == "directory":
+        path.rename(tmp_path / "hidden")
+        volume.rename(path)
+    for item in () if replacement == "directory" else list(volume.iterdir()):
+        (shutil.move if replacement == "moved files" else shutil.copy)(item, path / item.name)
+    # Without a history, a replica appends the epochs of the first peer that it hears.
+    for request in [checkpoint] * 3 + [WriteVotes(build_checkpoint().records)] * (not history_id):
+        with pytest.raises(ReplacedFilesError):
+            storage.execute_requests([request])
+    assert read_files(path) == expected
+
+
+def test_node_stops_when_its_data_directory_is_replaced(tmp_path):
+    directory = DataDirectory(tmp_path / "data")
+    directory.acquire_lock()
+    directory.verify_lock()
+    directory.path.rename(tmp_path / "hidden")
+    directory.path.mkdir()
+    with pytest.raises(InputError, match="mounted, unmounted, moved or deleted"):
+        directory.verify_lock()

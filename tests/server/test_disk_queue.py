@@ -37,7 +37,7 @@ class StalledStorage:
 def test_stalled_write_blocks_no_read_and_later_writes_form_one_batch():
     async def run_requests():
         storage, batches = StalledStorage(), asyncio.Queue()
-        disk = DiskQueue(storage, DirectWriter(""), batches.put_nowait)
+        disk = DiskQueue(storage, DirectWriter(None), batches.put_nowait)
         disk.submit_requests([WriteVotes([])])
         await asyncio.to_thread(storage.stalled.wait)
         for request in (WriteVotes([]), WriteVotes([]), ReadHistory(0, 1, 2)):
@@ -55,7 +55,7 @@ def test_deferrable_completion_is_held_until_the_next_input():
     async def run_request():
         storage, batches = StalledStorage(), []
         storage.resumed.set()
-        disk = DiskQueue(storage, DirectWriter(""), batches.append)
+        disk = DiskQueue(storage, DirectWriter(None), batches.append)
         disk.submit_requests([WriteVotes([], is_deferrable=True)])
         await asyncio.to_thread(storage.stalled.wait)
         await disk.close()
@@ -69,7 +69,7 @@ def test_deferrable_completion_is_held_until_the_next_input():
 def test_deferrable_completion_wakes_the_loop_after_an_input():
     async def run_request():
         storage, batches = StalledStorage(), asyncio.Queue()
-        disk = DiskQueue(storage, DirectWriter(""), batches.put_nowait)
+        disk = DiskQueue(storage, DirectWriter(None), batches.put_nowait)
         disk.submit_requests([WriteVotes([], is_deferrable=True)])
         disk.deliver_completions()
         storage.resumed.set()

@@ -77,7 +77,11 @@ def test_overwrite_without_o_dsync_is_durable_only_after_a_sync(tmp_path, monkey
 
     open_file = os.open
     monkeypatch.setattr(
-        os, "open", lambda path, flags, *mode: open_file(path, flags & ~os.O_DSYNC, *mode)
+        os,
+        "open",
+        lambda path, flags, *mode, **options: open_file(
+            path, flags & ~os.O_DSYNC, *mode, **options
+        ),
     )
     assert collect_votes_after_power_loss(tmp_path, write_vote) == TORN_VOTES
     assert collect_votes_after_power_loss(tmp_path, write_and_sync) == {b"abXYZ"}
@@ -90,6 +94,7 @@ def test_snapshot_restores_appended_and_deleted_files(tmp_path):
     file_system.delete("log")
     file_system.append("new", b"later")
     snapshot.restore_files()
+    file_system = LocalFileSystem(tmp_path / "data" / "sector-0")
     assert file_system.list_files("") == ["log"]
     assert file_system.read("log", 0, 100) == b"synced"
 

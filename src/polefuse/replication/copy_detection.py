@@ -28,8 +28,9 @@ def detect_rollback(
     fingerprints = [record for record in records if isinstance(record, FingerprintRecord)]
     if host.history_id != history_id or not fingerprints:
         return True
-    # If another instance of the directory ran here, host.confirmations tell from which frame.
-    return fingerprints[-1].changed_ns == host.changed_ns and position < host.position
+    # If another directory has run here since, host.confirmations tell from which frame.
+    host_position = host.find_position(fingerprints[-1].changed_ns)
+    return host_position is None or position < host_position
 
 
 def detect_copy(file_system: FileSystem, records: list[LogRecord]) -> bool:

@@ -7,6 +7,8 @@ import platform
 import struct
 from typing import Final
 
+from polefuse.replication.open_directory import OpenDirectory
+
 # O_DIRECT needs aligned offsets and sizes. This is a multiple of every common sector size.
 _BLOCK_BYTES: Final = 4096
 _BUFFER_BYTES: Final = 1 << 20
@@ -30,7 +32,7 @@ class DirectWriter:
     The caller repeats a write that is refused or fails with a blocking call, which names the error.
     """
 
-    def __init__(self, directory: str) -> None:
+    def __init__(self, directory: OpenDirectory) -> None:
         self._directory = directory
         self._context = ctypes.c_ulong()
         self._buffer = mmap.mmap(-1, _BUFFER_BYTES, mmap.MAP_PRIVATE)
@@ -39,7 +41,7 @@ class DirectWriter:
         self._requests = (ctypes.c_void_p * 1)(ctypes.addressof(self._request))
         self._event = ctypes.create_string_buffer(_EVENT.size)
         self._descriptor: int | None = None
-        self._path, self._inode, self._file_bytes = "", 0, 0
+        self._path, self._file_id, self._file_bytes = "", (0, 0), 0
         self._start = self._stop = 0  # the offsets in the file of the bytes that _buffer holds
 
     @property
@@ -51,8 +53,9 @@ class DirectWriter:
         self.close_file()
         if not self._context.value and _call_system(_SETUP, _ONE, ctypes.byref(self._context)):
             raise OSError("io_setup failed")
-        self._path = f"{self._directory}/{name}"
-        descriptor = os.open(self._path, os.O_RDWR | os.O_DIRECT | os.O_DSYNC)
+        self._path = f"{self._directory.path}/{name}"
+        flags = os.O_RDWR | os.O_DIRECT | os.O_DSYNC
+        descriptor = os.open(name, flags, dir_fd=self._directory.descriptor)
         try:
             # With cached pages in its range, a write would have to wait.
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
@@ -63,7 +66,8 @@ class DirectWriter:
         except OSError:
             os.close(descriptor)
             raise
-        self._descriptor, self._inode, self._file_bytes = descriptor, status.st_ino, status.st_size
+        self._descriptor, self._file_bytes = descriptor, status.st_size
+        self._file_id = status.st_dev, status.st_ino
 
     def start_write(self, offset: int, data: bytes, event_descriptor: int) -> bool:
         """Return whether the write has started. Its end increments the eventfd event_descriptor."""
@@ -93,7 +97,8 @@ class DirectWriter:
             status = os.stat(self._path)  # noqa: PTH116
         except OSError:
             return False
-        is_intact = status.st_ino == self._inode and status.st_size == self._file_bytes
+        file_id = status.st_dev, status.st_ino
+        is_intact = file_id == self._file_id and status.st_size == self._file_bytes
         return is_intact and _EVENT.unpack(self._event)[0] == self._stop - self._start
 
     def close_file(self) -> None:

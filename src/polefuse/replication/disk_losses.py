@@ -2,18 +2,20 @@
 
 import itertools
 from collections.abc import Mapping
-from typing import Final
 
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Summary
-from polefuse.replication.storage_requests import NO_LOSSES, LossRecord
+from polefuse.replication.storage_requests import (
+    MAX_CONFIRMATION_COUNT,
+    NO_LOSSES,
+    LossRecord,
+    keep_newest_confirmations,
+)
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.vote_writer import VoteWriter
-
-_MAX_CONFIRMATION_COUNT: Final = 16
 
 
 class DiskLosses:
@@ -60,13 +62,13 @@ class DiskLosses:
     def add_confirmations(self, confirmations: list[tuple[int, int]]) -> bool:
         """Add confirmations to record without saving it, and return whether any was new."""
         known = self.record.confirmations
-        merged = _keep_newest([*known, *confirmations])
+        merged = keep_newest_confirmations([*known, *confirmations])
         if not (missed := [item for item in merged if item not in known]):
             return False
         lost = FrameSet(self.record.lost_bounds)
         if frames := [frame for frame, node in missed if node == self._membership.node]:
             # Before that frame the replacement was fenced, so both other members share its votes.
-            lost.add_range(frames[0] if len(missed) < _MAX_CONFIRMATION_COUNT else 0, MAX_FRAME)
+            lost.add_range(frames[0] if len(missed) < MAX_CONFIRMATION_COUNT else 0, MAX_FRAME)
         self.record = LossRecord(lost.bounds, merged)
         return True
 
@@ -91,7 +93,7 @@ class DiskLosses:
                 *(item.highest_frame + 1 for item in summaries if len(summaries) > 1),
             )
             self._announced_stop = stop
-            confirmations = _keep_newest([*self.record.confirmations, (stop, node)])
+            confirmations = keep_newest_confirmations([*self.record.confirmations, (stop, node)])
             self._save_record(LossRecord(self.record.lost_bounds, confirmations))
         if all(
             item.are_losses_durable and item.losses.find_confirmed_frame(node) == stop
@@ -183,7 +185,3 @@ class DiskLosses:
     def _save_record(self, record: LossRecord) -> None:
         self.record = record
         self._writer.write_record(record)
-
-
-def _keep_newest(confirmations: list[tuple[int, int]]) -> list[tuple[int, int]]:
-    return sorted(set(confirmations))[-_MAX_CONFIRMATION_COUNT:]

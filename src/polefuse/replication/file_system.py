@@ -1,5 +1,6 @@
 """The file operations that Storage needs, and their implementation on a local directory."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -9,9 +10,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, NamedTuple, Protocol
 
-from polefuse.durability import create_directory, sync_directory, sync_file
+from polefuse.durability import sync_file
 from polefuse.replication.direct_writer import DirectWriter
 from polefuse.replication.host_record import HostRecordFile
+from polefuse.replication.open_directory import OpenDirectory
 
 _MAX_HEADROOM_BYTES: Final = 256 << 20
 _HEADROOM_SHARE: Final = 0.05
@@ -78,8 +80,8 @@ class FileSystem(Protocol):
     def read_host_record(self) -> bytes:
         """Return what this machine still has of write_host_record, perhaps with trailing bytes."""
 
-    def write_host_record(self, data: bytes) -> None:
-        """Keep data outside this directory's volume if possible, without waiting for a disk."""
+    def write_host_record(self, data: bytes, is_synced: bool = False) -> None:
+        """Keep data outside this directory's volume if possible. Only is_synced waits for it."""
 
 
 @dataclass(slots=True)
@@ -90,12 +92,15 @@ class _OpenFile:
 
 
 class LocalFileSystem:
-    """A FileSystem on directory, which is created if necessary."""
+    """A FileSystem on directory, which is created if necessary.
+
+    It never touches another directory that appears at that path. A write then raises
+    ReplacedFilesError, since a restart would not find it.
+    """
 
     def __init__(self, directory: Path, host_file: HostRecordFile | None = None) -> None:
-        create_directory(directory)
         self._host_file = host_file
-        self._directory = directory.absolute()
+        self._directory = OpenDirectory(directory)
         self._appended_files: dict[str, _OpenFile] = {}
         self._overwritten_files: dict[str, _OpenFile] = {}
         weakref.finalize(self, _close_files, self._appended_files)
@@ -103,37 +108,40 @@ class LocalFileSystem:
         self._linked_names: set[str] = set()
 
     def list_files(self, prefix: str) -> list[str]:
-        with _LISTING_LOCK, os.scandir(self._directory) as entries:
-            return [entry.name for entry in entries if entry.name.startswith(prefix)]
+        with _LISTING_LOCK:  # Listings also share the position of the descriptor.
+            names = os.listdir(self._directory.descriptor)  # noqa: PTH208
+        return [name for name in names if name.startswith(prefix)]
 
     def has_file(self, name: str) -> bool:
-        return (self._directory / name).exists()
+        return self._find_status(name) is not None
 
     def get_size(self, name: str) -> int:
-        try:
-            return os.stat(self._get_path(name)).st_size  # noqa: PTH116
-        except FileNotFoundError:
-            return 0
+        status = self._find_status(name)
+        return status.st_size if status else 0
 
     def get_times(self, name: str) -> FileTimes:
-        try:
-            status = os.stat(self._get_path(name))  # noqa: PTH116
-        except FileNotFoundError:
-            return FileTimes(0, 0)
-        return FileTimes(status.st_mtime_ns, status.st_ctime_ns)
+        status = self._find_status(name)
+        return FileTimes(status.st_mtime_ns, status.st_ctime_ns) if status else FileTimes(0, 0)
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         try:
-            descriptor = os.open(self._get_path(name), os.O_RDONLY)
+            descriptor = os.open(name, os.O_RDONLY, dir_fd=self._directory.descriptor)
         except FileNotFoundError:
             return b""
         try:
-            return os.pread(descriptor, size, offset)
+            data = os.pread(descriptor, size, offset)
+            # A read also ends early before an unreadable block, which only the next one reports.
+            while 0 < len(data) < size and (
+                remainder := os.pread(descriptor, size - len(data), offset + len(data))
+            ):
+                data += remainder
+            return data
         finally:
             os.close(descriptor)
 
     def append(self, name: str, data: bytes) -> None:
-        total, _, free = shutil.disk_usage(self._directory)
+        self._directory.verify_path()
+        total, _, free = shutil.disk_usage(self._directory.path)
         if total and free - len(data) < compute_headroom_bytes(total):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         file, remaining = self._open_file(self._appended_files, name, os.O_APPEND), memoryview(data)
@@ -164,46 +172,50 @@ class LocalFileSystem:
 
     def delete(self, name: str) -> None:
         self.close(name)
-        (self._directory / name).unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(name, dir_fd=self._directory.descriptor)
 
     def rename(self, name: str, new_name: str) -> None:
         self.close(name)
         self.close(new_name)
-        os.rename(self._get_path(name), self._get_path(new_name))  # noqa: PTH104
-        sync_directory(self._directory)
+        descriptor = self._directory.descriptor
+        os.rename(name, new_name, src_dir_fd=descriptor, dst_dir_fd=descriptor)
+        os.fsync(descriptor)
+        self._directory.verify_path()
 
     def read_host_record(self) -> bytes:
         return self._host_file.read_content() if self._host_file else b""
 
-    def write_host_record(self, data: bytes) -> None:
+    def write_host_record(self, data: bytes, is_synced: bool = False) -> None:
         if self._host_file:
-            self._host_file.write_content(data)
+            self._host_file.write_content(data, is_synced)
 
     def create_direct_writer(self) -> DirectWriter:
         """Return a writer for the files of overwrite. The caller must close it."""
-        return DirectWriter(str(self._directory))
+        return DirectWriter(self._directory)
 
-    def _get_path(self, name: str) -> str:
-        # pathlib interns name, and that regularly rebuilds the 4 MB table of interned strings.
-        return f"{self._directory}/{name}"
+    def _find_status(self, name: str) -> os.stat_result | None:
+        try:
+            return os.stat(name, dir_fd=self._directory.descriptor)
+        except FileNotFoundError:
+            return None
 
     def _confirm_entry(self, name: str, file: _OpenFile) -> None:
         """Make the directory entry name durable, and raise OSError unless it leads to file."""
-        try:
-            status = os.stat(self._get_path(name))  # noqa: PTH116
-            is_intact = status.st_ino == file.inode and status.st_size >= file.min_size
-        except FileNotFoundError:
-            is_intact = False
-        if not is_intact:
+        self._directory.verify_path()
+        status = self._find_status(name)
+        if not (status and status.st_ino == file.inode and status.st_size >= file.min_size):
             self.close(name)
             raise OSError(errno.ESTALE, f"{name} was deleted, replaced or truncated while open")
         if name not in self._linked_names:
-            sync_directory(self._directory)
+            os.fsync(self._directory.descriptor)
             self._linked_names.add(name)
 
     def _open_file(self, files: dict[str, _OpenFile], name: str, flag: int) -> _OpenFile:
         if name not in files:
-            descriptor = os.open(self._get_path(name), os.O_WRONLY | os.O_CREAT | flag, 0o600)
+            self._directory.verify_path()
+            flags = os.O_WRONLY | os.O_CREAT | flag
+            descriptor = os.open(name, flags, 0o600, dir_fd=self._directory.descriptor)
             status = os.fstat(descriptor)
             files[name] = _OpenFile(descriptor, status.st_ino, status.st_size)
         return files[name]

@@ -14,19 +14,17 @@ import numpy as np
 
 from polefuse.replication.limits import (
     BULK_BATCH_BYTES,
+    MAX_FRAME,
     MAX_READ_BYTES,
     MAX_READ_ENTRIES,
     SEGMENT_FRAMES,
 )
-from polefuse.replication.replica_directory import ReplicaDirectory
+from polefuse.replication.replica_directory import STAGED_PREFIX, STAGED_SUFFIX, ReplicaDirectory
 from polefuse.replication.storage_requests import InstallSegment
 from polefuse.replication.values import HistoryEntry
 
 _SEGMENT_PREFIX: Final = "history-"
 _OUTAGE_SEGMENT: Final = "outages"
-# A segment that is being copied. The suffix keeps its files out of backups.
-_STAGED_PREFIX: Final = "copy-"
-_STAGED_SUFFIX: Final = ".partial"
 _ENTRY_HEADER: Final = struct.Struct("<qq")  # start, stop
 _INDEX_ROW: Final = np.dtype(
     [("start", "<i8"), ("stop", "<i8"), ("offset", "<u8"), ("size", "<u4")]
@@ -97,7 +95,7 @@ class HistoryFiles:
     def stage_entries(self, copy_id: str, entries: list[HistoryEntry]) -> None:
         """Append entries of one frame each durably to the staged files of copy_id."""
         if entries:
-            self._append_to_segment(_STAGED_PREFIX + copy_id, entries, False, _STAGED_SUFFIX)
+            self._append_to_segment(STAGED_PREFIX + copy_id, entries, False, STAGED_SUFFIX)
 
     def install_segment(self, request: InstallSegment) -> None:
         """Execute request. Its staged files are gone afterwards, also if it fails."""
@@ -107,7 +105,7 @@ class HistoryFiles:
                 self.require_absent_segment(request.start)
                 # As in an append, a record is durable before its index row.
                 for extension in (".data", ".index"):
-                    name = f"{_STAGED_PREFIX}{request.copy_id}{extension}{_STAGED_SUFFIX}"
+                    name = f"{STAGED_PREFIX}{request.copy_id}{extension}{STAGED_SUFFIX}"
                     self._directory.rename(name, _get_segment(request.start) + extension)
             self.write_entries(request.outages, skip_existing=True)
         except OSError:
@@ -116,7 +114,7 @@ class HistoryFiles:
 
     def delete_staged_files(self, copy_id: str = "") -> None:
         """Delete the staged files of copy_id, or all of them."""
-        for name in self._directory.list_files(_STAGED_PREFIX + copy_id):
+        for name in self._directory.list_files(STAGED_PREFIX + copy_id):
             self._directory.delete(name)
 
     def find_damage_stop(self, start: int) -> int:
@@ -213,6 +211,17 @@ class HistoryFiles:
             payload = record_format.decode_record(data, offset - data_offset)
             if payload is not None and _ENTRY_HEADER.unpack_from(payload) == (row_start, row_stop):
                 yield HistoryEntry(row_start, row_stop, bytes(payload[_ENTRY_HEADER.size :]))
+
+
+def find_file_frames(name: str) -> range:
+    """Return the frames that the file name can hold. Only a history file holds any."""
+    segment, _, extension = name.partition(".")
+    start = segment.removeprefix(_SEGMENT_PREFIX)
+    if extension in ("data", "index") and segment == _OUTAGE_SEGMENT:
+        return range(MAX_FRAME)
+    if extension in ("data", "index") and start != segment and start.isdecimal():
+        return range(int(start), int(start) + SEGMENT_FRAMES)
+    return range(0)
 
 
 def _get_segment(frame: int) -> str:

@@ -41,7 +41,7 @@ class HistorySources:
         learner: Learner,
     ) -> None:
         self.corrupt_record_count = 0
-        self.misplaced_file_error: str | None = None
+        self.read_error: str | None = None  # of the latest read, or of a misplaced file
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
@@ -106,7 +106,7 @@ class HistorySources:
 
     def complete_read(self, request: ReadHistory, completion: StorageCompletion) -> None:
         """Pass on what the disk returned. A stored frame that it lacks is corrupt."""
-        self.misplaced_file_error = completion.misplaced_file_error
+        self.read_error = completion.misplaced_file_error or completion.error
         was_stored = request.read_id not in self._recovery_read_ids
         self._recovery_read_ids.discard(request.read_id)
         is_absent = not completion.entries and completion.error is None

@@ -159,7 +159,7 @@ class Replica:
             messages.HistoryReply: sources.receive_reply,
             messages.Heartbeat: self._receive_heartbeat,
         }
-        self._outbox.effects.storage_requests.append(LoadVotes())
+        self._load_votes()
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
@@ -365,6 +365,9 @@ class Replica:
         history_ns = min(self._reader.deadline_ns, self._copier.deadline_ns)
         self._deadline_ns = min(takeovers.deadline_ns, round_ns, self._tick_ns, history_ns)
 
+    def _load_votes(self) -> None:
+        self._outbox.effects.storage_requests.append(LoadVotes(self._timeline.get_current_frame()))
+
     def _restore_state(self, completion: StorageCompletion) -> None:
         self._writer.error = completion.error
         if completion.error is not None:
@@ -374,7 +377,7 @@ class Replica:
             completion, self._membership.epochs, self._acceptor, self._learner, self._losses
         )
         self._sources.corrupt_record_count += completion.corrupt_record_count
-        self._witnesses.has_host_record = completion.has_host_record
+        self._witnesses.host_first_frame = completion.host_first_frame
         self._is_loaded = True
         self._write_checkpoint()
         self._reconfigurer.apply_permit(self._early_permit)
@@ -384,7 +387,7 @@ class Replica:
         learner = self._learner
         if not self._is_loaded:
             self._tick_ns = NEVER_NS
-            self._outbox.effects.storage_requests.append(LoadVotes())
+            self._load_votes()
             return
         has_fence = self._fence.frame < MAX_FRAME
         interval_ns = HEARTBEAT_INTERVAL_NS if has_fence else STARTUP_HEARTBEAT_INTERVAL_NS

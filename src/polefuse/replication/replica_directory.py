@@ -5,6 +5,9 @@ record covers the first three. The files of storage format 1 have no header. The
 identity file when a directory of that format is first opened, and no other is accepted later.
 """
 
+import contextlib
+import errno
+import itertools
 import struct
 import zlib
 from typing import Final, NamedTuple
@@ -26,6 +29,14 @@ _FILE_HEADER: Final = struct.Struct("<QIHq")  # site, sector, node, history
 FILE_HEADER_BYTES: Final = RECORD_HEADER_BYTES + _FILE_HEADER.size
 # Every release can verify this record, and so can tell another format from corruption.
 _HEADER_FORMAT: Final = RecordFormat(STORAGE_FORMAT_VERSION, STORAGE_FORMAT_VERSION)
+# With these, a drive reports a bad sector, and a file system a wrong checksum (EUCLEAN is 117).
+_DAMAGE_ERRNOS: Final = frozenset((errno.EIO, errno.EBADMSG, errno.EILSEQ, errno.ENODATA, 117))
+_BLOCK_BYTES: Final = 4096
+# Stands for an unreadable byte. Unlike a zero, it starts no valid end of the vote log.
+_FILLER: Final = b"\xff"
+# The files of a copy in progress, which nothing reads and any later run may delete.
+STAGED_PREFIX: Final = "copy-"
+STAGED_SUFFIX: Final = ".partial"
 
 
 class ReplicaLocation(NamedTuple):
@@ -46,15 +57,37 @@ class MisplacedFileError(OSError):
         super().__init__(f"file {name} is misplaced: {cause}; move it out of the data directory")
 
 
+def read_location(file_system: FileSystem, *names: str) -> ReplicaLocation | None:
+    """Return the location in the first intact header of the files names."""
+    for name in names:
+        with contextlib.suppress(OSError):
+            data = file_system.read(name, 0, FILE_HEADER_BYTES)
+            if (payload := _HEADER_FORMAT.decode_record(data)) is not None:
+                return ReplicaLocation(*_FILE_HEADER.unpack(payload)[:-1])
+    return None
+
+
+class _Block(NamedTuple):
+    offset: int
+    size: int
+    data: bytes | None  # None if it is unreadable
+
+
+def _join_blocks(blocks: list[_Block]) -> bytes:
+    return b"".join(_FILLER * item.size if item.data is None else item.data for item in blocks)
+
+
 class ReplicaDirectory:
     """Offers the operations of FileSystem on the bytes after each file's header.
 
     Operations on another replica's file raise MisplacedFileError. A damaged header does not, since
-    the checksums of the file's records still tell.
+    the checksums of the file's records still tell. An unreadable block reads as wrong bytes, so
+    the checksums reveal it like any other damage.
     """
 
     def __init__(self, file_system: FileSystem, location: ReplicaLocation | None = None) -> None:
         self.history_id = NO_HISTORY
+        self.unreadable_block_count = 0
         self.list_files = file_system.list_files
         self.sync = file_system.sync
         self.close = file_system.close
@@ -79,7 +112,7 @@ class ReplicaDirectory:
         """Accept only the present files of storage format 1 whose names start with prefix."""
         self._headerless_prefixes = {}
         for name in self.list_files(prefix):
-            data = self._file_system.read(name, 0, FILE_HEADER_BYTES)
+            data = self._read_file(name, 0, FILE_HEADER_BYTES)
             # The first byte of an index is part of a frame number, not a format version.
             has_header = data[:1] == bytes([STORAGE_FORMAT_VERSION]) and (
                 name.endswith(".data") or _HEADER_FORMAT.decode_record(data) is not None
@@ -87,13 +120,16 @@ class ReplicaDirectory:
             if data and not has_header:
                 self._headerless_prefixes[name] = data
 
-    def save_identity(self) -> None:
-        """Write the identity file durably, unless it is intact."""
+    def save_identity(self, is_new_instance: bool = False) -> None:
+        """Write the identity file durably. If it is intact, only is_new_instance rewrites it."""
         if not self._has_identity:
-            payload = msgspec.msgpack.encode(self._headerless_prefixes)
-            self.overwrite(IDENTITY_FILE_NAME, 0, self.record_format.encode_record(payload))
-            self.close(IDENTITY_FILE_NAME)
-            self._has_identity = True
+            self.delete(IDENTITY_FILE_NAME)  # An unreadable block cannot be overwritten in part.
+        elif not is_new_instance:
+            return
+        payload = msgspec.msgpack.encode(self._headerless_prefixes)
+        self.overwrite(IDENTITY_FILE_NAME, 0, self.record_format.encode_record(payload))
+        self.close(IDENTITY_FILE_NAME)
+        self._has_identity = True
 
     def describe_misplaced_file(self) -> str | None:
         """Return the error of a file that was found to be misplaced and still is."""
@@ -112,12 +148,17 @@ class ReplicaDirectory:
         return max(self._file_system.get_size(name) - self.verify_file(name), 0)
 
     def read(self, name: str, offset: int, size: int) -> bytes:
-        return self._file_system.read(name, self._get_header_bytes(name) + offset, size)
+        return self._read_file(name, self._get_header_bytes(name) + offset, size)
 
     def append(self, name: str, data: bytes) -> None:
         if self.verify_file(name):
             data = self._encode_header()[self._file_system.get_size(name) :] + data
-        self._file_system.append(name, data)
+        try:
+            self._file_system.append(name, data)
+        except OSError as error:
+            if error.errno in _DAMAGE_ERRNOS:
+                self._rewrite_unreadable_end(name)
+            raise
 
     def overwrite(self, name: str, offset: int, data: bytes) -> None:
         """Write data durably. The first write of a run to name must have offset 0."""
@@ -143,6 +184,47 @@ class ReplicaDirectory:
         self._verified_names.discard(name)
         self._file_system.rename(name, new_name)
 
+    def _read_file(self, name: str, offset: int, size: int) -> bytes:
+        if (data := self._read_if_readable(name, offset, size)) is not None:
+            return data
+        return _join_blocks(self._read_blocks(name, offset, size))
+
+    def _read_if_readable(self, name: str, offset: int, size: int) -> bytes | None:
+        try:
+            return self._file_system.read(name, offset, size)
+        except OSError as error:
+            if error.errno not in _DAMAGE_ERRNOS:
+                raise
+            return None
+
+    def _read_blocks(self, name: str, offset: int, size: int) -> list[_Block]:
+        stop = min(offset + size, self._file_system.get_size(name))
+        edges = [*range(offset - offset % _BLOCK_BYTES + _BLOCK_BYTES, stop, _BLOCK_BYTES), stop]
+        blocks = [
+            _Block(start, end - start, self._read_if_readable(name, start, end - start))
+            for start, end in itertools.pairwise([offset, *edges])
+            if start < end
+        ]
+        self.unreadable_block_count += sum(block.data is None for block in blocks)
+        return blocks
+
+    def _rewrite_unreadable_end(self, name: str) -> None:
+        """Move name to new blocks if its last one is unreadable, which fails every append."""
+        size = self._file_system.get_size(name)
+        if not size or self._read_if_readable(name, size - 1, 1) is not None:
+            return
+        blocks, staged_name = self._read_blocks(name, 0, size), STAGED_PREFIX + name + STAGED_SUFFIX
+        try:
+            self._file_system.delete(staged_name)
+            self._file_system.append(staged_name, _join_blocks(blocks))
+            self._file_system.sync(staged_name)
+            # The disk works now, so a block that still fails was not hit by a temporary error.
+            failed = (block for block in blocks if block.data is None)
+            if all(self._read_if_readable(name, item.offset, item.size) is None for item in failed):
+                self._file_system.rename(staged_name, name)
+        finally:
+            self._file_system.delete(staged_name)
+
     def _encode_header(self) -> bytes:
         return _HEADER_FORMAT.encode_record(_FILE_HEADER.pack(*self._location, self.history_id))
 
@@ -152,7 +234,7 @@ class ReplicaDirectory:
     def verify_file(self, name: str) -> int:
         """Return the size of the header of name, or raise MisplacedFileError."""
         self._verified_names.discard(name)
-        data = self._file_system.read(name, 0, FILE_HEADER_BYTES)
+        data = self._read_file(name, 0, FILE_HEADER_BYTES)
         header_bytes, cause = FILE_HEADER_BYTES, None
         if (payload := _HEADER_FORMAT.decode_record(data)) is not None:
             if (cause := self._compare_header(payload)) is None:
@@ -180,4 +262,4 @@ class ReplicaDirectory:
 
     def _has_headerless_record(self, name: str, data: bytes) -> bool:
         size = min(HEADERLESS_FORMAT.get_record_bytes(data), self._file_system.get_size(name))
-        return HEADERLESS_FORMAT.decode_record(self._file_system.read(name, 0, size)) is not None
+        return HEADERLESS_FORMAT.decode_record(self._read_file(name, 0, size)) is not None

@@ -49,7 +49,7 @@ class StatusBuilder:
         is_stalled = self._writer.is_stalled or self._learner.is_backlogged
         wait_reason = None if is_ready else self._describe_wait(foreign_nodes)
         unready_reason = self._describe_clock_fault() or wait_reason
-        disk_error = self._writer.error or self._learner.error or self._sources.misplaced_file_error
+        disk_error = self._writer.error or self._learner.error or self._sources.read_error
         return ReplicaStatus(
             is_ready=unready_reason is None,
             unready_reason=unready_reason,

@@ -15,6 +15,7 @@ from polefuse.replication.copy_detection import (
 from polefuse.replication.file_system import FileSystem
 from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.host_record import HostRecord
+from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.replica_directory import (
     MisplacedFileError,
     ReplicaDirectory,
@@ -35,6 +36,7 @@ from polefuse.replication.storage_requests import (
     StorageRequest,
     WriteHistory,
     WriteVotes,
+    keep_newest_confirmations,
 )
 from polefuse.replication.values import NO_HISTORY, Epoch
 from polefuse.replication.vote_log import VOTE_FILE_NAMES, VOTE_FILE_PREFIX, VoteLog
@@ -60,9 +62,11 @@ class Storage:
         self._directory = ReplicaDirectory(file_system, location)
         self._vote_log = VoteLog(self._directory)
         self._history_files = HistoryFiles(self._directory)
-        self._is_copy = False
+        self._is_copy = self._is_new_instance = False
         self._fingerprint = FingerprintRecord(0)
-        self._confirmations: list[tuple[int, int]] = []
+        self._host = HostRecord(NO_HISTORY, 0, (0, 0), [])
+        self._start_frame = 0
+        self._has_written_host_record = False
 
     @property
     def history_id(self) -> int:
@@ -116,6 +120,8 @@ class Storage:
         try:
             match request:
                 case WriteVotes() if not request.is_checkpoint:
+                    if self.history_id == NO_HISTORY:
+                        self._vote_log.verify_files()
                     self._update_history_id(request.records)
                     self._vote_log.append_records(request.records)
                     self._update_host_record(request.records)
@@ -168,47 +174,59 @@ class Storage:
         if not has_identity and is_format_1:
             directory.adopt_headerless_files("")
         self._is_copy = detect_copy(self._file_system, records)
-        confirmations = []
+        self._start_frame = request.current_frame
         payload = directory.record_format.decode_record(self._file_system.read_host_record())
+        if payload is not None:
+            self._host = msgspec.msgpack.decode(payload, type=HostRecord)
+        host, position = self._host, self._vote_log.position
         if epochs and payload is not None:
-            host = msgspec.msgpack.decode(payload, type=HostRecord)
-            position = self._vote_log.position
             self._is_copy |= detect_rollback(host, directory.history_id, position, records)
-            if host.history_id == directory.history_id:
-                confirmations = host.confirmations
+        self._is_new_instance = self._is_copy or not epochs
+        is_followed = bool(epochs) and host.history_id == directory.history_id
         return StorageCompletion(
             request,
             records=[record for record in records if not isinstance(record, FingerprintRecord)],
             corrupt_record_count=damaged_file_count,
             is_copy=self._is_copy,
-            has_host_record=bool(epochs) and payload is not None and not self._is_copy,
-            host_confirmations=confirmations,
+            host_first_frame=host.first_frame if is_followed and not self._is_copy else MAX_FRAME,
+            host_confirmations=host.confirmations if is_followed else [],
         )
 
     def _write_checkpoint(self, records: list[LogRecord]) -> None:
-        self._directory.save_identity()
+        self._vote_log.verify_files()
+        # A snapshot would otherwise share its fingerprint with the directory that it was taken of.
+        self._directory.save_identity(self._is_new_instance)
+        self._is_new_instance = False
         self._update_history_id(records)
-        self._fingerprint = read_fingerprint(self._file_system)
-        self._vote_log.write_checkpoint([self._fingerprint, *records])
+        fingerprint = read_fingerprint(self._file_system)
+        self._vote_log.write_checkpoint([fingerprint, *records])
+        self._fingerprint = fingerprint
         if self._is_copy:
             # records now say that the directory is a copy.
             self._file_system.delete(RESTORED_MARKER_NAME)
             self._is_copy = False
 
     def _update_host_record(self, written: list[LogRecord]) -> None:
+        # A node that starts without its volume must not forget it.
+        if (history_id := self._directory.history_id) == NO_HISTORY:
+            return
+        host, changed_ns = self._host, self._fingerprint.changed_ns
+        is_new = host.history_id != history_id or host.changed_ns != changed_ns
+        if host.history_id != history_id:
+            host = self._host = HostRecord(
+                history_id, changed_ns, (0, 0), [], {}, self._start_frame
+            )
+        elif is_new:
+            # Within one run, only a command such as chmod changes the fingerprint.
+            host.select_directory(changed_ns, keeps_latest=not self._has_written_host_record)
+        self._has_written_host_record = True
+        host.position = max(host.position, self._vote_log.position)
         for record in written:
             if isinstance(record, LossRecord):
-                self._confirmations = record.confirmations
-        # A node that starts without its volume must not forget it.
-        if (history_id := self._directory.history_id) != NO_HISTORY:
-            host = HostRecord(
-                history_id,
-                self._fingerprint.changed_ns,
-                self._vote_log.position,
-                self._confirmations,
-            )
-            content = self._directory.record_format.encode_record(msgspec.msgpack.encode(host))
-            self._file_system.write_host_record(content)
+                merged = host.confirmations + record.confirmations
+                host.confirmations = keep_newest_confirmations(merged)
+        content = self._directory.record_format.encode_record(msgspec.msgpack.encode(host))
+        self._file_system.write_host_record(content, is_synced=is_new)
 
     def _update_history_id(self, records: list[LogRecord]) -> list[Epoch]:
         """Let new files name the history of the newest epochs in records, and return those."""

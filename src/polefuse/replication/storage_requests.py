@@ -77,6 +77,12 @@ class LossRecord(_Record, frozen=True, tag=6):
 
 
 NO_LOSSES: Final = LossRecord([], [])
+MAX_CONFIRMATION_COUNT: Final = 16
+
+
+def keep_newest_confirmations(confirmations: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Return those of confirmations that a LossRecord holds."""
+    return sorted(set(confirmations))[-MAX_CONFIRMATION_COUNT:]
 
 
 class FingerprintRecord(_Record, frozen=True, tag=7):
@@ -109,6 +115,7 @@ class LoadVotes(msgspec.Struct, frozen=True):
 
     lane: ClassVar[Lane] = Lane.VOTES
     is_deferrable: ClassVar[bool] = False
+    current_frame: int = 0
 
 
 class WriteVotes(msgspec.Struct, frozen=True):
@@ -207,7 +214,8 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     damage_stop: int = 0  # of a ReadHistory without entries: the end of the unreadable frames
     intact_stop: int = 0  # of a BulkRequest: the end of the verified or fetched frames
     is_copy: bool = False  # of a LoadVotes: the files are a copy of the replica's directory
-    has_host_record: bool = False  # of a LoadVotes: it shows that the files are the newest ones
+    # Of a LoadVotes: the HostRecord shows that the files were not rolled back since this frame.
+    host_first_frame: int = MAX_FRAME
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.
     host_confirmations: list[tuple[int, int]] = msgspec.field(default_factory=list)

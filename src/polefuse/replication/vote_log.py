@@ -5,11 +5,14 @@ that it must wait for. Each starts with a checkpoint and continues with batches.
 its generation, which tells it from the stale batches behind it.
 """
 
+import errno
+import os
 from typing import Final
 
 import msgspec
 
 from polefuse.replication.framing import RECORD_HEADER_BYTES, RecordFormat
+from polefuse.replication.open_directory import ReplacedFilesError
 from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaDirectory
 from polefuse.replication.storage_requests import LogRecord
 
@@ -31,6 +34,8 @@ class VoteLog:
         self._generation = 0
         self._offset = self._encoded_offset = 0  # of the end marker in the newest file
         self._sizes: dict[str, int] = {}  # of the files that may be reused
+        # The record headers, with their checksums, of the checkpoints that each file may hold.
+        self._own_headers: dict[str, set[bytes]] = {name: set() for name in VOTE_FILE_NAMES}
         # A record after a torn one would be unreadable, so only a checkpoint may follow a
         # restart or a failed write.
         self._append_error: OSError | None = OSError("the vote log needs a checkpoint")
@@ -44,15 +49,29 @@ class VoteLog:
         """Return the records of the newest generation and the number of damaged files."""
         newest_records: list[LogRecord] = []
         damaged_file_count = 0
+        unreadable_count = self._directory.unreadable_block_count
         for name in VOTE_FILE_NAMES:
             data = self._directory.read(name, 0, self._directory.get_size(name))
             generation, records, offset = _decode_file(
                 data, self._directory.get_record_format(name)
             )
+            self._own_headers[name] = {data[:RECORD_HEADER_BYTES]}
             damaged_file_count += bool(data) and not data.startswith(_END_MARKER, offset)
             if generation > self._generation:
                 self._generation, self._offset, newest_records = generation, offset, records
+        if not self._generation and self._directory.unreadable_block_count > unreadable_count:
+            # The error may be temporary, and a checkpoint would delete the files.
+            raise OSError(errno.EIO, f"no vote file is readable: {os.strerror(errno.EIO)}")
         return newest_records, damaged_file_count
+
+    def verify_files(self) -> None:
+        """Raise ReplacedFilesError if a file holds a checkpoint that this log does not know."""
+        for name, own_headers in self._own_headers.items():
+            header = self._directory.read(name, 0, RECORD_HEADER_BYTES)
+            if header and header not in own_headers:
+                data = self._directory.read(name, 0, self._directory.get_size(name))
+                if self._directory.get_record_format(name).decode_record(data) is not None:
+                    raise ReplacedFilesError(f"another program has replaced {name}")
 
     def append_records(self, records: list[LogRecord]) -> None:
         """Append records durably."""
@@ -99,6 +118,8 @@ class VoteLog:
         batch = self._encode_batch(generation, records)
         end_offset = offset + len(batch)
         padding = _END_MARKER
+        if not offset:
+            self._own_headers[name].add(batch[:RECORD_HEADER_BYTES])
         if end_offset + RECORD_HEADER_BYTES > self._sizes.get(name, 0):
             padding += bytes(end_offset // _GROWTH_DIVISOR)
             self._sizes[name] = end_offset + len(padding)
@@ -109,6 +130,8 @@ class VoteLog:
             self._sizes.clear()  # The state of the file's cached pages is unknown.
             raise
         self._offset = end_offset
+        if not offset:
+            self._own_headers[name] = {batch[:RECORD_HEADER_BYTES]}
 
 
 def _decode_file(data: bytes, record_format: RecordFormat) -> tuple[int, list[LogRecord], int]:

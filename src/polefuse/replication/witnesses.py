@@ -38,7 +38,8 @@ class OutageWitnesses:
     def __init__(
         self, timeline: Timeline, membership: Membership, learner: Learner, pole_timeout_ns: int
     ) -> None:
-        self.has_host_record = False  # It would show a rollback since this machine booted.
+        # The host record would show a rollback since this frame, or since a later boot.
+        self.host_first_frame = MAX_FRAME
         self._timeline = timeline
         self._membership = membership
         self._learner = learner
@@ -70,8 +71,8 @@ class OutageWitnesses:
         self._offset_ns = min(self._offset_ns, timeline.clock.offset_ns)
         start_frame = timeline.get_frame_at(self._start_ns + self._offset_ns)
         # The monotonic clock starts at the boot.
-        boot_frame = timeline.get_frame_at(self._offset_ns) if self.has_host_record else start_frame
-        return WitnessReport(start_frame, boot_frame, self._ungranted_ranges)
+        boot_frame = max(timeline.get_frame_at(self._offset_ns), self.host_first_frame)
+        return WitnessReport(start_frame, min(boot_frame, start_frame), self._ungranted_ranges)
 
     def choose_outcome(
         self, start: int, stop: int, epoch: Epoch, accepted: list[AcceptRecord]

@@ -1,15 +1,18 @@
 """The directory in which a node keeps its sectors' logs and the configuration in use."""
 
+import contextlib
 import fcntl
 import os
 import time
 from pathlib import Path
 from typing import Final
 
-from polefuse.durability import create_directory, sync_directory
+from polefuse.durability import sync_directory
 from polefuse.errors import InputError
 from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
+from polefuse.replication.open_directory import OpenDirectory, ReplacedFilesError
 
+LOCK_FILE_NAME: Final = "lock"
 # The workers of a killed predecessor hold the lock until they have exited.
 _LOCK_TIMEOUT_S: Final = 3.0
 _LOCK_RETRY_INTERVAL_S: Final = 0.01
@@ -20,6 +23,7 @@ class DataDirectory:
 
     def __init__(self, path: Path) -> None:
         self.path = path
+        self._locked: OpenDirectory | None = None
 
     def get_sector_path(self, sector: int) -> Path:
         """Return the directory of sector's replica."""
@@ -39,11 +43,34 @@ class DataDirectory:
         """Return the existing directories of replicas."""
         return sorted(path for path in self.path.glob("sector-*") if path.is_dir())
 
+    def is_locked(self) -> bool:
+        """Return whether a process holds the lock."""
+        try:
+            with (self.path / LOCK_FILE_NAME).open("rb") as file:
+                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        except FileNotFoundError:
+            pass
+        return False
+
+    def verify_lock(self) -> None:
+        """Raise InputError if path no longer leads to the directory that acquire_lock locked."""
+        try:
+            # A failing disk does not stop a node.
+            with contextlib.suppress(OSError):
+                if self._locked is not None:
+                    self._locked.verify_path()
+        except ReplacedFilesError as error:
+            raise InputError(f"data directory {error}; start the node again") from None
+
     def acquire_lock(self) -> None:
         """Create the directory and lock it until this process and its children have exited."""
         try:
-            create_directory(self.path)
-            descriptor = os.open(self.path / "lock", os.O_RDWR | os.O_CREAT, 0o600)
+            self._locked = OpenDirectory(self.path)
+            descriptor = os.open(
+                LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600, dir_fd=self._locked.descriptor
+            )
         except OSError as error:
             raise InputError(f"data directory {self.path}: {error.strerror}") from None
         deadline_s = time.monotonic() + _LOCK_TIMEOUT_S

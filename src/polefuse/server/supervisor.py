@@ -79,6 +79,7 @@ class _Supervisor:
         """Keep all workers running until an exception, such as KeyboardInterrupt, ends them."""
         try:
             while True:
+                self._context.data_directory.verify_lock()
                 for index, start_s in enumerate(self._next_start_s):
                     if index not in self._workers and time.monotonic() >= start_s:
                         self._start_worker(index)
@@ -145,6 +146,7 @@ class _Supervisor:
         log_error("worker_exited", worker=index, exit_code=worker.process.exitcode)
 
     def _handle_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
+        self._context.data_directory.verify_lock()
         try:
             if kind is RequestKind.PROPOSAL:
                 vote = self._store.record_vote(msgspec.json.decode(body, type=Proposal))

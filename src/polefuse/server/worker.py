@@ -204,6 +204,7 @@ class _Worker:
         path = context.data_directory.get_sector_path(sector.id)
         try:
             file_system = await asyncio.to_thread(context.environment.open_file_system, path)
+            context.data_directory.verify_lock()
             pole_socket = PoleSocket(context.listen_host, context.node.get_pole_port(sector.id))
         except (InputError, OSError) as error:
             log_warning("replica_not_started", sector=sector.id, error=error)

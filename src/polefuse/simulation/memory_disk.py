@@ -5,8 +5,15 @@ import os
 from random import Random
 
 from polefuse.replication.file_system import FileTimes
+from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
 
 DiskSnapshot = dict[str, bytes]
+
+
+class _IdentityContent(bytes):
+    """A rewritten identity file in a snapshot, which keeps its change time like a real volume."""
+
+    version: int
 
 
 class MemoryDisk:
@@ -15,6 +22,8 @@ class MemoryDisk:
     def __init__(self) -> None:
         self.is_full = False
         self._copy_count = 0
+        # The number of the identity file's current version, and of all its versions.
+        self._identity_version = self._identity_version_count = 0
         self._host_record = b""
         self._files: dict[str, bytearray] = {}
         self._synced_sizes: dict[str, int] = {}
@@ -31,7 +40,8 @@ class MemoryDisk:
         return len(self._files.get(name, b""))
 
     def get_times(self, name: str) -> FileTimes:
-        return FileTimes(self._copy_count, self._copy_count)
+        time_ns = self._copy_count + (self._identity_version << 32)
+        return FileTimes(time_ns, time_ns)
 
     def read(self, name: str, offset: int, size: int) -> bytes:
         return bytes(self._files.get(name, b"")[offset : offset + size])
@@ -49,6 +59,8 @@ class MemoryDisk:
         if self.is_full:
             content += data[len(content) - offset : len(data) // 2]
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if name == IDENTITY_FILE_NAME and content:
+            self._identity_version = self._identity_version_count = self._identity_version_count + 1
         region = slice(offset, offset + len(data))
         self._undo_logs.setdefault(name, []).insert(0, (offset, content[region]))
         content[region] = data
@@ -75,7 +87,7 @@ class MemoryDisk:
     def read_host_record(self) -> bytes:
         return self._host_record
 
-    def write_host_record(self, data: bytes) -> None:
+    def write_host_record(self, data: bytes, is_synced: bool = False) -> None:
         self._host_record = data
 
     def lose_power(self, rng: Random) -> None:
@@ -87,7 +99,7 @@ class MemoryDisk:
                 content[offset + start : offset + stop] = previous[start:stop]
             synced_size = self._synced_sizes.get(name, 0)
             del content[rng.choice((synced_size, rng.randint(synced_size, len(content)))) :]
-        self.roll_back_volume({name: bytes(data) for name, data in self._files.items() if data})
+        self._replace_files({name: bytes(data) for name, data in self._files.items() if data})
 
     def take_snapshot(self) -> DiskSnapshot:
         """Return a copy of the synced content."""
@@ -97,6 +109,9 @@ class MemoryDisk:
             for offset, previous in self._undo_logs.get(name, ()):
                 content[offset : offset + len(previous)] = previous
             snapshot[name] = bytes(content[:size])
+        if self._identity_version and IDENTITY_FILE_NAME in snapshot:
+            identity = snapshot[IDENTITY_FILE_NAME] = _IdentityContent(snapshot[IDENTITY_FILE_NAME])
+            identity.version = self._identity_version
         return snapshot
 
     def restore_snapshot(self, snapshot: DiskSnapshot) -> None:
@@ -111,6 +126,11 @@ class MemoryDisk:
 
     def roll_back_volume(self, snapshot: DiskSnapshot) -> None:
         """Return to snapshot at the block level, which no file time reveals."""
+        identity = snapshot.get(IDENTITY_FILE_NAME)
+        self._identity_version = identity.version if isinstance(identity, _IdentityContent) else 0
+        self._replace_files(snapshot)
+
+    def _replace_files(self, snapshot: DiskSnapshot) -> None:
         self._files = {name: bytearray(content) for name, content in snapshot.items()}
         self._synced_sizes = {name: len(content) for name, content in snapshot.items()}
         self._undo_logs = {}

@@ -16,6 +16,7 @@ import numpy as np
 from polefuse.constants import SECOND_NS
 from polefuse.replication.direct_writer import DirectWriter
 from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.open_directory import OpenDirectory
 from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
 from polefuse.replication.vote_log import VOTE_FILE_PREFIX
 from polefuse.simulation.faults import NodeFaults
@@ -33,9 +34,12 @@ class _FaultyDirectWriter(DirectWriter):
     """Leaves the writes to a faulty disk to FaultyFileSystem, and tracks the durable content."""
 
     def __init__(
-        self, path: str, get_faults: Callable[[], NodeFaults], open_copy: Callable[[str], FileIO]
+        self,
+        directory: OpenDirectory,
+        get_faults: Callable[[], NodeFaults],
+        open_copy: Callable[[str], FileIO],
     ) -> None:
-        super().__init__(path)
+        super().__init__(directory)
         self._get_faults, self._open_copy = get_faults, open_copy
 
     def open_file(self, name: str, offset: int) -> None:
@@ -106,7 +110,7 @@ class FaultyFileSystem(LocalFileSystem):
         super().delete(name)
 
     def create_direct_writer(self) -> DirectWriter:
-        return _FaultyDirectWriter(str(self._directory), self._get_faults, self._open_durable_copy)
+        return _FaultyDirectWriter(self._directory, self._get_faults, self._open_durable_copy)
 
     def _open_durable_copy(self, name: str) -> FileIO:
         if name not in self._durable_copies:
