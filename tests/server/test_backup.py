@@ -1,42 +1,113 @@
-"""A backup is brought up to date, and never overwritten by a worse copy."""
+"""A backup holds all that a restore needs, and no run makes it hold less."""
 
+import itertools
+import os
 import shutil
+import tarfile
 import time
+from pathlib import Path
 
 import pytest
 
+from polefuse.codec.bundle import load_bundle
+from polefuse.codec.bundle_archive import pack_bundle
+from polefuse.config.site_directory import get_bundle_path
 from polefuse.errors import InputError
+from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.storage_requests import DeleteHistory, ReadHistory, WriteHistory
-from polefuse.replication.values import HistoryEntry
+from polefuse.replication.storage_requests import (
+    AcceptRecord,
+    DeleteHistory,
+    ManifestRecord,
+    ReadHistory,
+    WriteHistory,
+    WriteVotes,
+)
+from polefuse.replication.values import LOST_OUTCOME, Ballot, HistoryEntry, Span, Value
+from polefuse.server import sector_backup
 from polefuse.server.backup import back_up_node
+from polefuse.server.bundle_store import BundleStore
 from polefuse.server.data_directory import DataDirectory
-from tests.replication.test_replica_directory import SEGMENT, execute_requests, write_replica
+from tests.replication.test_replica_directory import (
+    SEGMENT,
+    build_checkpoint,
+    execute_requests,
+    write_replica,
+)
+
+ARCHIVE_PATH = Path(__file__).parents[1] / "compatibility" / "release-0.2.0.tar.xz"
+OUTAGE = HistoryEntry(100, SEGMENT_FRAMES - 50, b"outage")
 
 
-@pytest.fixture
-def paths(tmp_path, monkeypatch):
-    # The lock lasts until the process exits.
-    monkeypatch.setattr(DataDirectory, "acquire_lock", lambda _: None)
-    write_replica(tmp_path / "data" / "sector-1")
-    back_up_node(tmp_path / "data", tmp_path / "backup")
-    return tmp_path / "data", tmp_path / "backup"
+def build_entries(start, stop):
+    return [HistoryEntry(frame, frame + 1, b"%1000d" % frame) for frame in range(start, stop)]
+
+
+FIRST_ENTRIES = [*build_entries(0, 100), OUTAGE]
+LATER_ENTRIES = build_entries(OUTAGE.stop, SEGMENT_FRAMES + 50)
+ALL_ENTRIES = FIRST_ENTRIES + LATER_ENTRIES
+
+
+def save_entries(data, entries, stored_bounds=None, expiry_frame=0, logged=()):
+    """Write entries to the history files, and those of logged as decided votes."""
+    votes = [AcceptRecord(Ballot(0, 0, 0), Span(e.start, e.stop, Value(e.outcome))) for e in logged]
+    logged_bounds = [logged[0].start, logged[-1].stop] if logged else []
+    manifest = ManifestRecord(
+        stored_bounds or [0, entries[-1].stop], expiry_frame, [], logged_bounds
+    )
+    checkpoint = WriteVotes([*build_checkpoint().records, *votes, manifest], is_checkpoint=True)
+    execute_requests(
+        data / "sector-1", checkpoint, WriteHistory(entries), DeleteHistory(expiry_frame)
+    )
+
+
+def read_listed_entries(backup):
+    """Return the entries that the manifest lists, all of which must be readable."""
+    [loaded] = execute_requests(backup / "sector-1")
+    assert loaded.is_copy
+    manifest, entries = loaded.records[-1], []
+    frames = FrameSet(manifest.stored_bounds).subtract(FrameSet((0, manifest.expiry_frame)))
+    for start, stop in frames.list_ranges():
+        entries += execute_requests(backup / "sector-1", ReadHistory(0, start, stop))[1].entries
+        assert entries[-1].stop == stop
+    return entries
 
 
 def read_files(path):
     return {item: item.read_bytes() for item in path.rglob("*") if item.is_file()}
 
 
-def test_update_copies_only_changed_files_and_drops_expired_ones(paths):
+@pytest.fixture(autouse=True)
+def skip_lock(monkeypatch):
+    """The lock lasts until the process exits."""
+    monkeypatch.setattr(DataDirectory, "acquire_lock", lambda _: None)
+
+
+@pytest.fixture
+def paths(tmp_path):
+    save_entries(tmp_path / "data", FIRST_ENTRIES)
+    assert back_up_node(tmp_path / "data", tmp_path / "backup").problems == []
+    return tmp_path / "data", tmp_path / "backup"
+
+
+def test_update_copies_only_new_results_and_drops_expired_ones(paths):
     data, backup = paths
-    entry = HistoryEntry(SEGMENT_FRAMES, SEGMENT_FRAMES + 1, bytes(10**6))
-    execute_requests(data / "sector-1", WriteHistory([entry]), DeleteHistory(SEGMENT_FRAMES))
-    assert back_up_node(data, backup).copied_bytes > 10**6
-    assert back_up_node(data, backup).copied_bytes < 10**4
+    save_entries(data, LATER_ENTRIES)
+    assert back_up_node(data, backup).copied_bytes == 1000 * len(LATER_ENTRIES)
+    assert back_up_node(data, backup).copied_bytes == 0
+    assert read_listed_entries(backup) == ALL_ENTRIES
+    save_entries(data, [], [0, SEGMENT_FRAMES + 50], expiry_frame=SEGMENT_FRAMES)
+    assert back_up_node(data, backup).problems == []
     assert not list(backup.glob(f"*/{SEGMENT}.*"))
-    loaded, read = execute_requests(backup / "sector-1", ReadHistory(0, entry.start, entry.stop))
-    assert loaded.is_copy
-    assert read.entries == [entry]
+    assert read_listed_entries(backup) == LATER_ENTRIES[50:]
+
+
+def test_results_in_the_vote_log_are_copied(paths):
+    data, backup = paths
+    save_entries(data, LATER_ENTRIES[:40], logged=LATER_ENTRIES[40:])
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == ALL_ENTRIES
 
 
 def test_empty_or_rebuilt_directory_does_not_overwrite_a_backup(paths):
@@ -50,6 +121,159 @@ def test_empty_or_rebuilt_directory_does_not_overwrite_a_backup(paths):
     with pytest.raises(InputError, match="choose a new --output"):
         back_up_node(data, backup)
     assert read_files(backup) == expected
+
+
+@pytest.mark.parametrize("sign", ["none", "later frames", "restored", "sector-1/restored"])
+def test_volume_snapshot_does_not_overwrite_a_backup(paths, sign):
+    data, backup = paths
+    snapshot = read_files(data)
+    save_entries(data, LATER_ENTRIES)
+    back_up_node(data, backup)
+    expected = read_files(backup)
+    if sign.endswith("restored"):
+        (data / sign).touch()
+    else:
+        for path in (item for item in read_files(data) if item.name != "identity"):
+            path.write_bytes(snapshot.get(path, b""))
+    if sign == "later frames":
+        save_entries(data, [HistoryEntry(OUTAGE.stop, 2 * SEGMENT_FRAMES, LOST_OUTCOME)])
+    with pytest.raises(InputError, match="choose a new --output"):
+        back_up_node(data, backup)
+    assert read_files(backup) == expected
+
+
+def flip_byte(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 4] ^= 1
+    path.write_bytes(content)
+
+
+DAMAGE = pytest.mark.parametrize(
+    "damage_file",
+    [os.unlink, flip_byte, lambda path: os.truncate(path, path.stat().st_size // 10)],
+    ids=["deleted", "flipped", "truncated"],
+)
+
+
+@DAMAGE
+@pytest.mark.parametrize("extension", ["data", "index"])
+def test_damage_on_the_server_does_not_reach_the_backup(paths, damage_file, extension):
+    data, backup = paths
+    damage_file(data / "sector-1" / f"{SEGMENT}.{extension}")
+    save_entries(data, LATER_ENTRIES)
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == ALL_ENTRIES
+    for _ in range(2):
+        [problem] = back_up_node(data, backup.with_name("new")).problems
+        assert "has no intact record of" in problem
+    assert read_listed_entries(backup.with_name("new"))[-100:] == LATER_ENTRIES
+
+
+@DAMAGE
+@pytest.mark.parametrize("name", [f"{SEGMENT}.data", f"{SEGMENT}.index", "outages.index"])
+def test_damage_in_the_backup_is_repaired(paths, damage_file, name):
+    data, backup = paths
+    time.sleep(0.02)
+    damage_file(backup / "sector-1" / name)
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == FIRST_ENTRIES
+
+
+def test_backup_of_a_rebuilding_replica_is_incomplete(tmp_path):
+    save_entries(tmp_path / "data", LATER_ENTRIES, [OUTAGE.stop, SEGMENT_FRAMES + 50])
+    [problem] = back_up_node(tmp_path / "data", tmp_path / "backup").problems
+    assert f"lacks {OUTAGE.stop} frames from 0 to" in problem
+    assert read_listed_entries(tmp_path / "backup") == LATER_ENTRIES
+
+
+def test_running_node_must_save_a_frame_during_the_backup(paths, monkeypatch):
+    data, backup = paths
+    monkeypatch.setattr(DataDirectory, "is_locked", lambda _: True)
+    [problem] = back_up_node(data, backup, timeout_s=0).problems
+    assert f"saves no results from frame {OUTAGE.stop} on" in problem
+    monkeypatch.setattr(time, "sleep", lambda _: save_entries(data, LATER_ENTRIES))
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == ALL_ENTRIES
+
+
+@pytest.mark.parametrize("is_first_run", [True, False])
+def test_run_that_is_interrupted_at_any_write_is_usable(paths, monkeypatch, is_first_run):
+    data, complete = paths
+    save_entries(data, LATER_ENTRIES)
+    monkeypatch.setattr(sector_backup, "_COMMIT_BYTES", 40_000)
+    entry_counts = []
+    for write_count in itertools.count(1):
+        backup, countdown = (
+            data.with_name(f"backup-{write_count}"),
+            itertools.count(write_count, -1),
+        )
+        if not is_first_run:
+            shutil.copytree(complete, backup)
+
+        def interrupt_call(*_, countdown=countdown):
+            if not next(countdown):
+                raise KeyboardInterrupt
+
+        with monkeypatch.context() as patch:
+            patch.setattr(LocalFileSystem, "_confirm_entry", interrupt_call)
+            try:
+                back_up_node(data, backup)
+                break
+            except KeyboardInterrupt:
+                entries = read_listed_entries(backup)
+        assert entries == ALL_ENTRIES[: len(entries)]
+        entry_counts.append(len(entries))
+        assert back_up_node(data, backup).problems == []
+        assert read_listed_entries(backup) == ALL_ENTRIES
+    assert entry_counts == sorted(entry_counts)
+    assert entry_counts[0] == (0 if is_first_run else len(FIRST_ENTRIES))
+    assert len(set(entry_counts)) > 2
+
+
+def test_bundles_are_copied_unless_damaged(paths):
+    data, backup = paths
+    bundle_hash, archive = load_bundle("compact").hash, pack_bundle("compact")
+    BundleStore("compact", data, data.with_name("site")).load_archive(bundle_hash)
+    for _ in range(2):
+        back_up_node(data, backup)
+        assert get_bundle_path(backup, bundle_hash).read_bytes() == archive
+        os.truncate(get_bundle_path(data, bundle_hash), 100)
+
+
+def test_only_the_assigned_sectors_are_required(tmp_path):
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    data = tmp_path / "node-0"
+    (data / "sector-9").mkdir()
+    (data / "sector-9" / "outages.index").write_bytes(b"left by version 0.1.0")
+    assert back_up_node(data, tmp_path / "backup").problems == []
+    shutil.rmtree(data / "sector-0")
+    [problem] = back_up_node(data, tmp_path / "other").problems
+    assert problem.startswith(f"{data / 'sector-0'} has no identity file")
+
+
+def test_backup_of_version_0_2_0_is_brought_up_to_date(tmp_path):
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    data, backup = tmp_path / "node-0", tmp_path / "backups" / "node-0"
+    for path in data.glob("*/identity"):  # The extraction has given them new change times.
+        source_id = b"%d %b" % (path.stat().st_ctime_ns, path.read_bytes())
+        (backup / path.parent.name / "backup-source").write_bytes(source_id)
+    [path] = backup.glob("sector-0/history-*.data")
+    os.truncate(path, path.stat().st_size // 2)
+    assert back_up_node(data, backup).problems == []
+    for name in ("sector-0", "sector-1"):
+        source, copy = (sector_backup.SavedReplica(item / name) for item in (data, backup))
+        assert copy.known.bounds == source.known.bounds
+        outcomes = [
+            {
+                frame: e.outcome
+                for e in item.iterate_entries(source.known)
+                for frame in range(e.start, e.stop)
+            }
+            for item in (source, copy)
+        ]
+        assert outcomes[0] == outcomes[1] != {}
 
 
 def test_wrong_output_is_refused(paths):

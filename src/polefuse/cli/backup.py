@@ -1,5 +1,6 @@
 """polefuse backup."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -17,3 +18,7 @@ def run_command(
     print(
         f"Backed up {summary.sector_count} sector(s); copied {summary.copied_bytes / 1e6:,.1f} MB"
     )
+    for problem in summary.problems:
+        print(f"error: the backup is incomplete: {problem}", file=sys.stderr)
+    if summary.problems:
+        raise typer.Exit(1)

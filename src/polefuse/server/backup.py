@@ -1,142 +1,158 @@
 """Copies a node's data directory while the node writes to it."""
 
 import contextlib
-import io
-import os
-import shutil
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO, Final, NamedTuple
+from typing import Final, NamedTuple
 
-from polefuse.config.files import SECRET_DIRECTORY_MODE, SECRET_MODE
-from polefuse.durability import create_directory, sync_directory, sync_file
+from polefuse.codec.bundle import load_bundle
+from polefuse.codec.bundle_archive import pack_bundle
+from polefuse.config.files import SECRET_DIRECTORY_MODE, SECRET_MODE, replace_file
+from polefuse.config.site_directory import get_bundle_path
+from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.durability import create_directory
 from polefuse.errors import InputError
-from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
+from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
-from polefuse.replication.vote_log import VOTE_FILE_PREFIX
-from polefuse.server.data_directory import DataDirectory
+from polefuse.server.bundle_store import read_bundle_archive
+from polefuse.server.data_directory import LOCK_FILE_NAME, DataDirectory
+from polefuse.server.node_assignment import CONFIGURATION_FILE_NAME, NodeAssignment, read_assignment
+from polefuse.server.sector_backup import SavedReplica, SectorBackup, verify_continuation
 
-# In a backup, this file names the instance of the directory from which each sector was copied.
-_SOURCE_FILE_NAME: Final = "backup-source"
-_CONFIGURATION_FILE_NAME: Final = "configuration.json"
-_PARTIAL_FILE_NAME: Final = "backup.partial"
+# A running node gets this long to save a new frame and all earlier ones, as after a restart.
+CATCH_UP_TIMEOUT_S: Final = 30.0
+_POLL_INTERVAL_S: Final = 0.25
+# A stopped node may lack some of the frames of its last seconds.
+_UNSAVED_FRAME_COUNT: Final = 3 * FRAMES_PER_SECOND
 
 
 class BackupSummary(NamedTuple):
     sector_count: int
     copied_bytes: int
+    problems: list[str]  # why this backup alone cannot restore all results of the node's sectors
 
 
-def back_up_node(data_path: Path, output_path: Path) -> BackupSummary:
-    """Make output_path a copy of data_path. An earlier backup there is brought up to date.
+@dataclass
+class _SectorJob:
+    """The backup of one replica, which is repeated until it has no problem."""
 
-    The copy is usable after an interruption too, since each sector's vote log is replaced last.
-    """
+    source_path: Path
+    output_path: Path
+    is_running: bool
+    copied_bytes: int = 0
+    problem: str | None = None
+    _copied_bounds: list[int] | None = None
+    _first_stop_frame: int | None = None
+    _required_stop_frame: int | None = None
+
+    def update_backup(self) -> None:
+        if not (self.source_path / IDENTITY_FILE_NAME).exists():
+            self.problem = "has no identity file; start the node once with this release"
+            return
+        source = SavedReplica(self.source_path)
+        if not source.epochs:
+            self.problem = "has no history yet"
+        elif source.known.bounds != self._copied_bounds:
+            self._copied_bounds = source.known.bounds
+            verify_continuation(self.source_path, self.output_path)
+            backup = SectorBackup(source, self.output_path)
+            backup.update_files()
+            self.copied_bytes += backup.copied_bytes
+            self.problem = self._describe_gap(source, backup.held)
+
+    def _describe_gap(self, source: SavedReplica, held: FrameSet) -> str | None:
+        if self._first_stop_frame is None:
+            self._first_stop_frame = source.stop_frame
+        # Unlike a clock, a frame that is saved during the run proves that the replica is current.
+        if self._required_stop_frame is None and source.stop_frame > self._first_stop_frame:
+            self._required_stop_frame = source.stop_frame
+        first_frame = source.epochs[0].first_frame
+        stop_frame = self._required_stop_frame or source.stop_frame - _UNSAVED_FRAME_COUNT
+        absent = FrameSet((first_frame, max(stop_frame, first_frame))).subtract(held)
+        if (damaged := source.known.subtract(held)).bounds:
+            return (
+                f"has no intact record of {_describe_frames(damaged)}; the node repairs them when "
+                "they are read from it"
+            )
+        if absent.count_frames():
+            return f"lacks {_describe_frames(absent)}; wait until `polefuse status` shows no lag"
+        if self.is_running and self._required_stop_frame is None:
+            return f"saves no results from frame {source.stop_frame} on; see `polefuse status`"
+        return None
+
+
+def _describe_frames(frames: FrameSet) -> str:
+    return f"{frames.count_frames()} frames from {frames.bounds[0]} to {frames.bounds[-1] - 1}"
+
+
+def back_up_node(
+    data_path: Path, output_path: Path, timeout_s: float = CATCH_UP_TIMEOUT_S
+) -> BackupSummary:
+    """Make output_path a copy of data_path. An earlier backup there is brought up to date."""
     source, output = data_path.resolve(), output_path.resolve()
     if source.is_relative_to(output) or output.is_relative_to(source):
         raise InputError(f"--output {output_path} overlaps the data directory {data_path}")
     try:
-        sector_paths = DataDirectory(source).list_sector_paths()
-        if not any(any(path.glob("*.index")) for path in sector_paths):
+        if not any(source.glob("sector-*/*.index")):
             raise InputError(f"{data_path} holds no saved results; is its volume mounted?")
-        _check_output(output, sector_paths)
-        create_directory(output, SECRET_DIRECTORY_MODE)
-        DataDirectory(output).acquire_lock()
-        copied_bytes = sum(_back_up_sector(path, output / path.name) for path in sector_paths)
-        _copy_file(source / _CONFIGURATION_FILE_NAME, output)
-        sync_directory(output)
+        return _back_up_directory(DataDirectory(source), DataDirectory(output), timeout_s)
     except OSError as error:
-        raise InputError(f"{error.filename or output_path}: {error.strerror}") from None
-    return BackupSummary(len(sector_paths), copied_bytes)
+        cause = error.strerror or error
+        raise InputError(f"{error.filename or output_path}: {cause}") from None
 
 
-def _identify_source(sector_path: Path) -> bytes:
-    path = sector_path / IDENTITY_FILE_NAME
-    if not path.exists():
-        raise InputError(f"{path} is missing; start the node once with this release")
-    return b"%d %b" % (path.stat().st_ctime_ns, path.read_bytes())
+def _back_up_directory(
+    source: DataDirectory, output: DataDirectory, timeout_s: float
+) -> BackupSummary:
+    names = {path.name for path in output.path.glob("*")} - {LOCK_FILE_NAME, "lost+found"}
+    if names and not output.list_sector_paths():
+        raise InputError(f"--output {output.path} is neither empty nor a backup")
+    create_directory(output.path, SECRET_DIRECTORY_MODE)
+    output.acquire_lock()
+    paths, is_running = source.list_sector_paths(), source.is_locked()
+    # The directory of a replica that has left the node is of no use to a restore.
+    if assignment := read_assignment(source.path):
+        paths = [source.get_sector_path(sector.id) for sector in assignment.sectors]
+    jobs = [_SectorJob(path, output.path / path.name, is_running) for path in paths]
+    for job in jobs:
+        verify_continuation(job.source_path, job.output_path)
+    for job in jobs:
+        create_directory(job.output_path)
+    # A restored replica cannot start without these, so they precede its history.
+    problems = list(_copy_bundles(source.path, output.path, assignment))
+    if assignment:
+        replace_file(output.path / CONFIGURATION_FILE_NAME, assignment.content, SECRET_MODE)
+    for job in jobs:
+        job.update_backup()
+    deadline_s = time.monotonic() + timeout_s * is_running
+    while time.monotonic() < deadline_s and (pending := [job for job in jobs if job.problem]):
+        time.sleep(_POLL_INTERVAL_S)
+        for job in pending:
+            job.update_backup()
+    problems += [f"{job.source_path} {job.problem}" for job in jobs if job.problem]
+    return BackupSummary(len(jobs), sum(job.copied_bytes for job in jobs), problems)
 
 
-def _check_output(output: Path, sector_paths: list[Path]) -> None:
-    """Raise InputError if the backup could overwrite files that sector_paths do not continue."""
-    names = {path.name for path in output.glob("*")} - {"lock", "lost+found"}
-    if names and not DataDirectory(output).list_sector_paths():
-        raise InputError(f"--output {output} is neither empty nor a backup")
-    for sector_path in sector_paths:
-        path, source = output / sector_path.name / _SOURCE_FILE_NAME, _identify_source(sector_path)
-        if any(path.parent.glob("*.data")) and not (
-            path.exists()
-            and path.read_bytes() == source
-            # A node that starts on a backup deletes this marker.
-            and path.with_name(RESTORED_MARKER_NAME).exists()
-        ):
-            raise InputError(
-                f"{path.parent} is not an unused backup of {sector_path}, which may have been "
-                "rebuilt or restored since; choose a new --output"
-            )
-
-
-def _back_up_sector(source: Path, output: Path) -> int:
-    """Copy one replica, and return the number of bytes copied."""
-    create_directory(output)
-    _write_file(output / RESTORED_MARKER_NAME, b"")
-    _write_file(output / _SOURCE_FILE_NAME, _identify_source(source))
-    # The vote log lists only indexed frames, and an index only written records. The files are read
-    # in that order, and the vote log is written last, so that the copy has all that it lists.
-    votes = _read_vote_files(source)
-    index_paths = sorted(source.glob("*.index"))
-    history_paths = [item for path in index_paths for item in (path, path.with_suffix(".data"))]
-    copied_bytes = sum(_copy_file(path, output) for path in history_paths)
-    sync_directory(output)
-    for name, content in votes.items():
-        _write_file(output / name, content)
-    sync_directory(output)
-    oldest_name = min((path.name for path in source.glob("history-*")), default="")
-    for path in output.glob("history-*"):
-        if path.name < oldest_name:  # expired
-            path.unlink()
-    return copied_bytes + sum(map(len, votes.values()))
-
-
-def _read_vote_files(source: Path) -> dict[str, bytes]:
-    """The node rewrites one file at a time, so the other holds a complete checkpoint."""
-    while True:
-        # A node that has just started deletes each file before it rewrites it.
-        with contextlib.suppress(FileNotFoundError):
-            return {path.name: path.read_bytes() for path in _list_vote_files(source)}
-
-
-def _list_vote_files(source: Path) -> list[Path]:
-    paths = [source / IDENTITY_FILE_NAME, *source.glob(f"{VOTE_FILE_PREFIX}*")]
-    return [path for path in paths if path.exists()]
-
-
-def _copy_file(path: Path, output: Path) -> int:
-    """Copy path into output unless it is unchanged or has expired. Return the bytes copied."""
-    target = output / path.name
-    try:
-        file = path.open("rb")
-    except FileNotFoundError:
-        return 0
-    with file:
-        status = os.fstat(file.fileno())
-        previous = target.stat() if target.exists() else None
-        version = (status.st_size, status.st_mtime_ns)
-        if previous and (previous.st_size, previous.st_mtime_ns) == version:
-            return 0
-        _replace_file(target, file)
-    os.utime(target, ns=(status.st_atime_ns, status.st_mtime_ns))
-    return status.st_size
-
-
-def _write_file(path: Path, content: bytes) -> None:
-    _replace_file(path, io.BytesIO(content))
-
-
-def _replace_file(path: Path, content: BinaryIO) -> None:
-    partial_path = path.with_name(_PARTIAL_FILE_NAME)
-    partial_path.touch(SECRET_MODE)
-    with partial_path.open("wb") as file:
-        shutil.copyfileobj(content, file)
-        file.flush()
-        sync_file(file.fileno())
-    partial_path.replace(path)
+def _copy_bundles(source: Path, output: Path, assignment: NodeAssignment | None) -> Iterator[str]:
+    """Copy the intact archives, and yield a problem for each required one that stays absent."""
+    sectors, pattern = assignment.sectors if assignment else [], get_bundle_path(source, "*")
+    required_hashes = {item for sector in sectors for item in sector.bundle_hashes}
+    present_hashes = {path.stem for path in pattern.parent.glob(pattern.name)}
+    for bundle_hash in sorted(present_hashes | required_hashes):
+        if read_bundle_archive(output, bundle_hash) is not None:
+            continue
+        content = read_bundle_archive(source, bundle_hash)
+        with contextlib.suppress(InputError):  # The site's bundle may be a built-in one.
+            if (
+                assignment
+                and not content
+                and load_bundle(assignment.site_bundle).hash == bundle_hash
+            ):
+                content = pack_bundle(assignment.site_bundle)
+        if content is not None:
+            create_directory((path := get_bundle_path(output, bundle_hash)).parent)
+            replace_file(path, content)
+        elif bundle_hash in required_hashes:
+            yield f"{get_bundle_path(source, bundle_hash)} is missing or damaged; restart the node"

@@ -12,6 +12,15 @@ from polefuse.errors import InputError
 from polefuse.server.logs import log_warning
 
 
+def read_bundle_archive(directory: Path, bundle_hash: str) -> bytes | None:
+    """Return the archive of a bundle if the site or data directory holds it intact."""
+    with contextlib.suppress(OSError, InputError):
+        content = get_bundle_path(directory, bundle_hash).read_bytes()
+        if unpack_bundle(content).hash == bundle_hash:
+            return content
+    return None
+
+
 class BundleStore:
     """The site's bundle, and the archives of rollouts in data_directory or site_directory.
 
@@ -23,26 +32,37 @@ class BundleStore:
         self.site_bundle = load_bundle(site_bundle)
         self.loaded: dict[str, ModelBundle] = {self.site_bundle.hash: self.site_bundle}
         self._archives = {self.site_bundle.hash: pack_bundle(site_bundle)}
+        self._saved_hashes: set[str] = set()
         self._data_directory, self._site_directory = data_directory, site_directory
 
     def load_archive(self, bundle_hash: str) -> bytes | None:
-        """Make the bundle available in loaded and return its archive, if a disk holds it intact."""
+        """Make the bundle available in loaded and return its archive, if a disk holds it intact.
+
+        The data directory then holds it too, since a backup copies nothing else.
+        """
         for directory in (self._data_directory, self._site_directory):
             if bundle_hash not in self._archives:
                 with contextlib.suppress(OSError, InputError):
                     self._unpack_archive(get_bundle_path(directory, bundle_hash).read_bytes())
+        if bundle_hash in self._archives and bundle_hash not in self._saved_hashes:
+            self._save_archive(bundle_hash)
         return self._archives.get(bundle_hash)
 
     def add_archive(self, content: bytes) -> str:
         """Load and save the archive content, and return its hash. Raise InputError if invalid."""
         bundle_hash = self._unpack_archive(content)
+        self._save_archive(bundle_hash)
+        return bundle_hash
+
+    def _save_archive(self, bundle_hash: str) -> None:
         path = get_bundle_path(self._data_directory, bundle_hash)
         try:
             create_directory(path.parent)
-            replace_file(path, content)
+            if read_bundle_archive(self._data_directory, bundle_hash) is None:
+                replace_file(path, self._archives[bundle_hash])
+            self._saved_hashes.add(bundle_hash)
         except OSError as error:
             log_warning("bundle_not_saved", bundle=bundle_hash, error=error)
-        return bundle_hash
 
     def _unpack_archive(self, content: bytes) -> str:
         bundle = unpack_bundle(content)

@@ -73,8 +73,7 @@ class ConfigurationSynchronizer:
     async def load_bundle(self, bundle_hash: str) -> bool:
         """Load a bundle from the disk or from another node, and return whether that succeeded."""
         bundles = self._bundles
-        if bundle_hash not in bundles.loaded:
-            await asyncio.to_thread(bundles.load_archive, bundle_hash)
+        await asyncio.to_thread(bundles.load_archive, bundle_hash)
         for node in self._choose_nodes():
             if bundle_hash not in bundles.loaded:
                 _, content = await self._fetch_document(

@@ -1,0 +1,216 @@
+"""Adds the results that one replica has saved to its backup, which only grows.
+
+A backup is itself a replica's directory. Its history files get the verified records that they lack,
+and its vote log is the source's, with a manifest of the frames that the backup really holds.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Final
+
+import msgspec
+from msgspec.structs import replace
+
+from polefuse.config.files import SECRET_MODE, replace_file
+from polefuse.errors import InputError
+from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
+from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.history_files import HistoryFiles, find_file_frames
+from polefuse.replication.limits import BULK_BATCH_BYTES
+from polefuse.replication.replica_directory import (
+    IDENTITY_FILE_NAME,
+    ReplicaDirectory,
+    ReplicaLocation,
+    read_location,
+)
+from polefuse.replication.storage_requests import (
+    AcceptRecord,
+    EpochsRecord,
+    LogRecord,
+    ManifestRecord,
+)
+from polefuse.replication.values import HistoryEntry
+from polefuse.replication.vote_log import VOTE_FILE_NAMES, VoteLog
+
+# This file names the instance of the directory from which the backup was made.
+_SOURCE_FILE_NAME: Final = "backup-source"
+# This file holds the size and the modification time with which each history file was intact.
+_VERSIONS_FILE_NAME: Final = "backup-versions"
+_Versions = dict[str, tuple[int, int]]
+# An interrupted run loses at most this much of its work.
+_COMMIT_BYTES: Final = 16 << 20
+
+
+class SavedReplica:
+    """The vote log of the directory at path as it is now, and its history files."""
+
+    def __init__(self, path: Path, location: ReplicaLocation | None = None) -> None:
+        self.path = path
+        self.file_system = file_system = LocalFileSystem(path)
+        self.location = location or read_location(file_system, IDENTITY_FILE_NAME, *VOTE_FILE_NAMES)
+        self.directory = ReplicaDirectory(file_system, self.location)
+        self.has_identity = self.directory.load_identity()
+        self.vote_log = VoteLog(self.directory)
+        self.records, _ = self.vote_log.load_records()
+        self.history = HistoryFiles(self.directory)
+        self.epochs, self.manifest = [], ManifestRecord([], 0)
+        for record in self.records:
+            if isinstance(record, EpochsRecord):
+                self.epochs = record.epochs
+            elif isinstance(record, ManifestRecord):
+                self.manifest = record
+        if self.epochs:
+            self.directory.history_id = self.epochs[0].history_id
+        self.votes = [record for record in self.records if isinstance(record, AcceptRecord)]
+        # The stored and the expired frames, and those whose decided value is in the vote log.
+        self.known = FrameSet(self.manifest.stored_bounds)
+        logged = FrameSet(self.manifest.logged_bounds).subtract(self.known)
+        self.logged_entries = {
+            span.start: HistoryEntry(span.start, span.stop, span.value.outcome)
+            for span in (vote.span for vote in sorted(self.votes, key=lambda vote: vote.ballot))
+            if span.start in logged and span.stop == span.start + 1
+        }
+        for frame in self.logged_entries:
+            self.known.add_range(frame, frame + 1)
+
+    @property
+    def stop_frame(self) -> int:
+        """The frame after the newest known one."""
+        return max(self.known.bounds, default=0)
+
+    def iterate_entries(self, frames: FrameSet) -> Iterator[HistoryEntry]:
+        """Yield the entries of frames that are intact, in frame order."""
+        for frame, stop in frames.list_ranges():
+            while frame < stop:
+                if entry := self.logged_entries.get(frame):
+                    entries = [entry]
+                else:
+                    entries = self.history.read_entries(frame, stop, BULK_BATCH_BYTES)
+                yield from entries
+                if entries:
+                    frame = entries[-1].stop
+                else:
+                    later_frames = (item for item in self.logged_entries if item > frame)
+                    frame = min([self.history.find_damage_stop(frame), *later_frames])
+
+
+def verify_continuation(source_path: Path, output_path: Path) -> None:
+    """Raise InputError unless output_path holds no results, or source_path continues them."""
+    if not any(output_path.glob("*.data")):
+        return
+    source_file_path = output_path / _SOURCE_FILE_NAME
+    if not (
+        source_file_path.exists()
+        and source_file_path.read_bytes() == _identify_source(source_path)
+        # A node that starts on a backup deletes this marker.
+        and (output_path / RESTORED_MARKER_NAME).exists()
+        and not (source_path / RESTORED_MARKER_NAME).exists()
+        and not source_path.with_name(RESTORED_MARKER_NAME).exists()
+        and _continues_history(source_path, output_path)
+    ):
+        raise InputError(
+            f"{output_path} is not an unused backup of {source_path}, which may have been "
+            "rebuilt or restored since; choose a new --output"
+        )
+
+
+def _identify_source(source_path: Path) -> bytes:
+    path = source_path / IDENTITY_FILE_NAME
+    return b"%d %b" % (path.stat().st_ctime_ns, path.read_bytes()) if path.exists() else b""
+
+
+def _continues_history(source_path: Path, output_path: Path) -> bool:
+    """Return False for a volume snapshot, which keeps the identity of its directory."""
+    source = SavedReplica(source_path)
+    backup = SavedReplica(output_path, source.location)
+    if not backup.known.bounds:
+        return True
+    first_frames = [[epoch.first_frame for epoch in item.epochs] for item in (backup, source)]
+    newest = FrameSet((backup.stop_frame - 1, backup.stop_frame))
+    outcomes = {
+        entry.outcome for item in (backup, source) for entry in item.iterate_entries(newest)
+    }
+    return (
+        first_frames[0] == first_frames[1][: len(first_frames[0])]
+        and not backup.known.subtract(source.known).bounds
+        and len(outcomes) <= 1
+    )
+
+
+class SectorBackup:
+    """The backup of source in output_path, after verify_continuation. held lists its frames."""
+
+    def __init__(self, source: SavedReplica, output_path: Path) -> None:
+        self.copied_bytes = 0
+        self._source = source
+        self._backup = backup = SavedReplica(output_path, source.location)
+        backup.directory.history_id = source.directory.history_id
+        self.held = FrameSet(backup.manifest.stored_bounds)
+
+    def update_files(self) -> None:
+        """Copy the frames that the backup lacks. It can be restored at every moment."""
+        source, backup = self._source, self._backup
+        replace_file(backup.path / RESTORED_MARKER_NAME, b"", SECRET_MODE)
+        replace_file(backup.path / _SOURCE_FILE_NAME, _identify_source(source.path), SECRET_MODE)
+        if not backup.has_identity:  # Version 0.2.0 wrote it after the history files.
+            backup.directory.adopt_headerless_files("")
+        backup.directory.save_identity()
+        self._discard_damaged_frames()
+        self._commit_entries(sorted(backup.logged_entries.values(), key=lambda item: item.start))
+        backup.history.delete_segments(source.manifest.expiry_frame)
+        entries, byte_count = [], 0
+        for entry in source.iterate_entries(source.known.subtract(self.held)):
+            entries.append(entry)
+            byte_count += len(entry.outcome)
+            if byte_count >= _COMMIT_BYTES:
+                self._commit_entries(entries)
+                entries, byte_count = [], 0
+        self._commit_entries(entries)
+        versions = msgspec.json.encode(self._read_versions())
+        replace_file(backup.path / _VERSIONS_FILE_NAME, versions, SECRET_MODE)
+
+    def _read_versions(self) -> _Versions:
+        file_system = self._backup.file_system
+        return {
+            name: (file_system.get_size(name), file_system.get_times(name).modified_ns)
+            for name in file_system.list_files("")
+            if find_file_frames(name)
+        }
+
+    def _discard_damaged_frames(self) -> None:
+        """Read again the backup's files that have changed since a run last completed."""
+        backup, versions = self._backup, self._read_versions()
+        suspects = FrameSet(self.held.bounds)
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
+            content = (backup.path / _VERSIONS_FILE_NAME).read_bytes()
+            previous, suspects = msgspec.json.decode(content, type=_Versions), FrameSet()
+            for name, _ in previous.items() ^ versions.items():
+                frames = find_file_frames(name)
+                suspects.add_range(frames.start, frames.stop)
+        suspects = self.held.subtract(self.held.subtract(suspects))
+        suspects.remove_range(0, self._source.manifest.expiry_frame)
+        self.held = self.held.subtract(suspects)
+        for entry in backup.iterate_entries(suspects):
+            self.held.add_range(entry.start, entry.stop)
+
+    def _commit_entries(self, entries: list[HistoryEntry]) -> None:
+        source, backup = self._source, self._backup
+        backup.history.write_entries(entries, skip_existing=True)
+        for entry in entries:
+            self.held.add_range(entry.start, entry.stop)
+            self.copied_bytes += len(entry.outcome)
+        self.held.add_range(0, source.manifest.expiry_frame)
+        pending = source.known.subtract(self.held)
+        # The source has dropped its votes on the frames that it has stored since the previous run.
+        records: list[LogRecord] = [
+            vote for vote in backup.votes if pending.overlaps(vote.span.start, vote.span.stop)
+        ]
+        records += [record for record in source.records if not isinstance(record, ManifestRecord)]
+        logged = FrameSet(source.manifest.logged_bounds).subtract(self.held)
+        records.append(
+            replace(source.manifest, stored_bounds=self.held.bounds, logged_bounds=logged.bounds)
+        )
+        for _ in VOTE_FILE_NAMES:  # Either file is then enough.
+            backup.vote_log.write_checkpoint(records)
