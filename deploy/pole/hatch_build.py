@@ -15,5 +15,8 @@ class PoleFilesHook(BuildHookInterface):
         finder.import_hook("polefuse.cli", fromlist=["main", "pole"])
         finder.import_hook("polefuse.pole", fromlist=["*"])
         paths = [Path(module.__file__) for module in finder.modules.values() if module.__file__]
-        for path in [*paths, package / "py.typed", *package.glob("codec/bundles/*/*")]:
+        # A module's data files lie beside it, except for the bundles.
+        siblings = (path for module_path in paths for path in module_path.parent.iterdir())
+        data_paths = {path for path in siblings if path.is_file() and path.suffix != ".py"}
+        for path in [*paths, *sorted(data_paths), *package.glob("codec/bundles/*/*")]:
             build_data["force_include"][str(path)] = str(path.relative_to(SOURCE_DIRECTORY))
