@@ -16,6 +16,7 @@ from polefuse.replication.limits import (
     NEVER_NS,
     RECOVERY_FLUSH_INTERVAL_NS,
     SEGMENT_FRAMES,
+    UNLOGGED_FLUSH_INTERVAL_NS,
 )
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Decided, DecisionRequest
@@ -226,7 +227,12 @@ class Learner:
         is_checkpoint_near = (
             self._timeline.now.monotonic_ns >= self._writer.checkpoint_ns - CHECKPOINT_SLACK_NS
         )
-        if not (is_checkpoint_near or self._is_recovering(unstored)):
+        # Frames on which this replica has not voted are only in its memory.
+        is_unlogged_due = bool(
+            not self._has_flushed_within(UNLOGGED_FLUSH_INTERVAL_NS)
+            and unstored.subtract(self.logged).bounds
+        )
+        if not (is_checkpoint_near or is_unlogged_due or self._is_recovering(unstored)):
             return
         entries = [
             HistoryEntry(span.start, span.stop, span.value.outcome)

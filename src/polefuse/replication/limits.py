@@ -57,6 +57,8 @@ MAX_PENDING_DISK_READS: Final = 1024
 CACHED_FRAMES: Final = 32
 # History is written before each checkpoint, or at this interval while a recovery waits for it.
 RECOVERY_FLUSH_INTERVAL_NS: Final = SECOND_NS
+# Or at this interval, for results that the vote log lacks. A backup then lacks at most 3 s.
+UNLOGGED_FLUSH_INTERVAL_NS: Final = 1500 * MILLISECOND_NS
 SEGMENT_FRAMES: Final = 4096
 MAX_READ_BYTES: Final = 256 * 1024
 MAX_READ_ENTRIES: Final = 256
