@@ -14,6 +14,7 @@ from polefuse.config.configuration import Configuration, merge_configurations, v
 from polefuse.config.revisions import is_decided, seal_revision
 from polefuse.config.site import Replica
 from polefuse.config.site_file import format_site, parse_site
+from polefuse.config.votes import Proposal
 from polefuse.errors import InputError
 from polefuse.server import configuration_store
 from polefuse.server.admin.cluster_client import ClusterError, Failure
@@ -78,6 +79,7 @@ class LossyCluster:
             return Failure("request lost")
         with contextlib.suppress(InputError):
             answer = getattr(self.stores[node.id], method)(argument)
+            self.stores[node.id].save_configuration()
             if self.rng.random() > 0.1:
                 return answer
         return Failure("reply lost")
@@ -148,8 +150,43 @@ def test_edited_file_runs_no_sector_and_yields_to_a_lower_decided_revision(tmp_p
     store = ConfigurationStore(tmp_path, SPARES[0], edited)
     (worker,) = build_worker_configurations(store.configuration, SITE.get_node(SPARES[0]), None)
     assert worker.site.sectors == ()
-    assert store.adopt_configuration(INITIAL)
+    store.adopt_configuration(INITIAL)
+    assert store.configuration == INITIAL
+    store.save_configuration()
     assert ConfigurationStore(tmp_path, SPARES[0], edited).configuration == INITIAL
+
+
+@pytest.mark.parametrize("stored", [INITIAL, change_budget(INITIAL, 5)])
+@pytest.mark.parametrize("text", ['"heading_deg":9', '"revision":', '"node":'])
+def test_damaged_file_is_neither_used_nor_replaced_until_a_peer_answers(tmp_path, stored, text):
+    ConfigurationStore(tmp_path, 0, stored)
+    path = tmp_path / "configuration.json"
+    content = bytearray(path.read_bytes())
+    content[content.index(text.encode()) + len(text)] ^= 4
+    path.write_bytes(content)
+    for _ in range(2):
+        store = ConfigurationStore(tmp_path, 0, INITIAL)
+        assert (store.configuration, store.is_verified) == (INITIAL, False)
+    store.adopt_configuration(stored)
+    store.save_configuration()
+    store = ConfigurationStore(tmp_path, 0, INITIAL)
+    assert (store.configuration, store.is_verified) == (stored, True)
+
+
+def test_conflict_of_the_sites_does_not_delay_a_revocation(tmp_path):
+    store = ConfigurationStore(tmp_path, 0, change_budget(INITIAL, 5))
+    access = seal_revision(AccessList(revoked_poles=frozenset({1})), INITIAL.access)
+    with pytest.raises(InputError, match="already has other content"):
+        store.adopt_configuration(replace(change_budget(INITIAL, 6), access=access))
+    assert store.configuration.access == access
+
+
+def test_vote_is_never_durable_before_its_base(tmp_path):
+    store, base = ConfigurationStore(tmp_path, 0, INITIAL), change_budget(INITIAL, 5)
+    store.adopt_configuration(base)
+    store.record_vote(Proposal(base.compute_checksum(), (7, 0)))
+    restarted = ConfigurationStore(tmp_path, 0, INITIAL)
+    assert restarted.record_vote(Proposal(base.compute_checksum(), (1, 0))).promised == (7, 0)
 
 
 def test_revision_from_another_line_of_changes_is_refused():

@@ -140,8 +140,9 @@ def set_bundle(
     # Imported here because the other commands do not need Numba.
     from polefuse.codec.bundle import load_bundle
     from polefuse.codec.bundle_archive import pack_bundle
+    from polefuse.server.bundle_checks import validate_new_bundle
 
-    load_bundle(bundle)
+    validate_new_bundle(load_bundle(bundle))
     with connect_administrator(site) as administrator:
         administrator.require_no_local_edits()
         chosen = _select_sectors(administrator.site, sectors)

@@ -56,14 +56,18 @@ def derive_key_proof(node_token: str) -> str:
     return hmac.digest(node_token.encode(), b"polefuse key proof", "sha256").hex()
 
 
+def require_same_site(current: Site, offered: Site) -> None:
+    """Raise InputError unless both are revisions of one site."""
+    for key in ("created_at", "id"):
+        if (value := getattr(offered, key)) != getattr(current, key):
+            raise InputError(
+                f"{key} = {value} belongs to another site; this one has {getattr(current, key)}"
+            )
+
+
 def merge_configurations(current: Configuration, offered: Configuration) -> Configuration:
     """Return the newer site and the newer access list. Raise InputError if they conflict."""
-    for key in ("created_at", "id"):
-        if (value := getattr(offered.site, key)) != getattr(current.site, key):
-            raise InputError(
-                f"{key} = {value} belongs to another site; "
-                f"this one has {getattr(current.site, key)}"
-            )
+    require_same_site(current.site, offered.site)
     site = choose_revision(current.site, offered.site)
     if site is not current.site:
         validate_site(site)

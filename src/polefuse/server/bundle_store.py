@@ -9,6 +9,7 @@ from polefuse.config.files import replace_file
 from polefuse.config.site_directory import get_bundle_path
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
+from polefuse.server.bundle_checks import validate_bundle
 from polefuse.server.logs import log_warning
 
 
@@ -26,14 +27,19 @@ class BundleStore:
 
     Attributes:
         loaded: By hash. Sector replicas read it; a bundle is never removed from it.
+        problems: By hash, why a bundle that an earlier release accepted is not in loaded.
     """
 
     def __init__(self, site_bundle: str, data_directory: Path, site_directory: Path) -> None:
         self.site_bundle = load_bundle(site_bundle)
         self.loaded: dict[str, ModelBundle] = {self.site_bundle.hash: self.site_bundle}
+        self.problems: dict[str, str] = {}
         self._archives = {self.site_bundle.hash: pack_bundle(site_bundle)}
         self._saved_hashes: set[str] = set()
         self._data_directory, self._site_directory = data_directory, site_directory
+
+    def __contains__(self, bundle_hash: str) -> bool:
+        return bundle_hash in self.loaded or bundle_hash in self.problems
 
     def load_archive(self, bundle_hash: str) -> bytes | None:
         """Make the bundle available in loaded and return its archive, if a disk holds it intact.
@@ -48,8 +54,13 @@ class BundleStore:
             self._save_archive(bundle_hash)
         return self._archives.get(bundle_hash)
 
-    def add_archive(self, content: bytes) -> str:
-        """Load and save the archive content, and return its hash. Raise InputError if invalid."""
+    def add_archive(self, content: bytes, *, is_decided: bool = False) -> str:
+        """Load and save the archive content, and return its hash. Raise InputError if invalid.
+
+        With is_decided, a sector already names it, so invalid parameters only go to problems.
+        """
+        if not is_decided:
+            validate_bundle(unpack_bundle(content))
         bundle_hash = self._unpack_archive(content)
         self._save_archive(bundle_hash)
         return bundle_hash
@@ -66,6 +77,12 @@ class BundleStore:
 
     def _unpack_archive(self, content: bytes) -> str:
         bundle = unpack_bundle(content)
-        self.loaded.setdefault(bundle.hash, bundle)
+        try:
+            validate_bundle(bundle)
+        except InputError as error:
+            log_warning("bundle_invalid", bundle=bundle.hash, error=error)
+            self.problems[bundle.hash] = str(error)
+        else:
+            self.loaded.setdefault(bundle.hash, bundle)
         self._archives[bundle.hash] = content
         return bundle.hash

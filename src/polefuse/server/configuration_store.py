@@ -5,10 +5,17 @@ from pathlib import Path
 from typing import Final, Literal, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from polefuse.config.configuration import Configuration, merge_configurations
+from polefuse.config.configuration import Configuration, merge_configurations, require_same_site
 from polefuse.config.files import read_file, replace_file
-from polefuse.config.revisions import Document, choose_revision
+from polefuse.config.revisions import (
+    Document,
+    choose_revision,
+    hash_content,
+    is_decided,
+    seal_released_revision,
+)
 from polefuse.config.site import Record
 from polefuse.config.votes import Proposal, Vote, cast_vote
 from polefuse.errors import InputError
@@ -23,10 +30,27 @@ _RESERVED_COPY_COUNT: Final = 4
 _RESERVED_BYTES_PER_REPLICA: Final = 2 << 20
 
 
-class _StoredConfiguration(Record, frozen=True):
+class StoredConfiguration(Record, frozen=True):
+    """The content of configuration.json."""
+
     node: int
     configuration: Configuration
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
+    checksum: str = ""  # since format_version 2
+
+    def compute_checksum(self) -> str:
+        """Return the checksum of node and configuration."""
+        site, access = self.configuration.site, self.configuration.access
+        fields = self.node, self.configuration.compute_checksum(), site.lineage, access.lineage
+        return hash_content(msgspec.json.encode(fields))
+
+    @property
+    def is_intact(self) -> bool:
+        if self.checksum or self.format_version > 1:
+            return self.checksum == self.compute_checksum()
+        # Version 0.1.0 stored no lineage.
+        site, access = self.configuration.site, self.configuration.access
+        return all(is_decided(item) or not item.lineage for item in (site, access))
 
 
 class ConfigurationStore:
@@ -34,6 +58,10 @@ class ConfigurationStore:
 
     Only a decided configuration is saved, so a file that was edited by hand never outlives the
     process that read it.
+
+    Attributes:
+        is_verified: False from a start with a damaged file, which may have held revocations, until
+            another node or an administrator offers a configuration.
     """
 
     def __init__(self, directory: Path, node: int, installed: Configuration) -> None:
@@ -41,36 +69,63 @@ class ConfigurationStore:
         self._path = directory / "configuration.json"
         self._vote_path = directory / "configuration-vote.json"
         self._reserve = DiskReserve(directory)
+        self._saved: Configuration | None = None
         self.configuration = installed
-        if stored := self._load_configuration(installed):
+        stored = self._load_configuration(installed)
+        self.is_verified = stored is not None or not self._path.exists()
+        if stored:
+            access = seal_released_revision(installed.access, stored.access, stored.site)
             self.configuration = Configuration(
                 _choose_installed(stored.site, installed.site),
-                _choose_installed(stored.access, installed.access),
+                _choose_installed(stored.access, access),
             )
-        self._vote = Vote(self.configuration.compute_checksum())
-        vote = _load_optional_file(self._vote_path, Vote)
-        if vote is not None and vote.base_checksum == self._vote.base_checksum:
-            self._vote = vote
-        if self.configuration != stored:
-            try:
-                self._save_configuration(self.configuration)
-            except OSError as error:
-                # A node with a full disk must still start and serve reads.
-                log_error("configuration_not_saved", error)
+        # It is kept if it is for another configuration, which the node may yet fetch again.
+        self._vote = _load_optional_file(self._vote_path, Vote) or Vote("")
+        self._checksum = self.configuration.compute_checksum()
+        try:
+            self.save_configuration()
+        except OSError as error:
+            # A node with a full disk must still start and serve reads.
+            log_error("configuration_not_saved", error)
 
-    def adopt_configuration(self, offered: Configuration) -> bool:
-        """Save and use the newer decided parts of offered. Return whether there were any."""
-        merged = merge_configurations(self.configuration, offered)
-        if merged == self.configuration:
-            return False
-        self._save_configuration(merged)
-        self.configuration, self._vote = merged, Vote(merged.compute_checksum())
-        return True
+    def adopt_configuration(self, offered: Configuration) -> None:
+        """Use the newer decided parts of offered. save_configuration must follow.
+
+        Raise InputError if they conflict. A conflict of the sites does not delay a revocation.
+        """
+        require_same_site(self.configuration.site, offered.site)
+        conflicts = []
+        for part in ("access", "site"):
+            try:
+                candidate = replace(self.configuration, **{part: getattr(offered, part)})
+                merged = merge_configurations(self.configuration, candidate)
+            except InputError as error:
+                conflicts.append(error)
+                continue
+            self.is_verified |= part == "access" and is_decided(offered.access)
+            if merged != self.configuration:
+                self.configuration, self._checksum = merged, merged.compute_checksum()
+        if conflicts:
+            raise conflicts[0]
+
+    def save_configuration(self) -> None:
+        """Make the configuration in use durable, if it is not yet."""
+        configuration = self.configuration
+        if not self.is_verified or configuration is self._saved:
+            return
+        if configuration != self._saved and configuration.is_decided:
+            stored = StoredConfiguration(self._node, configuration, format_version=2)
+            self._replace_file(self._path, replace(stored, checksum=stored.compute_checksum()))
+        self._saved = configuration
 
     def record_vote(self, proposal: Proposal) -> Vote:
         """Return this node's durable answer to proposal."""
-        vote = cast_vote(self.configuration, self._vote, proposal)
-        if vote is not self._vote:
+        current = self._vote if self._vote.base_checksum == self._checksum else Vote(self._checksum)
+        vote = cast_vote(self.configuration, current, proposal)
+        if vote is not current:
+            self.is_verified = True  # The proposer's base is the newest configuration it knows.
+            # The vote replaces that of the previous round, to which a restart must not return.
+            self.save_configuration()
             self._replace_file(self._vote_path, vote)
             self._vote = vote
         # Only a promise has to report the accepted proposal, which is as large as the site.
@@ -86,7 +141,10 @@ class ConfigurationStore:
             )
 
     def _load_configuration(self, installed: Configuration) -> Configuration | None:
-        if (stored := _load_optional_file(self._path, _StoredConfiguration)) is None:
+        if (stored := _load_optional_file(self._path, StoredConfiguration)) is None:
+            return None
+        if not stored.is_intact:
+            log_warning("configuration_unreadable", error=f"{self._path}: wrong checksum")
             return None
         site = stored.configuration.site
         if (
@@ -97,12 +155,8 @@ class ConfigurationStore:
                 f"data directory {self._path.parent} belongs to node {stored.node} of site "
                 f"{site.name!r}, created at {site.created_at.isoformat()} with id = {site.id!r}"
             )
-        # Version 0.1.0 stored no checksums.
+        self._saved = stored.configuration if stored.checksum else None
         return stored.configuration.seal_documents()
-
-    def _save_configuration(self, configuration: Configuration) -> None:
-        if configuration.is_decided:
-            self._replace_file(self._path, _StoredConfiguration(self._node, configuration))
 
     def _replace_file(self, path: Path, value: Record) -> None:
         self._reserve.release_if_needed()

@@ -71,19 +71,19 @@ class ConfigurationSynchronizer:
                 return
 
     async def load_bundle(self, bundle_hash: str) -> bool:
-        """Load a bundle from the disk or from another node, and return whether that succeeded."""
+        """Load a bundle from the disk or from another node, and return whether it was found."""
         bundles = self._bundles
         await asyncio.to_thread(bundles.load_archive, bundle_hash)
         for node in self._choose_nodes():
-            if bundle_hash not in bundles.loaded:
+            if bundle_hash not in bundles:
                 _, content = await self._fetch_document(
                     node, f"/v1/admin/bundles/{bundle_hash}", {}
                 )
                 with contextlib.suppress(InputError):
-                    await asyncio.to_thread(bundles.add_archive, content)
-        if bundle_hash not in bundles.loaded:
+                    await asyncio.to_thread(bundles.add_archive, content, is_decided=True)
+        if bundle_hash not in bundles:
             log_warning("bundle_missing", bundle=bundle_hash, remedy="repeat `site set-bundle`")
-        return bundle_hash in bundles.loaded
+        return bundle_hash in bundles
 
     def _list_peers(self) -> list[Node]:
         nodes = self._get_configuration().site.trusted_nodes

@@ -5,15 +5,10 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from polefuse.config.configuration import Configuration
 from polefuse.config.site import Sector
+from polefuse.server.configuration_store import StoredConfiguration
 
 CONFIGURATION_FILE_NAME: Final = "configuration.json"
-
-
-class _StoredFields(msgspec.Struct):
-    node: int
-    configuration: Configuration
 
 
 class NodeAssignment(NamedTuple):
@@ -26,8 +21,10 @@ def read_assignment(data_path: Path) -> NodeAssignment | None:
     """Return the assignment in the data directory, or None if its file is missing or damaged."""
     try:
         content = (data_path / CONFIGURATION_FILE_NAME).read_bytes()
-        stored = msgspec.json.decode(content, type=_StoredFields)
+        stored = msgspec.json.decode(content, type=StoredConfiguration)
     except (OSError, ValueError):
+        return None
+    if not stored.is_intact:
         return None
     sectors = [
         sector

@@ -32,7 +32,6 @@ from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.live_feed import LiveFeed
 from polefuse.server.disk_queue import DiskQueue
 from polefuse.server.history.jobs import ReplicaFiles
-from polefuse.server.logs import abort_worker
 from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.pole_socket import PoleSocket
@@ -55,7 +54,11 @@ BulkExecutor = Callable[
 
 
 class SectorDriver:
-    """One run of a sector replica on the worker links.local."""
+    """One run of a sector replica on the worker links.local.
+
+    An unexpected exception ends the run, but not those of the worker's other replicas. It is passed
+    to report_failure, after which only close may be called.
+    """
 
     def __init__(
         self,
@@ -66,6 +69,7 @@ class SectorDriver:
         pole_socket: PoleSocket,
         file_system: LocalFileSystem,
         execute_bulk_request: BulkExecutor,
+        report_failure: Callable[[Exception], None],
         site: Site,
         sector: Sector,
     ) -> None:
@@ -84,6 +88,7 @@ class SectorDriver:
             site.compute_identity(), sector.id, context.node.id
         )
         self._execute_bulk_request = execute_bulk_request
+        self._report_failure = report_failure
         self._bulk_tasks: set[asyncio.Task[None]] = set()
         self._storage = storage = Storage(file_system, location, self._settings.owns_epochs)
         self._disk = DiskQueue(
@@ -267,7 +272,8 @@ class SectorDriver:
                     self._links.queue_message(self._peers[node], self._sector.id, payload, is_bulk)
             deadline_ns = replica.get_deadline_ns()
         except Exception as error:
-            abort_worker(error)
+            self._abort_run(error)
+            return
         self.deadline_ns = deadline_ns if deadline_ns < self._poll_ns else self._poll_ns
         self._unapplied_effects.append(effects)
         self._scheduler.unapplied[self] = None
@@ -275,11 +281,20 @@ class SectorDriver:
         self._busy_ns += self._step_ns - start_ns
         self._work_start_ns = self._work_start_ns or start_ns
 
+    def _abort_run(self, error: Exception) -> None:
+        """A replica that was interrupted within a state change must not cast another vote."""
+        self.feed.close()
+        self.deadline_ns = NEVER_NS
+        self._unapplied_effects.clear()
+        self._report_failure(error)
+
     def apply_effects(self) -> None:
         """Send results and grants, answer reads and, last, start the storage requests.
 
         A disk thread that starts earlier competes with this one for the GIL at each socket call.
         """
+        if self.feed.is_closed:
+            return
         start_ns = time.monotonic_ns()
         unapplied, self._unapplied_effects = self._unapplied_effects, []
         decisions: list[Decision] = []
@@ -302,7 +317,7 @@ class SectorDriver:
                     task.add_done_callback(self._bulk_tasks.discard)
                 else:
                     requests.append(request)
-        if requests and not self.feed.is_closed:
+        if requests:
             self._disk.submit_requests(requests)
         end_ns = time.monotonic_ns()
         self._busy_ns += end_ns - start_ns

@@ -63,6 +63,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     peer_loss_count: int = 0
     stream_only_nodes: tuple[int, ...] = ()  # connected peers that answer no UDP datagram
     problems: tuple[str, ...] = ()  # with the configuration, for operators
+    replica_failure_count: int = 0  # each restarts one replica
     # By node ID, the CredentialStatus.public_key of the nodes that have contacted this one.
     peer_public_keys: dict[int, bytes] = msgspec.field(default_factory=dict)
 

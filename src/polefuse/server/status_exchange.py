@@ -139,7 +139,8 @@ class StatusExchange:
             uptime_seconds=time.monotonic() - self._start_s,
             cpu_seconds=sum(usage.cpu_seconds for usage in usages),
             peak_memory_bytes=sum(usage.peak_memory_bytes for usage in usages),
-            worker_restart_count=supervisor.worker_restart_count,
+            worker_restart_count=supervisor.worker_restart_count
+            + sum(worker.replica_failure_count for worker in workers),
             workers=workers,
             sectors=sorted((item for r in reports for item in r.sectors), key=lambda item: item.id),
         )

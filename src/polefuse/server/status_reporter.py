@@ -22,6 +22,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 _CHECKS_PER_SECOND: Final = SECOND_NS // CHECK_INTERVAL_NS
 # An unrequested report shows the supervisor that the worker runs, and gives rates their samples.
 _CHECKS_PER_REPORT: Final = 5 * _CHECKS_PER_SECOND
+_FAILURE_REPORT_DURATION_S: Final = 60.0
 _MAX_REPORT_AGE_S: Final = 1.0
 # A reader waits for other workers' reports for this many intervals.
 _POLL_COUNT, _POLL_INTERVAL_S = 20, 0.005
@@ -41,6 +42,9 @@ class StatusReporter:
         peer_public_keys: dict[int, bytes],
     ) -> None:
         self._peer_public_keys = peer_public_keys
+        self.sector_problems: dict[int, str] = {}  # by sector ID
+        self._failures: dict[int, tuple[float, str]] = {}  # time and description, by sector ID
+        self._failure_count = 0
         self._is_ready = False
         self._exchange = exchange
         self._cpu_meter = RateMeter()
@@ -61,6 +65,17 @@ class StatusReporter:
             or (is_checked and self._has_changes())
         ):
             self._publish_status()
+
+    def record_failure(self, description: str, sector_id: int) -> None:
+        """Count a replica's failure, and report it for longer than its restart takes."""
+        self._failures[sector_id] = time.monotonic(), description
+        self._failure_count += 1
+
+    def _list_problems(self) -> tuple[str, ...]:
+        oldest_s = time.monotonic() - _FAILURE_REPORT_DURATION_S
+        failures = (text for time_s, text in self._failures.values() if time_s > oldest_s)
+        problems = self.configuration.outdated_reason, *self.sector_problems.values(), *failures
+        return tuple(filter(None, problems))
 
     def _has_changes(self) -> bool:
         statuses = (driver.get_replication_status() for driver in self._drivers.values())
@@ -102,7 +117,8 @@ class StatusReporter:
             peer_dropped_message_count=self._links.dropped_message_count,
             peer_loss_count=self._links.loss_count,
             stream_only_nodes=tuple(self._links.list_stream_only_nodes()),
-            problems=(outdated_reason,) if outdated_reason else (),
+            problems=self._list_problems(),
+            replica_failure_count=self._failure_count,
             peer_public_keys=self._peer_public_keys,
         )
         self._exchange.publish_report(

@@ -13,7 +13,7 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
-from multiprocessing.connection import Connection, wait
+from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Final
@@ -23,12 +23,13 @@ import msgspec
 from polefuse import __version__
 from polefuse.codec.bundle import load_bundle
 from polefuse.config.configuration import Configuration
+from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
 from polefuse.errors import InputError
 from polefuse.server.bundle_store import BundleStore
 from polefuse.server.configuration_store import ConfigurationStore
-from polefuse.server.control import ChangeReply, RequestKind
+from polefuse.server.control import ChangeReply, RequestKind, WorkerChannel
 from polefuse.server.cores import pin_process, select_cores
 from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.data_directory import DataDirectory
@@ -41,25 +42,23 @@ from polefuse.server.sector.warm_up import compile_kernels
 from polefuse.server.sockets import WorkerListeners, bind_listeners, bind_socket, get_listen_host
 from polefuse.server.status_exchange import StatusExchange
 from polefuse.server.worker import run_worker
-from polefuse.server.worker_configuration import (
-    WorkerConfiguration,
-    build_worker_configurations,
-    send_configuration,
-)
+from polefuse.server.worker_configuration import WorkerConfiguration, build_worker_configurations
 
 # A worker that fails at start is restarted at this interval; any other at once.
 _MIN_START_INTERVAL_S: Final = 1.0
 _CHECK_INTERVAL_S: Final = 0.5
 # A worker's silence is counted in checks, so that a pause of the whole node counts as one.
 _MAX_SILENT_CHECKS: Final = 30
+_SAVE_RETRY_INTERVAL_S: Final = 5.0
 _STOP_TIMEOUT_S: Final = 3.0
 _STOP_SIGNALS: Final = (signal.SIGINT, signal.SIGTERM)
+_UNVERIFIED_REASON: Final = "its configuration.json is damaged, and no other node has answered yet"
 
 
 @dataclass
 class _WorkerProcess:
     process: BaseProcess
-    connection: Connection
+    channel: WorkerChannel
 
 
 class _Supervisor:
@@ -74,6 +73,8 @@ class _Supervisor:
         self._listeners = listeners
         self._workers: dict[int, _WorkerProcess] = {}
         self._next_start_s = [-math.inf] * context.node.workers
+        self._next_check_s = self._next_save_s = -math.inf
+        self._fixed_settings = _get_fixed_settings(store.configuration, context.node)
 
     def run_workers(self) -> None:
         """Keep all workers running until an exception, such as KeyboardInterrupt, ends them."""
@@ -83,9 +84,9 @@ class _Supervisor:
                 for index, start_s in enumerate(self._next_start_s):
                     if index not in self._workers and time.monotonic() >= start_s:
                         self._start_worker(index)
-                self._store.maintain_reserve()
-                self._context.status.publish_supervisor_usage()
-                self._handle_events()
+                if time.monotonic() >= self._next_check_s:
+                    self._run_checks()
+                self._handle_requests()
         finally:
             for worker in self._workers.values():
                 worker.process.terminate()
@@ -96,63 +97,81 @@ class _Supervisor:
     def _build_worker_configurations(self) -> list[WorkerConfiguration]:
         configuration, context = self._store.configuration, self._context
         credentials = context.installed_credentials.select_credentials(configuration.access)
-        return build_worker_configurations(configuration, context.node, credentials)
+        reason = "" if self._store.is_verified else _UNVERIFIED_REASON
+        workers = build_worker_configurations(configuration, context.node, credentials)
+        return [worker._replace(outdated_reason=reason) for worker in workers]
 
     def _start_worker(self, index: int) -> None:
-        connection, worker_connection = multiprocessing.Pipe()
+        channel = WorkerChannel()
         process = multiprocessing.get_context("fork").Process(
-            target=self._enter_worker, args=(index, connection, worker_connection)
+            target=self._enter_worker, args=(index, channel)
         )
         process.start()
-        worker_connection.close()
-        self._workers[index] = _WorkerProcess(process, connection)
+        channel.worker_socket.close()
+        self._workers[index] = _WorkerProcess(process, channel)
         self._next_start_s[index] = time.monotonic() + _MIN_START_INTERVAL_S
 
-    def _enter_worker(self, index: int, parent_end: Connection, connection: Connection) -> None:
+    def _enter_worker(self, index: int, channel: WorkerChannel) -> None:
         # A worker detects the supervisor's death as end of file, so it must hold no other end.
-        parent_end.close()
+        channel.socket.close()
         for worker in self._workers.values():
-            worker.connection.close()
+            worker.channel.socket.close()
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         if self._context.cores:
             pin_process(self._context.cores[index])
-        configuration = self._worker_configurations[index]
-        run_worker(self._context, index, configuration, self._listeners[index], connection)
+        configuration, listeners = self._worker_configurations[index], self._listeners[index]
+        run_worker(self._context, index, configuration, listeners, channel.worker_socket)
 
-    def _handle_events(self) -> None:
-        connections = [worker.connection for worker in self._workers.values()]
-        readable = wait(connections, _CHECK_INTERVAL_S)
-        for index, worker in list(self._workers.items()):
+    def _run_checks(self) -> None:
+        self._next_check_s = time.monotonic() + _CHECK_INTERVAL_S
+        if time.monotonic() >= self._next_save_s:
+            self._next_save_s = time.monotonic() + _SAVE_RETRY_INTERVAL_S
+            with contextlib.suppress(OSError):
+                self._store.save_configuration()
+        self._store.maintain_reserve()
+        self._context.status.publish_supervisor_usage()
+        for index, worker in self._workers.items():
+            worker.channel.flush_messages()
             if self._context.status.count_silent_checks(index) == _MAX_SILENT_CHECKS:
                 log_error("worker_unresponsive", worker=index)
                 worker.process.kill()
-            if worker.connection not in readable:
+
+    def _handle_requests(self) -> None:
+        sockets = [worker.channel.socket for worker in self._workers.values()]
+        readable = wait(sockets, max(self._next_check_s - time.monotonic(), 0))
+        for index, worker in list(self._workers.items()):
+            if worker.channel.socket not in readable:
                 continue
             try:
-                kind, body = (
-                    worker.connection.recv(),
-                    b"".join(iter(worker.connection.recv_bytes, b"")),
-                )
-                worker.connection.send(self._handle_request(kind, body))
-            except (EOFError, OSError):
+                kind, body = worker.channel.receive_request()
+            except OSError:
                 self._remove_worker(index)
+            else:
+                worker.channel.send_message(self._handle_request(kind, body))
 
     def _remove_worker(self, index: int) -> None:
         worker = self._workers.pop(index)
-        worker.connection.close()
+        worker.channel.socket.close()
         worker.process.join(_STOP_TIMEOUT_S)
         self._context.status.record_worker_exit(index)
         log_error("worker_exited", worker=index, exit_code=worker.process.exitcode)
 
     def _handle_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
         self._context.data_directory.verify_lock()
+        store = self._store
+        previous = store.configuration, store.is_verified
         try:
-            if kind is RequestKind.PROPOSAL:
-                vote = self._store.record_vote(msgspec.json.decode(body, type=Proposal))
-                return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
-            if self._store.adopt_configuration(msgspec.json.decode(body, type=Configuration)):
-                self._distribute_configuration(self._store.configuration)
+            try:
+                if kind is RequestKind.PROPOSAL:
+                    vote = store.record_vote(msgspec.json.decode(body, type=Proposal))
+                    return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
+                store.adopt_configuration(msgspec.json.decode(body, type=Configuration))
+            finally:
+                # A revocation takes effect before it is saved, since the disk may fail or stall.
+                if previous != (store.configuration, store.is_verified):
+                    self._distribute_configuration(store.configuration)
+                store.save_configuration()
         except (msgspec.DecodeError, UnicodeError) as error:
             return ChangeReply(HTTPStatus.BAD_REQUEST, str(error))
         except InputError as error:
@@ -162,15 +181,31 @@ class _Supervisor:
         return ChangeReply(HTTPStatus.OK)
 
     def _distribute_configuration(self, configuration: Configuration) -> None:
+        if _get_fixed_settings(configuration, self._context.node) != self._fixed_settings:
+            self._store.save_configuration()
+            raise SystemExit(
+                "error: the node started with the host, port, workers or bundle of an edited "
+                "site.toml; its next start uses the configuration that it has now fetched"
+            )
         self._worker_configurations = self._build_worker_configurations()
         for index, worker in self._workers.items():
-            with contextlib.suppress(OSError):
-                send_configuration(worker.connection, self._worker_configurations[index])
+            worker.channel.send_message(self._worker_configurations[index])
         log_info(
             "configuration_changed",
             site_revision=configuration.site.revision,
             access_revision=configuration.access.revision,
         )
+
+
+def _select_node(configuration: Configuration, installed: Node) -> Node:
+    """Return the entry of the node installed in configuration, unless it has been removed."""
+    return next((node for node in configuration.site.nodes if node.id == installed.id), installed)
+
+
+def _get_fixed_settings(configuration: Configuration, installed: Node) -> tuple[str | int, ...]:
+    """Return the settings that a node reads only when it starts."""
+    node = _select_node(configuration, installed)
+    return node.host, node.port, node.workers, configuration.site.bundle
 
 
 def run_node(
@@ -192,23 +227,27 @@ def run_node(
     cache_result_types()
     directory = SiteDirectory(site_directory)
     installed = Configuration(directory.load_site(), directory.load_access())
-    local_node = installed.site.get_node(node)
-    configure_logging(logging.StreamHandler(), node=local_node.name)
-    bundles = BundleStore(directory.resolve_bundle(installed.site), data_directory, site_directory)
+    installed_node = installed.site.get_node(node)
+    configure_logging(logging.StreamHandler(), node=installed_node.name)
+    installed_credentials = InstalledCredentials(directory, installed_node)
+    locked_directory = DataDirectory(data_directory)
+    locked_directory.acquire_lock()
+    locked_directory.distribute_restored_marker()
+    store = ConfigurationStore(data_directory, installed_node.id, installed)
+    configuration = store.configuration
+    local_node = _select_node(configuration, installed_node)
+    site_bundle = directory.resolve_bundle(configuration.site)
+    bundles = BundleStore(site_bundle, data_directory, site_directory)
     context = NodeContext(
         node=local_node,
         listen_host=get_listen_host(local_node, listen_host),
         cores=select_cores(local_node, cores),
-        data_directory=DataDirectory(data_directory),
-        installed_credentials=InstalledCredentials(directory, local_node),
+        data_directory=locked_directory,
+        installed_credentials=installed_credentials,
         bundles=bundles,
         environment=environment or NodeEnvironment(),
         status=StatusExchange(local_node, bundles.site_bundle.hash, data_directory),
     )
-    context.data_directory.acquire_lock()
-    context.data_directory.distribute_restored_marker()
-    store = ConfigurationStore(data_directory, local_node.id, installed)
-    configuration = store.configuration
     listeners = bind_listeners(context.listen_host, local_node)
     _check_pole_ports(context, configuration)
     log_info(

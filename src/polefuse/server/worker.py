@@ -1,10 +1,12 @@
 """A worker process: the event loop that runs some of a node's sector replicas and their API."""
 
 import asyncio
+import contextlib
+import functools
 import gc
 import socket
 import sys
-from multiprocessing.connection import Connection
+import time
 from typing import Final
 
 import uvloop
@@ -32,6 +34,7 @@ from polefuse.server.logs import (
     BackgroundHandler,
     abort_worker,
     configure_logging,
+    log_error,
     log_info,
     log_warning,
 )
@@ -50,6 +53,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 # The longest time for which a disk thread waits for the GIL; the default is 5 ms.
 _SWITCH_INTERVAL_S: Final = 0.001
 _START_RETRY_INTERVAL_S: Final = 0.25
+_RESTART_DELAY_S: Final = 1.0  # of a replica that has failed
 # A change that a peer already uses normally arrives within this time, so the streams stay open.
 _MAX_OUTDATED_CHECKS: Final = 2 * SECOND_NS // CHECK_INTERVAL_NS
 _CHECKS_PER_HEAP_TRIM: Final = 10 * SECOND_NS // CHECK_INTERVAL_NS
@@ -61,13 +65,15 @@ class _Worker:
         context: NodeContext,
         index: int,
         configuration: WorkerConfiguration,
-        connection: Connection,
+        connection: socket.socket,
         history: HistoryProcess,
     ) -> None:
         self._history = history
         self._context = context
         self._drivers: dict[int, SectorDriver] = {}
-        self._reconfigured = asyncio.Event()
+        self._failed_drivers: list[SectorDriver] = []
+        self._restart_times_s: dict[int, float] = {}  # by sector ID
+        self._reconfigured, self._keys_changed = asyncio.Event(), asyncio.Event()
         self._tls = TlsContexts(context.node, configuration.credentials)
         self._links = PeerLinks(
             Replica(context.node.id, index), self._tls, self._handle_messages, context.environment
@@ -109,6 +115,7 @@ class _Worker:
         )
         tasks = [
             self._maintain_sectors(),
+            self._maintain_pole_keys(),
             self._history.supervise_process(),
             serve_application(application, listeners.api, self._tls.api, self._throttle),
         ]
@@ -139,6 +146,7 @@ class _Worker:
         peers = {peer for sector in site.sectors for peer in sector.replicas + sector.retiring}
         self._links.set_peers({(site.get_node(peer.node), peer.worker) for peer in peers})
         self._reconfigured.set()
+        self._keys_changed.set()
 
     @property
     def _is_behind(self) -> bool:
@@ -159,37 +167,20 @@ class _Worker:
                         self._drivers[sector].receive_message(node, worker, payload)
         self._scheduler.finish_inputs(has_read_peers=True)
 
-    async def _maintain_sectors(self) -> None:
-        """Keep the running replicas equal to those that the configuration assigns."""
+    async def _maintain_pole_keys(self) -> None:
+        """Apply revocations without waiting for a bundle, or for the start of a replica."""
         while True:
-            await self._reconfigured.wait()
-            self._reconfigured.clear()
-            site = self._node.configuration.site
-            # Revocations do not wait for a bundle, or for the start of another replica.
-            for sector in site.sectors:
-                if sector.id in self._drivers:
-                    self._set_pole_keys(sector)
-                    await self._throttle.acquire_slice()
-            for sector_id in self._drivers.keys() - {sector.id for sector in site.sectors}:
-                await self._drivers.pop(sector_id).close()
-                log_info("replica_stopped", sector=sector_id)
-            hashes = {item for sector in site.sectors for item in sector.bundle_hashes}
-            missing_hashes = {
-                item for item in hashes if not await self._synchronizer.load_bundle(item)
-            }
-            for sector in site.sectors:
-                if missing_hashes.isdisjoint(sector.bundle_hashes):
-                    if sector.id not in self._drivers and await self._start_replica(site, sector):
-                        self._set_pole_keys(sector)
-                    if sector.id in self._drivers:
-                        self._drivers[sector.id].configure_sector(site, sector)
+            await self._keys_changed.wait()
+            self._keys_changed.clear()
+            for sector_id in list(self._drivers):
+                self._set_pole_keys(sector_id)
                 await self._throttle.acquire_slice()
-            if missing_hashes or len(self._drivers) < len(site.sectors):
-                await asyncio.sleep(_START_RETRY_INTERVAL_S)
-                self._reconfigured.set()
 
-    def _set_pole_keys(self, sector: Sector) -> None:
-        configuration, driver = self._node.configuration, self._drivers[sector.id]
+    def _set_pole_keys(self, sector_id: int) -> None:
+        configuration, driver = self._node.configuration, self._drivers.get(sector_id)
+        sector = next((item for item in configuration.site.sectors if item.id == sector_id), None)
+        if driver is None or sector is None:
+            return
         # An outdated access list may still hold the key of a revoked pole.
         root_keys = (
             () if configuration.outdated_reason else configuration.credentials.secrets.root_keys
@@ -198,8 +189,73 @@ class _Worker:
         driver.set_pole_keys(derive_valid_keys(root_keys, configuration.access, poles))
         driver.set_can_own(bool(root_keys))
 
-    async def _start_replica(self, site: Site, sector: Sector) -> bool:
-        """Return False if the disk fails, or if another worker still runs the replica."""
+    async def _maintain_sectors(self) -> None:
+        """Keep the running replicas equal to those that the configuration assigns."""
+        while True:
+            await self._reconfigured.wait()
+            self._reconfigured.clear()
+            site, problems = self._node.configuration.site, self._reporter.sector_problems
+            sector_ids = {sector.id for sector in site.sectors}
+            while self._failed_drivers:
+                await self._failed_drivers.pop().close()
+            for sector_id in self._drivers.keys() - sector_ids:
+                if driver := self._drivers.pop(sector_id, None):
+                    await driver.close()
+                    log_info("replica_stopped", sector=sector_id)
+            for sector_id in problems.keys() - sector_ids:
+                del problems[sector_id]
+            hashes = {item for sector in site.sectors for item in sector.bundle_hashes}
+            missing_hashes = {
+                item for item in hashes if not await self._synchronizer.load_bundle(item)
+            }
+            for sector in site.sectors:
+                if time.monotonic() >= self._restart_times_s.get(sector.id, 0):
+                    problem = ""
+                    try:
+                        if missing_hashes.isdisjoint(sector.bundle_hashes):
+                            problem = await self._configure_replica(site, sector)
+                    except Exception as error:
+                        self._handle_failure(sector, error)
+                    problems[sector.id] = problem or self._describe_bundle_problem(sector)
+                await self._throttle.acquire_slice()
+            if missing_hashes or len(self._drivers) < len(site.sectors):
+                await asyncio.sleep(_START_RETRY_INTERVAL_S)
+                self._reconfigured.set()
+
+    def _describe_bundle_problem(self, sector: Sector) -> str:
+        bundles = self._context.bundles
+        if missing_hashes := [item for item in sector.bundle_hashes if item not in bundles]:
+            return (
+                f"sector {sector.name} lacks bundle {missing_hashes[0]}; repeat `site set-bundle`"
+            )
+        if sector.bundle_hashes and (problem := bundles.problems.get(sector.bundle_hashes[0])):
+            return (
+                f"sector {sector.name} keeps its previous bundle, because of {problem}; run "
+                "`polefuse site revert-bundle`"
+            )
+        return ""
+
+    async def _configure_replica(self, site: Site, sector: Sector) -> str:
+        """Return why the replica cannot start, or an empty string."""
+        if sector.id not in self._drivers:
+            if problem := await self._start_replica(site, sector):
+                return problem
+            self._set_pole_keys(sector.id)
+        self._drivers[sector.id].configure_sector(site, sector)
+        return ""
+
+    def _handle_failure(self, sector: Sector, error: Exception) -> None:
+        """Replace the replica of sector with a new run, which starts from its disk."""
+        log_error("replica_failed", error, sector=sector.id)
+        self._reporter.record_failure(f"sector {sector.name} has failed: {error!r:.200}", sector.id)
+        self._restart_times_s[sector.id] = time.monotonic() + _RESTART_DELAY_S
+        if driver := self._drivers.pop(sector.id, None):
+            driver.feed.close()  # It takes no further input.
+            self._failed_drivers.append(driver)
+        self._reconfigured.set()
+
+    async def _start_replica(self, site: Site, sector: Sector) -> str:
+        """Return a problem if the disk fails, or if another worker still runs the replica."""
         context = self._context
         path = context.data_directory.get_sector_path(sector.id)
         try:
@@ -208,19 +264,23 @@ class _Worker:
             pole_socket = PoleSocket(context.listen_host, context.node.get_pole_port(sector.id))
         except (InputError, OSError) as error:
             log_warning("replica_not_started", sector=sector.id, error=error)
-            return False
-        self._drivers[sector.id] = SectorDriver(
-            context,
-            self._links,
-            self._scheduler,
-            self._worker_load,
-            pole_socket,
-            file_system,
-            self._execute_bulk_request,
-            site,
-            sector,
-        )
-        return True
+            return f"sector {sector.name} cannot start: {error}"
+        with contextlib.ExitStack() as stack:
+            stack.callback(pole_socket.close)
+            self._drivers[sector.id] = SectorDriver(
+                context,
+                self._links,
+                self._scheduler,
+                self._worker_load,
+                pole_socket,
+                file_system,
+                self._execute_bulk_request,
+                functools.partial(self._handle_failure, sector),
+                site,
+                sector,
+            )
+            stack.pop_all()
+        return ""
 
     def _serve_segment(self, stream: socket.socket) -> None:
         replicas = {sector: driver.replica_files for sector, driver in self._drivers.items()}
@@ -254,7 +314,7 @@ def run_worker(
     index: int,
     configuration: WorkerConfiguration,
     listeners: WorkerListeners,
-    connection: Connection,
+    connection: socket.socket,
 ) -> None:
     """Run worker index until it is killed, or until the supervisor closes connection."""
 

@@ -144,6 +144,7 @@ class Administrator:
         """Move the running site to target, and update the site file and the pole files."""
         target = record_removals(self.site, target)
         validate_change(self.site, target)
+        self._validate_bundles(target)
         # After an interrupted command, the local files are older than the running site.
         initial = min(self.site, self.local_site, key=lambda site: site.revision)
         initial_revision, node_ids = self.site.revision, {node.id for node in self.site.nodes}
@@ -159,6 +160,29 @@ class Administrator:
             ) from None
         with self._lock_directory():
             save_configuration(self.directory, self.site, self.access, initial)
+
+    def _validate_bundles(self, target: Site) -> None:
+        """Raise InputError if target newly needs a bundle that is invalid, or on no node."""
+        current = {item for sector in self.site.sectors for item in sector.bundle_hashes}
+        in_use = {item for sector in self.site.sectors for item in sector.bundle_hashes[:1]}
+        for sector in target.sectors:
+            hashes = {*sector.bundle_hashes} - current | {*sector.bundle_hashes[:1]} - in_use
+            for bundle_hash in hashes:
+                self._validate_bundle(bundle_hash)
+            current.update(hashes)
+            in_use.update(hashes)
+
+    def _validate_bundle(self, bundle_hash: str) -> None:
+        # Imported here because the other changes do not need Numba.
+        from polefuse.codec.bundle_archive import unpack_bundle
+        from polefuse.server.bundle_checks import validate_bundle
+
+        for node in self.fetch_statuses():
+            with contextlib.suppress(ClusterError):
+                return validate_bundle(unpack_bundle(self._client.fetch_bundle(node, bundle_hash)))
+        raise InputError(
+            f"no running node has bundle {bundle_hash}; use `polefuse site set-bundle`"
+        )
 
     @contextlib.contextmanager
     def _lock_directory(self, *, adopts_site: bool = True) -> Iterator[None]:
