@@ -3,7 +3,7 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
-from polefuse.replication.interface import ReadStatus
+from polefuse.replication.interface import Permit, ReadStatus
 from polefuse.replication.retention import ServiceRecord
 from polefuse.simulation.schedules.checkers import check_agreement
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind
@@ -85,3 +85,46 @@ def test_retention_skips_gaps_and_bounds_their_number():
     assert record.advance_expiry(0, 2000) == 0
     assert len(record.frames.bounds) == 130
     assert 10 not in record.frames
+
+
+def take_backups(cluster, at_s):
+    cluster.environment.run_until(round(at_s * SECOND_NS))
+    return [cluster.disks[node].take_snapshot() for node in ALL_NODES]
+
+
+def install_backup(cluster, at_s, node, backup):
+    """Replace the files of a stopped node, whose machine keeps its host record."""
+    cluster.environment.run_until(round(at_s * SECOND_NS))
+    host_record = cluster.disks[node].read_host_record()
+    cluster.disks[node].restore_snapshot(backup)
+    cluster.disks[node].write_host_record(host_record)
+
+
+def restore_site(cluster, at_s):
+    cluster.environment.run_until(round(at_s * SECOND_NS))
+    permit = Permit(accepts_loss=True, current_frame=get_frame(cluster.environment.now_ns))
+    for process in cluster.processes.values():
+        process.deliver_input(process.replica.apply_permit, permit)
+
+
+def test_backups_that_are_installed_in_turn_undo_a_start_with_clocks_ahead():
+    faults = [
+        *build_restart(5),
+        *build_steps(5.5, 5, DAY_S),
+        *build_restart(10),
+        *build_restart(30),
+    ]
+    faults += [build_fault(14 + 3 * node, 1, FaultKind.CRASH, node) for node in ALL_NODES]
+    cluster = build_cluster(*faults, is_single_fault=False)
+    backups = take_backups(cluster, 4.9)
+    assert "behind the newest saved frame" in get_status_at(cluster, 13, 0).unready_reason
+    for node in ALL_NODES:
+        install_backup(cluster, 14.5 + 3 * node, node, backups[node])
+    assert "run `polefuse site restore`" in get_status_at(cluster, 23, 0).unready_reason
+    for index in range(10):
+        restore_site(cluster, 23 + index / 5)
+    cluster.environment.run_until(38 * SECOND_NS)
+    assert_on_time(cluster.environment.trace, 27, 29)
+    assert_on_time(cluster.environment.trace, 35, 37)
+    assert read_frame(cluster, 0, get_frame(2 * SECOND_NS)).status is ReadStatus.FOUND
+    assert list(check_agreement(cluster.environment.trace)) == []

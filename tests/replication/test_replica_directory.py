@@ -186,3 +186,12 @@ def test_node_stops_when_its_data_directory_is_replaced(tmp_path):
     directory.path.mkdir()
     with pytest.raises(InputError, match="mounted, unmounted, moved or deleted"):
         directory.verify_lock()
+
+
+def test_identity_that_is_deleted_while_open_is_written_again(tmp_path):
+    storage = Storage(LocalFileSystem(tmp_path), LOCATION)
+    storage.execute_requests([LoadVotes(), build_checkpoint()])
+    (tmp_path / "identity").unlink()
+    storage.execute_requests([build_checkpoint()])
+    assert (tmp_path / "identity").exists()
+    assert not execute_requests(tmp_path)[0].is_copy

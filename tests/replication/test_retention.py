@@ -1,10 +1,23 @@
-"""Only a retention period that two members agree on expires history."""
+"""Only a retention period that two members agree on expires history, and expiry is final."""
 
 import pytest
 from msgspec.structs import replace
 
 from polefuse.constants import SECOND_NS
+from polefuse.replication.interface import ReadStatus
+from polefuse.simulation.schedules.schedule import FaultKind
+from polefuse.simulation.schedules.trace import get_frame
+from tests.replication.scripted_schedules import build_fault
 from tests.replication.test_acceptor import CONFIGURATION, FRAME, ScriptedGroup
+from tests.replication.test_clock_steps import (
+    ALL_NODES,
+    build_restart,
+    build_steps,
+    install_backup,
+    restore_site,
+    take_backups,
+)
+from tests.replication.test_recovery import DAY_S, build_cluster, read_frame, run_cluster
 
 
 @pytest.mark.parametrize(
@@ -17,3 +30,35 @@ def test_lower_retention_of_an_outdated_site_file_expires_nothing(fields, expect
         group.send_heartbeat(node, served_bounds=[0, FRAME], **fields)
     group.replica.handle_timer(group.now)
     assert group.replica.get_status(group.now).first_retained_frame == expected_frame
+
+
+def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down():
+    faults = [build_fault(12, 6, FaultKind.CRASH, 2)]
+    faults += [build_fault(17.9, 5, FaultKind.CRASH, node) for node in (0, 1)]
+    cluster = build_cluster(*faults, is_single_fault=False, retention_frames=100)
+    expired_frame, retained_frame = get_frame(5 * SECOND_NS), get_frame(10 * SECOND_NS)
+    cluster.environment.run_until(17 * SECOND_NS)
+    assert read_frame(cluster, 0, expired_frame).status is ReadStatus.EXPIRED
+    cluster.environment.run_until(18 * SECOND_NS + SECOND_NS // 2)
+    assert read_frame(cluster, 2, expired_frame).status is ReadStatus.UNKNOWN
+    assert read_frame(cluster, 2, retained_frame).status is ReadStatus.FOUND
+    run_cluster(cluster)
+
+
+@pytest.mark.parametrize("step_s", [0, 3 * DAY_S], ids=["right clocks", "clocks ahead"])
+def test_restore_serves_no_frame_that_expired_after_the_backups(step_s):
+    faults = *build_restart(20), *build_steps(20.5, 100, step_s)
+    cluster = build_cluster(*faults, is_single_fault=False, retention_frames=150)
+    expired_frame, retained_frame = get_frame(3 * SECOND_NS), get_frame(11 * SECOND_NS)
+    backups = take_backups(cluster, 14)
+    cluster.environment.run_until(19 * SECOND_NS)
+    assert read_frame(cluster, 0, expired_frame).status is ReadStatus.EXPIRED
+    for node in ALL_NODES:
+        install_backup(cluster, 20.5, node, backups[node])
+    statuses = set()
+    for index in range(5):
+        restore_site(cluster, 22 + index / 2)
+        statuses.add(read_frame(cluster, index % 3, expired_frame).status)
+    assert ReadStatus.EXPIRED in statuses
+    assert ReadStatus.FOUND not in statuses
+    assert read_frame(cluster, 0, retained_frame).status is ReadStatus.FOUND

@@ -2,9 +2,11 @@
 
 import itertools
 from collections.abc import Mapping
+from typing import Final
 
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
 from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.group_clock import MAX_STEP_NS
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Summary
@@ -16,6 +18,9 @@ from polefuse.replication.storage_requests import (
 )
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.vote_writer import VoteWriter
+
+# A frame this far ahead of the clock is beyond any step that a group follows.
+_FUTURE_MARGIN_FRAMES: Final = 2 * MAX_STEP_NS // FRAME_PERIOD_NS
 
 
 class DiskLosses:
@@ -39,6 +44,7 @@ class DiskLosses:
         self._writer = writer
         self._start_ns = timeline.now.monotonic_ns
         self._accepted_stop = 0
+        self._discarded_confirmations: set[tuple[int, int]] = set()
         self._announced_stop: int | None = None  # of this run's own confirmation
 
     @property
@@ -48,6 +54,11 @@ class DiskLosses:
     @property
     def is_durable(self) -> bool:
         return self.record == self._writer.durable_losses
+
+    @property
+    def has_future_confirmation(self) -> bool:
+        limit = self._timeline.get_current_frame() + _FUTURE_MARGIN_FRAMES
+        return any(stop > limit for stop, _ in self.record.confirmations)
 
     def declare_all_votes_lost(self) -> None:
         """Note that the loaded disk is empty or a copy. A checkpoint must follow."""
@@ -62,7 +73,9 @@ class DiskLosses:
     def add_confirmations(self, confirmations: list[tuple[int, int]]) -> bool:
         """Add confirmations to record without saving it, and return whether any was new."""
         known = self.record.confirmations
-        merged = keep_newest_confirmations([*known, *confirmations])
+        merged = keep_newest_confirmations(
+            [*{*known, *confirmations} - self._discarded_confirmations]
+        )
         if not (missed := [item for item in merged if item not in known]):
             return False
         lost = FrameSet(self.record.lost_bounds)
@@ -108,6 +121,33 @@ class DiskLosses:
         if not self.is_confirmed:
             self._save_record(LossRecord([], self.record.confirmations))
 
+    def discard_future_confirmations(self, permit_frame: int, highest_frame: int) -> bool:
+        """Drop the confirmations that a run with clocks far ahead has left, and return whether any.
+
+        They would fence the sector until that time. They count as future only if the group's clock
+        and the administrator's agree on that, and no member has a vote or a result of the future.
+        """
+        membership = self._membership
+        limit = max(self._timeline.get_current_frame(), permit_frame) + _FUTURE_MARGIN_FRAMES
+        future = {item for item in self.record.confirmations if item[0] > limit}
+        summaries = membership.get_current_summaries()
+        peers = {*membership.epochs.get_members(MAX_FRAME)} - {membership.node}
+        if not (
+            future
+            and self._timeline.clock.is_synchronized
+            and summaries.keys() >= peers - {*membership.target.destroyed_nodes}
+            and max([highest_frame, *(item.highest_frame for item in summaries.values())]) < limit
+        ):
+            return False
+        self._discarded_confirmations |= future
+        lost = FrameSet(self.record.lost_bounds)
+        if lost.overlaps(limit, MAX_FRAME):
+            lost.add_range(limit, MAX_FRAME)  # The disk needs a new confirmation.
+            self._announced_stop = None
+        confirmations = [item for item in self.record.confirmations if item not in future]
+        self._save_record(LossRecord(lost.bounds, confirmations))
+        return True
+
     def accept_losses(self) -> None:
         """Let this run decide the frames that are uncertain now, as lost."""
         self.confirm_disk(witness=None)
@@ -138,11 +178,13 @@ class DiskLosses:
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
         """Return how many of frames are uncertain."""
+        return sum(stop - start for start, stop in self.list_uncertain_ranges(frames))
+
+    def list_uncertain_ranges(self, frames: FrameSet) -> list[tuple[int, int]]:
+        """Return the start and the stop of each range of frames that is uncertain."""
         first_frames = [epoch.first_frame for epoch in self._membership.epochs.items]
         ranges = itertools.pairwise(sorted({*frames.bounds, *first_frames, *self.list_edges()}))
-        return sum(
-            stop - start for start, stop in ranges if start in frames and self.is_uncertain(start)
-        )
+        return [item for item in ranges if item[0] in frames and self.is_uncertain(item[0])]
 
     def list_edges(self, voted: Mapping[int, LossRecord] = {}) -> list[int]:
         """Return the frames at which is_uncertain or may_decide can change within an epoch."""

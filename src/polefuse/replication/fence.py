@@ -35,6 +35,11 @@ class Fence:
         self._lost_frame = max(self._lost_frame, frame)
         self.frame = max(self.frame, frame)
 
+    def reset_frame(self, lost_frame: int) -> None:
+        """Fence all frames until the peers report again. Only lost_frame stays covered then."""
+        self.frame = self._restart_frame = MAX_FRAME
+        self._lost_frame, self._is_exact, self._reports = lost_frame, False, {}
+
     def add_report(self, node: int, summary: Summary) -> None:
         """Lower the fence by a summary that node produced after this incarnation started."""
         if self._is_exact or not self._membership.is_conclusive(node, summary):

@@ -53,7 +53,7 @@ class Decision(msgspec.Struct, frozen=True, gc=False):
     author: Owner | None
 
 
-class Permit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Permit(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """An administrator's permission for one run of a replica. It is never stored."""
 
     # Three empty members with the same history_id may start that history.
@@ -62,6 +62,8 @@ class Permit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     accepts_loss: bool = False
     # Nobody can prove that no other history served the frames before this one, so it omits them.
     first_frame: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAME)] = 0
+    # With accepts_loss: the current frame by the administrator's clock, which checks the nodes'.
+    current_frame: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAME)] | None = None
 
 
 class ReadStatus(Enum):

@@ -11,6 +11,7 @@ from polefuse.replication.limits import (
     CHECKPOINT_SLACK_NS,
     EPOCH_LEAD_FRAMES,
     LIVE_FRAMES,
+    MAX_UNSAVED_FRAMES,
     MAX_UNSTORED_SPANS,
     MIN_RETENTION_FRAMES,
     NEVER_NS,
@@ -279,19 +280,29 @@ class Learner:
         for summary in self._membership.get_current_summaries().values():
             expiry_frame = max(expiry_frame, summary.expiry_frame)
             self.service.merge_bounds(summary.served_bounds)
-        if epoch := self._membership.epochs.get_epoch(
-            max(self.service.frames.bounds, default=0) - 1
-        ):
-            retention_frames = epoch.configuration.retention_frames
-            # Full disks cannot decide an epoch, so a lower retention applies without one.
-            target = self._membership.target
-            if target.revision > epoch.configuration.revision and self._membership.is_target_shared:
-                retention_frames = min(retention_frames, target.retention_frames)
-            retention_frames = max(retention_frames, MIN_RETENTION_FRAMES)
+        # Full disks cannot decide an epoch, so a lower retention applies without one.
+        if retention_frames := self._find_retention(self._membership.is_target_shared):
             expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames)
         self.expiry_frame = expiry_frame
         self.stored.add_range(0, expiry_frame)
         self._adopt_stored_frames()
+
+    def may_have_expired(self, frame: int) -> bool:
+        """Return whether frame has expired, or another member may have said so."""
+        retention_frames = self._find_retention(trusts_target=True)
+        current_frame = self._timeline.get_current_frame()
+        if retention_frames and frame < current_frame - retention_frames:
+            self.advance_expiry()
+            if self.service.stop_frame <= self._timeline.get_first_live_frame():
+                # Each frame is served by two members, so one of any two knows of it.
+                summaries = self._membership.get_current_summaries().values()
+                if any(summary.losses.is_confirmed for summary in summaries):
+                    lost_stop = max(self.service.lost.bounds, default=0)
+                    known_stop = max(self.service.stop_frame + MAX_UNSAVED_FRAMES, lost_stop)
+                    current_frame = min(current_frame, known_stop)
+                if frame < self.service.compute_expiry(retention_frames, current_frame):
+                    return True
+        return frame < self.expiry_frame
 
     def delete_expired_history(self) -> None:
         """Delete the segments below the watermark that is already in the vote log."""
@@ -301,6 +312,15 @@ class Learner:
         if durable_expiry_frame // SEGMENT_FRAMES > self._deleted_segment:
             self._deleted_segment = durable_expiry_frame // SEGMENT_FRAMES
             self._outbox.effects.storage_requests.append(DeleteHistory(durable_expiry_frame))
+
+    def _find_retention(self, trusts_target: bool) -> int | None:
+        """Return the retention period in frames; None before the first served frame."""
+        if (epoch := self._membership.epochs.get_epoch(self.service.stop_frame - 1)) is None:
+            return None
+        retention_frames, target = epoch.configuration.retention_frames, self._membership.target
+        if trusts_target and target.revision > epoch.configuration.revision:
+            retention_frames = min(retention_frames, target.retention_frames)
+        return max(retention_frames, MIN_RETENTION_FRAMES)
 
     def _is_recovering(self, unstored: FrameSet) -> bool:
         """Return whether a disk error, a restart, an outage or a new epoch affects unstored."""

@@ -59,6 +59,7 @@ CACHED_FRAMES: Final = 32
 RECOVERY_FLUSH_INTERVAL_NS: Final = SECOND_NS
 # Or at this interval, for results that the vote log lacks. A backup then lacks at most 3 s.
 UNLOGGED_FLUSH_INTERVAL_NS: Final = 1500 * MILLISECOND_NS
+MAX_UNSAVED_FRAMES: Final = 3 * SECOND_NS // FRAME_PERIOD_NS
 SEGMENT_FRAMES: Final = 4096
 MAX_READ_BYTES: Final = 256 * 1024
 MAX_READ_ENTRIES: Final = 256

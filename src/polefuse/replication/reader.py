@@ -82,8 +82,8 @@ class Reader:
             return ReadStatus.UNKNOWN
         if frame < self._membership.epochs.items[0].first_frame:
             return ReadStatus.BEFORE_START
-        if frame < self._learner.expiry_frame:
-            return ReadStatus.EXPIRED
+        if self._learner.may_have_expired(frame):
+            return ReadStatus.EXPIRED if frame < self._learner.expiry_frame else ReadStatus.UNKNOWN
         if frame > max(self._fence.highest_frame, self._timeline.get_current_frame()):
             return (
                 ReadStatus.NOT_YET if self._timeline.clock.is_synchronized else ReadStatus.UNKNOWN

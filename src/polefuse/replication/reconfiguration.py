@@ -62,9 +62,19 @@ class Reconfigurer:
             self._permitted_history_id = permit.history_id
             self._first_frame = max(self._site_first_frame, permit.first_frame)
         if permit.accepts_loss:
-            self._losses.accept_losses()
+            self._accept_losses(permit.current_frame)
         elif permit.history_id is not None and not self._learner.known.bounds:
             self._losses.confirm_new_disk()
+
+    def _accept_losses(self, permit_frame: int | None) -> None:
+        losses, learner = self._losses, self._learner
+        if permit_frame is not None and losses.discard_future_confirmations(
+            permit_frame, self._fence.highest_frame
+        ):
+            self._fence.reset_frame(max(learner.damaged.bounds, default=0) - 1)
+        losses.accept_losses()
+        for start, stop in losses.list_uncertain_ranges(learner.find_undecided_frames()):
+            learner.service.lost.add_range(start, min(stop, permit_frame or MAX_FRAME))
 
     def found_sector(self) -> None:
         """Found it if all three members are empty: two may be a lost disk and a new node."""

@@ -122,7 +122,7 @@ class ReplicaDirectory:
 
     def save_identity(self, is_new_instance: bool = False) -> None:
         """Write the identity file durably. If it is intact, only is_new_instance rewrites it."""
-        if not self._has_identity:
+        if not (self._has_identity and self._file_system.has_file(IDENTITY_FILE_NAME)):
             self.delete(IDENTITY_FILE_NAME)  # An unreadable block cannot be overwritten in part.
         elif not is_new_instance:
             return

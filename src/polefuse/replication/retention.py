@@ -14,24 +14,38 @@ class ServiceRecord:
     """frames holds the unexpired frames for which some replica proposed an outcome in time.
 
     A restart with clocks that are a week ahead looks like an outage of a week, so the time between
-    those frames does not count towards retention.
+    those frames does not count towards retention. The frames in lost do, once a served frame
+    follows them: an administrator has accepted their loss, and they may have been served.
     """
 
     def __init__(self, bounds: Iterable[int] = ()) -> None:
         self.frames = FrameSet(bounds)
+        self.lost = FrameSet()
 
     def merge_bounds(self, bounds: list[int]) -> None:
         """Add the frames of another replica's record."""
         for start, stop in FrameSet(bounds).list_ranges():
             self.frames.add_range(start, stop)
 
+    @property
+    def stop_frame(self) -> int:
+        """The frame after the newest served one."""
+        return max(self.frames.bounds, default=0)
+
+    def compute_expiry(self, retention_frames: int, stop_frame: int) -> int:
+        """Return the first retained frame, had the service continued until stop_frame."""
+        frames = FrameSet(self.frames.bounds)
+        for start, stop in [*self.lost.list_ranges(), (self.stop_frame, stop_frame)]:
+            frames.add_range(start, min(stop, stop_frame))
+        for start, stop in reversed(frames.list_ranges()):
+            if stop - start > retention_frames:
+                return stop - 1 - retention_frames
+            retention_frames -= stop - start
+        return 0
+
     def advance_expiry(self, expiry_frame: int, retention_frames: int) -> int:
         """Return expiry_frame, raised until at most retention_frames served frames follow it."""
-        for start, stop in reversed(self.frames.list_ranges()):
-            if stop - start > retention_frames:
-                expiry_frame = max(expiry_frame, stop - 1 - retention_frames)
-                break
-            retention_frames -= stop - start
+        expiry_frame = max(expiry_frame, self.compute_expiry(retention_frames, self.stop_frame))
         self.frames.remove_range(0, expiry_frame)
         while len(self.frames.bounds) > 2 * (_MAX_GAP_COUNT + 1):
             pairs = itertools.pairwise(self.frames.list_ranges())

@@ -123,6 +123,11 @@ class StatusBuilder:
                 f"{self._membership.epochs.history_id:016x}; give each node its right data "
                 "directory"
             )
+        if self._losses.has_future_confirmation:
+            return (
+                "a data directory was replaced while the saved frames were ahead of these clocks; "
+                "correct the clocks or, if they are right, run `polefuse site restore`"
+            )
         if not self._losses.is_confirmed:
             return (
                 "the data directory is a copy or was empty; waiting for a replica with its "

@@ -65,6 +65,7 @@ class Storage:
         self._is_copy = self._is_new_instance = False
         self._fingerprint = FingerprintRecord(0)
         self._host = HostRecord(NO_HISTORY, 0, (0, 0), [])
+        self._confirmations: list[tuple[int, int]] = []  # of this run's latest LossRecord
         self._start_frame = 0
         self._has_written_host_record = False
 
@@ -223,8 +224,10 @@ class Storage:
         host.position = max(host.position, self._vote_log.position)
         for record in written:
             if isinstance(record, LossRecord):
-                merged = host.confirmations + record.confirmations
-                host.confirmations = keep_newest_confirmations(merged)
+                # The replica withdraws a confirmation only if an administrator has discarded it.
+                kept = [item for item in host.confirmations if item not in self._confirmations]
+                host.confirmations = keep_newest_confirmations(kept + record.confirmations)
+                self._confirmations = record.confirmations
         content = self._directory.record_format.encode_record(msgspec.msgpack.encode(host))
         self._file_system.write_host_record(content, is_synced=is_new)
 

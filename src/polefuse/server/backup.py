@@ -11,10 +11,10 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.files import SECRET_DIRECTORY_MODE, SECRET_MODE, replace_file
 from polefuse.config.site_directory import get_bundle_path
-from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.limits import MAX_UNSAVED_FRAMES
 from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
 from polefuse.server.bundle_store import read_bundle_archive
 from polefuse.server.data_directory import LOCK_FILE_NAME, DataDirectory
@@ -24,8 +24,6 @@ from polefuse.server.sector_backup import SavedReplica, SectorBackup, verify_con
 # A running node gets this long to save a new frame and all earlier ones, as after a restart.
 CATCH_UP_TIMEOUT_S: Final = 30.0
 _POLL_INTERVAL_S: Final = 0.25
-# A stopped node may lack some of the frames of its last seconds.
-_UNSAVED_FRAME_COUNT: Final = 3 * FRAMES_PER_SECOND
 
 
 class BackupSummary(NamedTuple):
@@ -69,7 +67,7 @@ class _SectorJob:
         if self._required_stop_frame is None and source.stop_frame > self._first_stop_frame:
             self._required_stop_frame = source.stop_frame
         first_frame = source.epochs[0].first_frame
-        stop_frame = self._required_stop_frame or source.stop_frame - _UNSAVED_FRAME_COUNT
+        stop_frame = self._required_stop_frame or source.stop_frame - MAX_UNSAVED_FRAMES
         absent = FrameSet((first_frame, max(stop_frame, first_frame))).subtract(held)
         if (damaged := source.known.subtract(held)).bounds:
             return (

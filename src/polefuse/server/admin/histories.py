@@ -1,5 +1,6 @@
 """The two acts that only an administrator may perform on a history: starting and restoring it."""
 
+import contextlib
 import secrets
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -8,9 +9,11 @@ from typing import Final
 
 from polefuse.config.site import Sector, Site
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import sync_directory
 from polefuse.replication.interface import Permit, ReplicaStatus
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+from polefuse.server.bundle_store import read_bundle_archive
 
 DEFAULT_TIMEOUT_S: Final = 30.0
 _POLL_INTERVAL_S: Final = 0.1
@@ -67,6 +70,7 @@ class HistoryOperator:
 
     def restore_sectors(self, allows_empty: bool) -> None:
         """Resume service from copies. With allows_empty, a sector without one starts anew."""
+        self._upload_bundles()
         statuses = self._wait_for_replicas(_list_disk_errors)
         for sector, replicas in statuses.items():
             histories = {
@@ -80,16 +84,27 @@ class HistoryOperator:
                 "to declare all their results lost"
             )
         self._mark_as_started()
-        permits = {
-            sector: Permit(secrets.randbits(63) if sector in empty_ids else None, accepts_loss=True)
-            for sector in statuses
-        }
+        history_ids = {sector: secrets.randbits(63) for sector in empty_ids}
 
         def send_permits(statuses: _Statuses) -> Iterator[str]:
-            self._send_permits(permits)
+            frame = time.time_ns() // FRAME_PERIOD_NS
+            self._send_permits(
+                {
+                    sector: Permit(history_ids.get(sector), accepts_loss=True, current_frame=frame)
+                    for sector in statuses
+                }
+            )
             return _list_unready_replicas(statuses)
 
         self._wait_for_replicas(send_permits)
+
+    def _upload_bundles(self) -> None:
+        """A replica does not start without its bundles, which an empty node or a copy may lack."""
+        for bundle_hash in {item for sector in self._sectors for item in sector.bundle_hashes}:
+            if archive := read_bundle_archive(self._directory.path, bundle_hash):
+                # The wait for the replicas reports a node that is unreachable.
+                with contextlib.suppress(ClusterError):
+                    self._client.push_bundle(self._site.trusted_nodes, archive)
 
     def _mark_as_started(self) -> None:
         """Precedes every permit, so that an interrupted command cannot start a sector twice."""
