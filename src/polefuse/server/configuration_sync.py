@@ -85,6 +85,11 @@ class ConfigurationSynchronizer:
             log_warning("bundle_missing", bundle=bundle_hash, remedy="repeat `site set-bundle`")
         return bundle_hash in bundles
 
+    async def fetch_status(self, node: Node) -> bytes:
+        """Return the JSON of node's status, or no bytes if it is unavailable."""
+        status, content = await self._fetch_document(node, "/v1/status", {})
+        return content if status == HTTPStatus.OK else b""
+
     def _list_peers(self) -> list[Node]:
         nodes = self._get_configuration().site.trusted_nodes
         return [node for node in nodes if node.id != self._node_id]

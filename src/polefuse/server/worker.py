@@ -27,6 +27,7 @@ from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
 from polefuse.server.control import SupervisorChannel
+from polefuse.server.departed_replicas import DepartedReplicas
 from polefuse.server.heap import collapse_huge_pages, release_free_pages, use_single_arena
 from polefuse.server.history.jobs import ReplicaFiles, RequestJob, ServeJob
 from polefuse.server.history.process import HistoryProcess
@@ -120,7 +121,11 @@ class _Worker:
             serve_application(application, listeners.api, self._tls.api, self._throttle),
         ]
         if self._links.local.worker == 0:
+            departed = DepartedReplicas(
+                self._context, lambda: self._node.configuration, self._synchronizer.fetch_status
+            )
             tasks += [self._synchronizer.poll_forever(), self._identities.save_forever()]
+            tasks.append(departed.expire_forever())
         gc.freeze()
         # A full collection waits for a quarter as many new objects as the previous one counted.
         gc.collect()
