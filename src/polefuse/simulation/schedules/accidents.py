@@ -21,7 +21,7 @@ from polefuse.replication.storage_requests import (
 )
 from polefuse.replication.values import Configuration, Epoch, HistoryEntry
 from polefuse.simulation.memory_disk import DiskSnapshot, MemoryDisk
-from polefuse.simulation.schedules.checkers import find_violations
+from polefuse.simulation.schedules.checkers import check_agreement, find_violations
 from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
 from polefuse.simulation.schedules.environment import ObservedDisk
 from polefuse.simulation.schedules.schedule import (
@@ -70,7 +70,7 @@ class Accident:
     # By node. No result that was delivered before all of them may be lost.
     copy_times_ns: dict[int, int]
     keeps_host_records: bool  # otherwise, each replaced disk comes with a new machine
-    # Nothing reveals it, so the results that only the replaced disks held may get another outcome.
+    # No marker or host record reveals it, so the results after the copies may read as lost.
     is_traceless: bool = False
 
 
@@ -161,30 +161,46 @@ class AccidentCluster(Cluster):
     def find_violations(self) -> dict[str, str]:
         """Play the accident, and return the first violation of each checker that fails."""
         violations = find_violations(self._omit_erased_results(self.run_schedule()))
-        for checker in (self.check_losses, self.check_foreign_files):
+        for checker in (
+            self.check_losses,
+            self.check_newest_losses,
+            self.check_erased_results,
+            self.check_foreign_files,
+        ):
             if (text := next(checker(), None)) is not None:
                 violations[checker.__name__] = text
         return violations
 
     def check_losses(self) -> Iterator[str]:
-        """A result that was delivered before the copies were taken never reads as lost."""
-        trace, copy_ns = self.environment.trace, min(self._accident.copy_times_ns.values())
+        """A result that a surviving node had stored before the copies never reads as lost."""
+        margin_ns = 0 if self._destroyed_node is None else _STORAGE_DELAY_NS
+        return self._find_losses(margin_ns, self._destroyed_node)
+
+    def check_newest_losses(self) -> Iterator[str]:
+        """Beside a destroyed node, no other result from before the copies does either."""
         if self._destroyed_node is not None:
-            # One vote proves nothing, so a survivor must have recorded the decision.
-            copy_ns -= _STORAGE_DELAY_NS
-        frames = {
-            item.decision.frame
-            for item in trace.deliveries
-            if item.time_ns < copy_ns and item.node != self._destroyed_node
-        }
-        for reread in trace.rereads:
-            if reread.answer.status is ReadStatus.LOST and reread.answer.first_frame in frames:
-                yield f"a saved result is lost in {reread}"
+            yield from self._find_losses(0, None)
+
+    def check_erased_results(self) -> Iterator[str]:
+        """A result that a traceless accident has erased gets no other outcome."""
+        if self._accident.is_traceless:
+            yield from check_agreement(self.environment.trace)
 
     def check_foreign_files(self) -> Iterator[str]:
         """A misplaced file is neither changed nor deleted."""
         for name in self._changed_foreign_files:
             yield f"the misplaced file {name} was changed or deleted"
+
+    def _find_losses(self, margin_ns: int, ignored_node: int | None) -> Iterator[str]:
+        trace, copy_ns = self.environment.trace, min(self._accident.copy_times_ns.values())
+        frames = {
+            item.decision.frame
+            for item in trace.deliveries
+            if item.time_ns < copy_ns - margin_ns and item.node != ignored_node
+        }
+        for reread in trace.rereads:
+            if reread.answer.status is ReadStatus.LOST and reread.answer.first_frame in frames:
+                yield f"a saved result is lost in {reread}"
 
     def _omit_erased_results(self, trace: Trace) -> Trace:
         """Return trace without the results of which a traceless accident left no stored copy."""

@@ -1,0 +1,111 @@
+"""Outcomes that arrive after the deadline, in virtual time."""
+
+import itertools
+from collections import Counter
+
+from benchmarks.loaded_failover import play_failover
+from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from tests.config.sites import build_nodes, build_test_site
+from tests.known_issues.marks import mark_known_issue
+from tests.sector.cluster import start_cluster
+from tests.sector.shared_workers import SharedWorkers
+from tests.sector.test_shedding import run_at_frame_share
+from tests.simulation.test_virtual_run import compute_report
+
+# The budget binds, so every frame closes as late as its plan allows.
+DISTANT_SITE = {
+    "model": {"bundle": "dense"},
+    "site": {"intersections": 8, "budget_mbit_s": 2},
+    "cluster": {"zones": 3, "zone_round_trip_ms": 60},
+}
+
+
+def build_pause(node, at_s, duration_s=1):
+    return {"kind": "pause_node", "node": node, "at_s": at_s, "duration_s": duration_s}
+
+
+def list_late_frames(workers, frames):
+    """Return (sector, frame, latency in ms) of each late outcome; None if it is missing."""
+    workers.run_frames(10)
+    return [
+        (sector, frame, latency_ns and latency_ns // MILLISECOND_NS)
+        for sector, cluster in enumerate(workers.clusters)
+        for frame in frames
+        if (latency_ns := cluster.latencies_ns.get(frame)) is None or latency_ns > DEADLINE_NS
+    ]
+
+
+@mark_known_issue("the second replica takes over, and the client does not follow the third")
+def test_pause_of_a_distant_primary_soon_after_a_return_is_on_time():
+    restart = {"kind": "kill_node", "node": 2, "at_s": 2, "duration_s": 0.5}
+    for at_s in (5, 5.05):
+        report = compute_report(
+            DISTANT_SITE | {"duration_s": 7, "events": [restart, build_pause(0, at_s)]}
+        )
+        assert report.deadline_miss_count == 0
+
+
+@mark_known_issue("the second replica takes over, and the client does not follow the third")
+def test_pause_of_a_distant_primary_after_a_receiver_was_excluded_is_on_time():
+    cut = {"kind": "partition_node", "node": 2, "from": "poles", "at_s": 1, "duration_s": 0.5}
+    for at_s in (2.5, 2.55):
+        report = compute_report(
+            DISTANT_SITE | {"duration_s": 4, "events": [cut, build_pause(0, at_s)]}
+        )
+        assert report.deadline_miss_count == 0
+
+
+@mark_known_issue("a primary that hears neither its standby nor a pole closes at a fixed 200 ms")
+def test_abstains_are_on_time_while_a_distant_standby_is_paused():
+    for round_trips_ms, node in (([58, 40, 19], 2), ([40, 58, 19], 1), ([45, 64, 15], 1)):
+        document = {
+            "duration_s": 9,
+            "site": {"intersections": 2},
+            "cluster": {"zones": 3, "zone_round_trip_ms": round_trips_ms},
+            "events": [{"kind": "cut_poles", "fraction": 1, "at_s": 2}, build_pause(node, 6, 1.5)],
+        }
+        assert compute_report(document).deadline_miss_count == 0
+
+
+@mark_known_issue("an overloaded member delays its takeover by 250 ms")
+def test_owner_that_dies_during_an_overload_is_replaced_on_time():
+    cluster = start_cluster()
+    run_at_frame_share(cluster, 0.5, 15)
+    del cluster.replicas[cluster.owner_node]
+    run_at_frame_share(cluster, 0.5, 40)
+    assert max(cluster.latencies_ns.values()) <= DEADLINE_NS
+
+
+# A cost factor of 1.65 saturates the three workers.
+@mark_known_issue("shedding starts only after frames have been late")
+def test_first_seconds_of_an_overload_are_on_time():
+    workers = SharedWorkers()
+    workers.set_cost_factor(2.0)
+    assert list_late_frames(workers, workers.run_frames(40)) == []
+
+
+@mark_known_issue("frames without an owner take two-phase rounds, which sustain the backlog")
+def test_lasting_overload_of_twice_the_capacity_gives_abstains_on_time():
+    workers = SharedWorkers()
+    workers.set_cost_factor(3.3)
+    workers.run_frames(40)
+    assert list_late_frames(workers, workers.run_frames(40)) == []
+
+
+@mark_known_issue("the survivors have no margin for the takeovers")
+def test_failover_between_nearly_saturated_servers_is_on_time():
+    for cost_factor, node in itertools.product((1.3, 1.4), range(3)):
+        assert max(play_failover(cost_factor, node, 0, slowdown=1)[0]) <= DEADLINE_NS
+
+
+@mark_known_issue("a slow server keeps its sectors until frames have been late")
+def test_survivor_that_loses_a_third_of_its_cpu_time_makes_nothing_late():
+    for node in range(3):
+        assert max(play_failover(1.0, node, 0, slowdown=1.5)[0]) <= DEADLINE_NS
+
+
+@mark_known_issue("placement counts a standby as 0.3 of a primary, although it publishes as much")
+def test_nine_sectors_put_at_most_five_replicas_on_a_worker():
+    site = build_test_site(9, 25, build_nodes(3, workers=2))
+    counts = Counter(replica for sector in site.sectors for replica in sector.replicas)
+    assert max(counts.values()) <= 5

@@ -1,0 +1,36 @@
+"""Secrets and endpoints that are open to more parties than need them."""
+
+import asyncio
+
+from aiohttp import test_utils
+
+from polefuse.adapters.fleet import _build_application
+from polefuse.config.access import derive_pole_keys
+from polefuse.config.site import Node
+from polefuse.config.site_directory import write_site_directory
+from polefuse.server.dashboard.endpoints import build_security_policy
+from tests.config.sites import build_nodes, build_test_site
+from tests.known_issues.marks import mark_known_issue
+
+
+@mark_known_issue("every node holds the root key")
+def test_node_cannot_derive_the_pole_keys_of_a_sector_that_it_does_not_host(tmp_path):
+    site = build_test_site(1, 1, build_nodes(4))
+    directory = write_site_directory(tmp_path, site)
+    (spare,) = (node for node in site.nodes if node.id not in site.sectors[0].node_ids)
+    (root_key,) = directory.load_root_keys(spare)
+    assert derive_pole_keys(root_key, directory.load_access(), [0]) != directory.load_pole_keys([0])
+
+
+@mark_known_issue("the adapter's listener has no authentication")
+def test_adapter_metrics_need_a_token():
+    async def fetch_status():
+        async with test_utils.TestClient(test_utils.TestServer(_build_application([]))) as client:
+            return (await client.get("/metrics")).status
+
+    assert asyncio.run(fetch_status()) == 401
+
+
+@mark_known_issue("a host source cannot name an IPv6 address, so the policy allows the scheme")
+def test_dashboard_of_an_ipv6_site_cannot_connect_to_every_host():
+    assert "https:;" not in build_security_policy([Node(0, "a", "2001:db8::1")])

@@ -1,0 +1,86 @@
+"""Wrong objects and alarms, and accuracy below the promised one."""
+
+import numpy as np
+
+from benchmarks.pole_calibration import record_health
+from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
+from tests.fusion import test_bad_input
+from tests.fusion.scenes import Actor, Scene
+from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
+from tests.fusion.test_latency import fuse_views
+from tests.known_issues.marks import mark_known_issue
+from tests.simulation.test_virtual_run import compute_report
+
+MAX_ACCURACY_LOSS = 5
+
+
+@mark_known_issue("two moving vehicles that no pole sees together are taken for a delayed copy")
+def test_rear_end_conflict_raises_an_alarm_although_no_pole_sees_both_vehicles():
+    scene, follower, leader = Scene([]), Actor(-30 - 2j, 14 + 0j), Actor(-2j, 4 + 0j)
+    results = [fuse_views(scene, [[follower], [follower], [leader], [leader]]) for _ in range(15)]
+    assert results[-1].hazards.is_alarm.tolist() == [True]
+
+
+@mark_known_issue("poles are compared only with those of their own intersection")
+def test_survey_that_shifts_all_poles_of_an_intersection_is_reported():
+    layout, batches, _ = simulate_world()
+    is_shifted = np.arange(16) < 4
+    fusion = fuse_batches(survey_wrongly(layout, is_shifted, 0, (3, 0)), batches)[0]
+    is_reported = fusion.pole_health.is_misaligned | fusion.calibration.find_ambiguous_poles()
+    assert is_reported[is_shifted].all()
+
+
+@mark_known_issue("two against two poles cannot be told apart")
+def test_two_wrong_surveys_do_not_move_the_correct_poles():
+    layout, batches, _ = simulate_world(100, site={"intersections": 1})
+    for is_wrong in (np.arange(4) < 2, np.arange(4) >= 2):
+        health = fuse_batches(survey_wrongly(layout, is_wrong, 0, (3, 0)), batches)[0].pole_health
+        assert abs(health.offset_xy_m[~is_wrong]).max() < 1
+
+
+@mark_known_issue("a latency is measured only against the other poles of the intersection")
+def test_latency_that_starts_on_all_poles_at_once_is_reported():
+    event = {"kind": "degrade_poles", "mode": "stale", "delay_ms": 500, "fraction": 1, "at_s": 4}
+    settings = {"seed": 21, "duration_s": 15, "site": {"intersections": 4}, "events": [event]}
+    assert record_health(parse_scenario(settings))[-1].is_stale.any()
+
+
+@mark_known_issue("an intersection without poles abstains")
+def test_cutting_a_quarter_of_the_poles_by_whole_intersections_costs_at_most_five_points():
+    document = {"seed": 810100, "duration_s": 5, "site": {"intersections": 8}}
+    cut = {"kind": "cut_poles", "pattern": "whole_intersections"}
+    loss = compute_report(document).accuracy - compute_report(document | {"events": [cut]}).accuracy
+    assert loss <= MAX_ACCURACY_LOSS
+
+
+@mark_known_issue("the class of one bus is wrong")
+def test_fault_free_run_of_three_intersections_is_accurate():
+    site = {"intersections": 3, "intersections_per_sector": 2}
+    assert compute_report({"duration_s": 3, "site": site}).mean_ap > 90
+
+
+@mark_known_issue("the people hide each other; the result is only marked incomplete")
+def test_dense_crowd_is_counted(tmp_path):
+    lines = [",".join(TRAJECTORY_COLUMNS)]
+    for index in range(150):
+        x_m, y_m = 12 + 0.8 * np.array(divmod(index, 12))
+        lines += [f"{time_s},0,{index},pedestrian,{x_m},{y_m},0,0.6,0.6" for time_s in (0, 9)]
+    (tmp_path / "tracks.csv").write_text("\n".join(lines))
+    traffic = {"trajectories": str(tmp_path / "tracks.csv")}
+    layout, batches, _ = simulate_world(60, site={"intersections": 1}, traffic=traffic)
+    assert (fuse_batches(layout, batches)[1][-1].objects.scores > 0.5).sum() >= 0.9 * 150
+
+
+# About one seed in 60 fails, and which one depends on the processor's rounding.
+@mark_known_issue("a wrong correction that matches one object is kept", is_deterministic=False)
+def test_fusion_recovers_from_random_tokens_of_all_poles():
+    test_bad_input.test_random_bytes_give_finite_results_and_fusion_recovers("compact", seed=140)
+
+
+@mark_known_issue("road users that step out from behind a bus have too few tokens")
+def test_alarms_find_nine_of_ten_conflicts_in_the_field_world():
+    world = {"sensors": {"profile": "field"}, "traffic": {"behaviour": "rough"}}
+    for seed in range(301, 305):
+        document = {"seed": seed, "duration_s": 20, "site": {"intersections": 25}}
+        assert compute_report(document | world).conflicts.recall >= 0.9

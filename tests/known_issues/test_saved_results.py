@@ -1,0 +1,129 @@
+"""Delivered results that reread differently, or not at all."""
+
+from polefuse.constants import SECOND_NS
+from polefuse.replication.interface import ReadStatus
+from polefuse.replication.limits import SEGMENT_FRAMES
+from polefuse.replication.storage import Storage
+from polefuse.replication.storage_requests import WriteHistory
+from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
+from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
+from polefuse.simulation.schedules.compound_accidents import (
+    PATTERNS,
+    draw_destroyed_node,
+    generate_compound_accident,
+)
+from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
+from polefuse.simulation.schedules.trace import get_frame
+from tests.known_issues.marks import check_precondition, mark_known_issue
+from tests.replication.scripted_schedules import build_fault
+from tests.replication.test_recovery import build_cluster, corrupt_outcome, read_frame
+from tests.replication.test_segment_copy import ENTRIES, RebuildCluster
+from tests.sector.cluster import start_cluster
+from tests.sector.test_snapshots import restart_nodes
+
+NODES = (0, 1, 2)
+
+
+def run_until(cluster, time_s):
+    cluster.environment.run_until(round(time_s * SECOND_NS))
+
+
+def list_outcomes(cluster, start_s, stop_s):
+    """Return the delivered outcomes of the frames captured in [start_s, stop_s), by frame."""
+    deliveries = index_first_deliveries(cluster.environment.trace)
+    frames = range(get_frame(round(start_s * SECOND_NS)), get_frame(round(stop_s * SECOND_NS)))
+    outcomes = {
+        frame: deliveries[frame].decision.outcome for frame in frames if frame in deliveries
+    }
+    check_precondition(outcomes, f"frames from {start_s} s to {stop_s} s were delivered")
+    return outcomes
+
+
+@mark_known_issue("the recovery adopts the only remaining vote, which had lost to a takeover")
+def test_unmarked_snapshots_during_a_takeover_change_no_result():
+    crashes = tuple(build_fault(9, 1, FaultKind.CRASH, node) for node in NODES)
+    schedule = Schedule(1, (build_fault(6, 2, FaultKind.ISOLATE, 0), *crashes), (), False)
+    for offset_ms in range(0, 300, 20):
+        copy_times_ns = dict.fromkeys(NODES, (6000 + offset_ms) * SECOND_NS // 1000)
+        kinds = dict.fromkeys(NODES, AccidentKind.SNAPSHOT)
+        accident = Accident(schedule, kinds, crashes, (), copy_times_ns, False, is_traceless=True)
+        assert list(check_agreement(AccidentCluster(accident).run_schedule())) == []
+
+
+@mark_known_issue("the recovery adopts the only remaining vote, which had lost to a takeover")
+def test_corrupt_record_and_a_lost_disk_change_no_result():
+    cluster = build_cluster(
+        build_fault(3, 22, FaultKind.ISOLATE, 0),
+        build_fault(24, 1, FaultKind.CRASH, 2, disk=DiskState.EMPTY),
+        is_single_fault=False,
+    )
+    run_until(cluster, 24.5)
+    outcomes = list_outcomes(cluster, 3, 3.3)
+    for outcome in outcomes.values():
+        corrupt_outcome(cluster.disks[1], outcome)
+    run_until(cluster, 60)
+    for frame, outcome in outcomes.items():
+        assert read_frame(cluster, 0, frame).outcomes in ([], [outcome])
+
+
+@mark_known_issue("a restore drops a value of which only one copy holds a vote")
+def test_restore_beside_a_destroyed_node_keeps_the_results_from_before_the_copies():
+    for seed in range(PATTERNS.index(draw_destroyed_node), 200 * len(PATTERNS), len(PATTERNS)):
+        cluster = AccidentCluster(generate_compound_accident(seed))
+        assert "check_newest_losses" not in cluster.find_violations(), f"seed {seed}"
+
+
+@mark_known_issue("both nodes are fenced for the frames that only their vote logs hold")
+def test_two_nodes_reread_every_result_after_a_power_failure():
+    for failure_s in (8, 8.5, 9, 9.5):
+        faults = [
+            build_fault(failure_s, 1 + 100 * (node == 0), FaultKind.CRASH, node) for node in NODES
+        ]
+        cluster = build_cluster(*faults, is_single_fault=False)
+        run_until(cluster, failure_s + 10)
+        for frame, outcome in list_outcomes(cluster, failure_s - 2, failure_s).items():
+            assert read_frame(cluster, 1, frame).outcomes == [outcome]
+
+
+@mark_known_issue("nothing can tell the outage from a rollback, so its frames are declared lost")
+def test_power_failure_of_all_nodes_and_poles_is_saved_as_an_outage():
+    cluster = start_cluster()
+    frames = restart_nodes(cluster, reboots_poles=True)
+    cluster.run_frames(200)
+    assert {answer.status for answer in cluster.read_frames(frames)} == {ReadStatus.FOUND}
+
+
+@mark_known_issue("retention counts only the frames that were served")
+def test_result_expires_on_time_after_an_outage():
+    faults = [build_fault(5, 100, FaultKind.PAUSE, node) for node in NODES]
+    cluster = build_cluster(*faults, is_single_fault=False, retention_frames=300)
+    run_until(cluster, 115)
+    assert read_frame(cluster, 0, get_frame(3 * SECOND_NS)).status is ReadStatus.EXPIRED
+
+
+@mark_known_issue("no remaining disk or host record knows that a replacement has served")
+def test_results_of_a_replacement_disk_are_not_declared_lost_without_a_restore():
+    cluster = build_cluster(
+        build_fault(3, 11, FaultKind.ISOLATE, 2),
+        build_fault(5, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
+        *(build_fault(13, 1, FaultKind.CRASH, node) for node in (0, 1)),
+        is_single_fault=False,
+    )
+    run_until(cluster, 5.5)
+    original, fingerprint = cluster.disks[0].take_snapshot(), cluster.disks[0].get_times("")
+    run_until(cluster, 13.5)
+    outcomes = list_outcomes(cluster, 10, 11)
+    # The original disk returns on a new machine, and the replacement's witness loses its disk.
+    cluster.disks[0].roll_back_machine(original)
+    cluster.disks[0].get_times = lambda _: fingerprint
+    cluster.disks[1].restore_snapshot({})
+    run_until(cluster, 60)
+    assert {read_frame(cluster, 2, frame).status for frame in outcomes} == {ReadStatus.UNKNOWN}
+
+
+@mark_known_issue("a segment that the manifest lacks is copied by messages if its file exists")
+def test_replica_that_lost_its_vote_files_does_not_rebuild_frame_by_frame(monkeypatch):
+    cluster = RebuildCluster(monkeypatch, ENTRIES, Schedule(1))
+    Storage(cluster.disks[2]).execute_requests([WriteHistory(ENTRIES)])
+    cluster.run_until_caught_up()
+    assert cluster.count_frames_copied_by_messages() < SEGMENT_FRAMES
