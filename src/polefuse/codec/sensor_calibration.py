@@ -25,6 +25,10 @@ _LOGIT_UNIT: Final = 4.0
 _SCORE_MARGIN: Final = 1e-4
 # The border of an image cuts the box of an object within about this share of the field.
 _EDGE_SHARE: Final = 0.03
+# The least log-odds of a detection with a score of 0.5 or more, and the least lead of its reported
+# class, as a log-likelihood. Both leave a margin for quantization.
+_MIN_REPORTED_LOG_ODDS: Final = 0.5
+_MIN_REPORTED_CLASS_LEAD: Final = 2.0
 
 BiasWeights = Annotated[
     tuple[float, ...], msgspec.Meta(min_length=BIAS_FEATURE_COUNT, max_length=BIAS_FEATURE_COUNT)
@@ -163,3 +167,21 @@ def calibrate_detections(calibration: SensorCalibration, detections: Detections)
     calibrated["class_log_likelihood"] = class_table[detections["class_index"]]
     calibrated["is_radar"] = "radar" in calibration.sensor
     return calibrated
+
+
+def select_detections(settings: SensorSettings, detections: Detections) -> Detections:
+    """Return the calibrated detections that get a token, the likeliest first.
+
+    A fit may weaken what a detector reports, but cannot reverse it: a score of 0.5 or more stays
+    evidence for the object, and the reported class stays its likeliest.
+    """
+    is_reported = detections["score"] >= 0.5
+    min_log_odds = math.log(settings.min_probability / (1 - settings.min_probability))
+    selected = detections[is_reported | (detections["log_odds"] >= min_log_odds)]
+    floors = np.where(selected["score"] >= 0.5, _MIN_REPORTED_LOG_ODDS, -math.inf)
+    selected["log_odds"] = np.maximum(settings.log_odds_scale * selected["log_odds"], floors)
+    is_own = np.eye(CLASS_COUNT, dtype=np.bool_)[selected["class_index"]]
+    log_likelihoods = selected["class_log_likelihood"]
+    limits = log_likelihoods[is_own][:, None] - _MIN_REPORTED_CLASS_LEAD * ~is_own
+    np.minimum(log_likelihoods, limits, out=log_likelihoods)
+    return selected[np.argsort(-selected["log_odds"], kind="stable")]

@@ -23,6 +23,7 @@ from polefuse.codec.sensor_calibration import (
     SensorSettings,
     calibrate_detections,
     read_sensor_settings,
+    select_detections,
 )
 from polefuse.constants import CLASS_NAMES, SECOND_NS, TOKENS_PER_POLE
 from polefuse.errors import InputError
@@ -93,13 +94,9 @@ def encode_images(
     settings: SensorSettings, object_log_odds: float, images: Sequence[SensorImage]
 ) -> EncodedFrame:
     """Return one view with the likeliest detections of the calibrated images of one pole."""
-    detections = np.concatenate([image.detections for image in images])
-    probabilities = 0.5 + 0.5 * np.tanh(detections["log_odds"] / 2)
-    rows = np.argsort(-probabilities, kind="stable")
-    is_truncated = bool((probabilities[rows[TOKENS_PER_POLE:]] >= 0.5).any())
-    rows = rows[probabilities[rows] >= settings.min_probability][:TOKENS_PER_POLE]
-    detections = detections[rows]
-    detections["log_odds"] *= settings.log_odds_scale
+    detections = select_detections(settings, np.concatenate([image.detections for image in images]))
+    is_truncated = bool((detections["log_odds"][TOKENS_PER_POLE:] >= 0).any())
+    detections = detections[:TOKENS_PER_POLE]
     view = EncodedFrame(
         np.zeros((TOKENS_PER_POLE, DETECTION_TOKEN_WIDTH), np.float16),
         np.zeros(TOKENS_PER_POLE, np.float32),
@@ -108,9 +105,9 @@ def encode_images(
         is_truncated,
     )
     positions_m = detections["position_m"]
-    view.tokens[: len(rows)] = build_detection_tokens(detections, object_log_odds)
-    view.salience[: len(rows)] = probabilities[rows]
-    view.location_xy_m[: len(rows)] = np.column_stack([positions_m.real, positions_m.imag])
+    view.tokens[: len(detections)] = build_detection_tokens(detections, object_log_odds)
+    view.salience[: len(detections)] = 0.5 + 0.5 * np.tanh(detections["log_odds"] / 2)
+    view.location_xy_m[: len(detections)] = np.column_stack([positions_m.real, positions_m.imag])
     return view
 
 

@@ -19,6 +19,7 @@ from polefuse.codec.sensor_calibration import (
     SensorCalibration,
     SensorSettings,
     calibrate_detections,
+    select_detections,
 )
 from polefuse.constants import FRAME_PERIOD_NS, FRAMES_PER_SECOND
 from polefuse.errors import InputError
@@ -187,9 +188,7 @@ def _fit_codec(sensors: FittedSensors, settings: SensorSettings) -> FittedModel:
             for item, samples in sensors
         ]
     )
-    min_log_odds = math.log(settings.min_probability / (1 - settings.min_probability))
-    detections = detections[detections["log_odds"] >= min_log_odds]
-    detections["log_odds"] *= settings.log_odds_scale
+    detections = select_detections(settings, detections)
     return fit_detection_model(detections, measure_field_variances(sensors))
 
 
