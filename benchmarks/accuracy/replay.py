@@ -32,8 +32,9 @@ from polefuse.planner.observations import FrameBatch
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.images import take_view
 from polefuse.pole.selection import Selection, TokenSelector
-from polefuse.pole.views import ViewMonitor, take_view
+from polefuse.pole.views import ViewMonitor
 from polefuse.server.sector.grant_ledger import list_cohort_rows
 from polefuse.simulation.radio.channel import DOWNLINK, ChannelState
 from polefuse.simulation.radio.link import SectorRadio

@@ -17,7 +17,7 @@ from polefuse.constants import FRAMES_PER_SECOND, MILLISECOND_NS
 from polefuse.evaluation.scoring import compute_accuracy, sum_counts
 from polefuse.planner.baselines import BaselineSettings
 from polefuse.planner.sector_planner import BASELINE_TYPES, SectorPlanner
-from polefuse.pole.views import Image
+from polefuse.pole.images import Image
 from polefuse.simulation.scenario_file import parse_scenario
 
 TUNING_SEEDS = range(1_200_000, 1_200_012)
@@ -74,9 +74,10 @@ def run_sector(trials: Sequence[Trial], seed: int) -> list[ReplayResult]:
             replay.images = images
             result = replay.run_frames()
             results.append(result._replace(counts=result.counts.pool_intersections()))
-            for image in itertools.chain.from_iterable(images):
-                if isinstance(image, Image):
-                    image.is_sent = False
+            for pole_view in itertools.chain.from_iterable(images):
+                for image in pole_view.sources:
+                    if isinstance(image, Image):
+                        image.is_sent = False
     return results
 
 

@@ -14,7 +14,7 @@ from polefuse.planner.hints import (
 from polefuse.planner.observations import FrameBatch
 from polefuse.planner.summaries import decode_summaries
 from polefuse.pole.selection import TokenSelector
-from polefuse.pole.tracker import NO_ROW, TOKEN, TrackedView
+from polefuse.pole.tracker import NO_ROW, TOKEN, TOKEN_SOURCE, TrackedView
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import compute_upload_wire_bytes
 
@@ -28,7 +28,7 @@ def build_view():
     tokens["range_m"], tokens["position_m"], tokens["view_count"] = 20, 20, 30
     tokens["confidence"], tokens["class_probabilities"] = 0.9, (0.96, 0.01, 0.01, 0.01, 0.01)
     tokens["source_row"][TOKEN_COUNT:] = NO_ROW
-    return TrackedView(np.zeros((64, 128), np.uint16), tokens, True, False)
+    return TrackedView(np.zeros((64, 128), np.uint16), tokens, np.zeros(64, TOKEN_SOURCE))
 
 
 def build_grant(wildcard_count, values=(), byte_limit=1000, **header_fields):

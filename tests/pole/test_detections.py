@@ -1,3 +1,4 @@
+import dataclasses
 import json
 import subprocess
 
@@ -28,9 +29,13 @@ def test_detections_are_decoded_with_exactly_their_fields(rate, tolerance):
     encoder = DetectionEncoder(BUNDLE, 0)
     encoder.submit_image([PERSON, PERSON | {"x_m": 7e5}, PERSON | {"score": 0.01}], 1000)
     encoder.submit_image([VEHICLE], 3000, "Radar north")
-    view = encoder.encode_frame(0)
-    assert np.count_nonzero(view.salience) == 2 and view.capture_ns == 2000
-    decoded = transcode_tokens(BUNDLE.tables, view.tokens[:2], rate)
+    views = encoder.encode_frame(0)
+    summary = {
+        key: (np.count_nonzero(view.salience), view.capture_ns) for key, view in views.items()
+    }
+    assert summary == {"camera": (1, 1000), "radar north": (1, 3000)}
+    tokens = np.array([view.tokens[0] for view in views.values()])
+    decoded = transcode_tokens(BUNDLE.tables, tokens, rate)
     np.testing.assert_allclose(decoded.position_xy_m, [[108.03, -8.71], [-5, 12]], atol=tolerance)
     assert decoded.modalities.tolist() == [[True, False, False], [False, True, False]]
     assert decoded.class_log_likelihood.argmax(axis=1).tolist() == [PEDESTRIAN, TRUCK]
@@ -64,6 +69,21 @@ def test_invalid_detection_is_named_and_makes_the_sensor_blind(change):
     with pytest.raises(InputError, match=next(iter(change))):
         encoder.submit_image([PERSON | change])
     assert encoder.encode_frame(1) is NoView.BLIND
+
+
+def test_invalid_line_leaves_the_previous_image_valid_and_names_a_new_sensor():
+    encoder = DetectionEncoder(BUNDLE, 0)
+    encoder.submit_image([PERSON])
+    encoder.encode_frame(0)
+    encoder.read_lines([b'{"detections": [{}]}', b'{"sensor": "radar", "detections": [{}]}'])
+    assert encoder.encode_frame(1) == {"camera": NoView.NO_NEW_IMAGE, "radar": NoView.BLIND}
+
+
+def test_excluded_sensor_is_no_evidence_of_an_empty_road():
+    parameters = {"calibrations": [{"pole": 0, "sensor": "radar", "is_excluded": True}]}
+    encoder = DetectionEncoder(dataclasses.replace(BUNDLE, sensor_parameters=parameters), 0)
+    encoder.submit_image([VEHICLE], sensor="radar")
+    assert encoder.encode_frame(0) == {"radar": NoView.UNUSED}
 
 
 @pytest.mark.parametrize(("score", "expected"), [(0.8, True), (0.3, False)])

@@ -49,7 +49,7 @@ class OneTokenEncoder:
     def encode_frame(self, frame):
         tokens = np.full((64, self.token_width), 0.5)
         tokens[:, -1] = frame % 100
-        return EncodedFrame(tokens, np.arange(64) == 9, np.ones((64, 2)))
+        return EncodedFrame(tokens, 0.4 * (np.arange(64) == 9), np.ones((64, 2)))
 
 
 class FailingEncoder(OneTokenEncoder):

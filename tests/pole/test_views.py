@@ -5,7 +5,8 @@ import pytest
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.pole import EncodedFrame, NoView
-from polefuse.pole.views import ViewMonitor, take_view
+from polefuse.pole.images import take_view
+from polefuse.pole.views import ViewMonitor
 from polefuse.wire.view_code import ViewState, decode_view_code
 from tests.sector.cluster import (
     RADIO_DELAY_NS,
@@ -198,3 +199,16 @@ def test_result_is_incomplete_while_a_pole_has_more_objects_than_tokens(replace_
     assert {tuple(item.is_incomplete) for item in cluster.run_frames(10)[2:]} == {(True, False)}
     replace_first_views(cluster, lambda view: view)
     assert not cluster.run_frames(3)[-1].is_incomplete.any()
+
+
+@pytest.mark.parametrize("readable_count", [0, 64])
+def test_likely_object_with_an_unreadable_token_is_not_an_empty_road(readable_count):
+    def damage_token(view):
+        view.salience[readable_count:], view.salience[0] = 0, 0.95
+        view.tokens[0] = random.normal(0, 30, view.tokens.shape[1])
+        return view
+
+    cluster, random = start_cluster(), np.random.default_rng(0)
+    replace_first_views(cluster, damage_token)
+    for outcome in cluster.run_frames(15)[4:]:
+        assert (outcome.is_incomplete if readable_count else outcome.abstain_reasons)[0]

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
 from polefuse.constants import POLE_PROTOCOL_VERSION
+from tests.pole.detectors import Detector, DetectorCluster, build_cars, list_pedestrians
 from tests.sector.cluster import list_fused_poles, start_cluster
 from tests.sector.test_ownership import assert_fresh_results
 
@@ -61,6 +62,54 @@ def test_objects_keep_their_ids_and_ground_positions_when_the_centre_moves():
         assert len(kept_ids) > 0.7 * len(before)
         steps_m.append(np.median([after[key][0] - before[key][0] for key in kept_ids]))
     assert [step for step in steps_m if abs(step) > 1] == [pytest.approx(-8, abs=0.5)]
+
+
+def shift_north(item, distance_m):
+    project = LocalProjection(item.latitude, item.longitude).unproject_position
+    return replace(item, latitude=project(0, distance_m)[0])
+
+
+@pytest.mark.parametrize("is_standby_down", [False, True])
+@pytest.mark.parametrize("distance_m", [8, 80])
+def test_survey_that_moves_poles_and_centre_alike_moves_no_object(distance_m, is_standby_down):
+    cars = build_cars()
+    cluster = DetectorCluster([[Detector(cars)]] * 2)
+    if is_standby_down:
+        del cluster.replicas[cluster.settings.members[2]]
+        cluster.run_frames(30)
+    first, second = cluster.all_intersections
+    poles = tuple(shift_north(pole, distance_m) for pole in first.poles)
+    first = replace(shift_north(first, distance_m), poles=poles)
+    cluster.change_sector(intersections=(first, second))
+    counts = cluster.count_errors(cars, 50)
+    assert counts["road_users"] and not counts["missed"] + counts["false"]
+
+
+def test_centre_that_moves_while_a_node_is_down_applies_without_false_objects():
+    cluster = DetectorCluster([[Detector(list_pedestrians)]] * 2)
+    del cluster.replicas[cluster.settings.members[2]]
+    cluster.run_frames(30)
+    first, second = cluster.all_intersections
+    cluster.change_sector(intersections=(shift_north(first, 8), second))
+    cluster.run_frames(2)
+
+    def list_shifted(time_s):
+        users = list_pedestrians(time_s)
+        return [user._replace(position_m=user.position_m - 8j) for user in users]
+
+    counts = cluster.count_errors(list_shifted, 30)
+    assert counts["road_users"] and not counts["missed"] + counts["false"]
+
+
+def test_pole_that_leaves_its_intersection_while_a_node_is_down_is_no_evidence_for_it():
+    cluster = DetectorCluster([[Detector(list_pedestrians)]])
+    del cluster.replicas[cluster.settings.members[2]]
+    cluster.run_frames(30)
+    first, second = cluster.all_intersections
+    moved = replace(first.poles[0], latitude=second.latitude, longitude=second.longitude)
+    first, second = replace(first, poles=first.poles[1:]), replace(second, poles=(moved,))
+    cluster.change_sector(intersections=(first, second))
+    assert all(outcome.abstain_reasons[0] for outcome in cluster.run_frames(20)[6:])
 
 
 def test_previous_key_works_until_it_is_retired_also_on_a_restarted_replica():

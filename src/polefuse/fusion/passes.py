@@ -40,7 +40,7 @@ from polefuse.simd.vectors import LANE_COUNT
 
 
 @internal_kernel
-def _measure_poles(workspace: Workspace, batch: Batch) -> None:
+def _measure_poles(workspace: Workspace, batch: Batch, token_lags_s: NDArray[np.float32]) -> None:
     poles, tokens, rows = workspace.poles, workspace.tokens, workspace.indices
     count = sort_tokens(poles, batch, workspace.batch_rows, workspace.sort_keys)
     converted_count = assigned_count = summed_count = 0
@@ -53,6 +53,8 @@ def _measure_poles(workspace: Workspace, batch: Batch) -> None:
             while converted_count < pole.token_end:
                 convert_block(poles, batch, workspace.batch_rows[:count], converted_count, tokens)
                 converted_count += LANE_COUNT
+            for token in tokens[pole.token_start : pole.token_end]:
+                token.age_s += token_lags_s[pole.batch_rows[token.index]]
             associate_pole(workspace, pole)
             for row in range(pole.token_start, pole.token_end):
                 rows[assigned_count] = row
@@ -87,6 +89,7 @@ def measure_batch(
     batch: Batch,
     coverage: Coverage,
     view_ages_s: NDArray[np.float32],
+    token_lags_s: NDArray[np.float32],
 ) -> int:
     """Advance the slots, and add the batch's tokens to their sums. Return as advance_slots does."""
     workspace = reference.value
@@ -96,7 +99,7 @@ def measure_batch(
     for row, pole in enumerate(workspace.poles):
         pole.view_age_s = pole.latency_s + view_ages_s[row]
         workspace.pole_weights[row] = pole.weight
-    _measure_poles(workspace, batch)
+    _measure_poles(workspace, batch, token_lags_s)
     return frame_count
 
 

@@ -99,11 +99,13 @@ class SectorFusion:
         measurements: Measurements,
         coverage: Coverage | None = None,
         view_ages_s: NDArray[np.float32] | None = None,
+        token_lags_s: NDArray[np.float32] | None = None,
     ) -> FusedFrame:
         """Advance the slots to frame and fuse its tokens, in any order and with any duplicates.
 
         Frames may be skipped. Without coverage, each pole in the batch is assumed to have sent
-        all of its candidates. view_ages_s [pole] is the age that each pole reports for its view.
+        all of its candidates. view_ages_s [pole] is the age that each pole reports for its view,
+        and token_lags_s [batch row] how much older than that view each token is.
         """
         pole_rows = require_array(pole_rows, np.int64)
         token_indices = require_array(token_indices, np.int64)
@@ -112,9 +114,15 @@ class SectorFusion:
         coverage = coverage or _assume_complete_uploads(self._pole_count, pole_rows)
         if view_ages_s is None:
             view_ages_s = np.zeros(self._pole_count, np.float32)
+        if token_lags_s is None:
+            token_lags_s = np.zeros(len(pole_rows), np.float32)
+        if len(token_lags_s) != len(pole_rows):
+            raise ValueError("pole_rows and token_lags_s have different lengths")
         reference, batch = self._reference, (pole_rows, token_indices, measurements)
         frame_count = frame - self.newest_frame
-        frame_count = measure_batch(reference, frame, frame_count, batch, coverage, view_ages_s)
+        frame_count = measure_batch(
+            reference, frame, frame_count, batch, coverage, view_ages_s, token_lags_s
+        )
         self.newest_frame, self._is_view_current = frame, False
         estimate_slots(reference, coverage, frame_count)
         is_recent = frame - self._pair_frame <= MAX_HISTORY_GAP_FRAMES

@@ -20,8 +20,10 @@ from polefuse.planner.hints import skips_frame
 from polefuse.pole.clock import ClockReading, PoleClock
 from polefuse.pole.encoder import EncoderOutput
 from polefuse.pole.hello_schedule import HelloSchedule, SentHello
+from polefuse.pole.images import PoleView, take_view
 from polefuse.pole.upload_builder import UploadBuilder
-from polefuse.pole.views import EncoderFailure, Image, ViewMonitor, take_view
+from polefuse.pole.views import EncoderFailure, ViewMonitor
+from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.crypto import PoleKey, tag_boot_id
 from polefuse.wire.downlink import (
     GRANT_TYPE,
@@ -41,9 +43,9 @@ from polefuse.wire.hello import (
     compute_grant_age,
     seal_hello,
 )
-from polefuse.wire.sizes import REPEAT_DELAY_NS
+from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_DATA_DATAGRAMS, REPEAT_DELAY_NS
 from polefuse.wire.upload import REPEAT_ORDINAL, list_uploads, seal_upload, select_receiver
-from polefuse.wire.view_code import ViewState
+from polefuse.wire.view_code import FAULT_REPORT_PERIOD, TRUNCATED_FLAG, ViewState
 
 # A grant is accepted only if it is within this many frames of the newest accepted grant.
 _REPLAY_WINDOW_FRAMES: Final = 16
@@ -104,7 +106,8 @@ class PoleAgent:
         self._site_revision = 0
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
         self._unspent_grants: dict[int, _UnspentGrant] = {}
-        self._ungranted_views: dict[int, Image | ViewState] = {}  # by frame
+        self._ungranted_views: dict[int, PoleView] = {}  # by frame
+        self._partial_upload_count = 0  # consecutive uploads with a sensor that cannot see
         self._queue: list[tuple[int, int, int, bytes]] = []  # send time, expiry, node, datagram
         boot_frame = self._get_frame(self.clock.read_time_ns(now))
         self._hellos = HelloSchedule(self._pole, pole_file.hello_period, boot_frame)
@@ -149,7 +152,7 @@ class PoleAgent:
     ) -> None:
         """Offer the encoder's output for frame. Its arrays have the shapes of the bundle."""
         time_ns = self.clock.read_time_ns(now)
-        self.views.add_output(output, self.get_capture_ns(frame), self.clock.wall_error_ns)
+        self.views.add_output(output, self.get_capture_ns(frame), self.clock.wall_error_ns, time_ns)
         if not self.clock.is_verified:
             return  # the view could belong to another frame
         frame = max(frame, self._get_frame(time_ns - ENCODER_TIMEOUT_NS) + 1)
@@ -295,8 +298,28 @@ class PoleAgent:
         )
         return [(node, seal_hello(self._boots[0].key, hello, node))]
 
+    def _build_bodies(
+        self, builder: UploadBuilder, frame: int, source: PoleView, grant: Grant
+    ) -> list[tuple[bytes, int]]:
+        """Return each data body of the upload of frame, with its view code."""
+        capture_ns = self.get_capture_ns(frame)
+        is_partly_blind = len(source.sources) > 1 and source.is_partly_blind(capture_ns)
+        is_report_due = is_partly_blind and not self._partial_upload_count % FAULT_REPORT_PERIOD
+        self._partial_upload_count = is_partly_blind * (self._partial_upload_count + 1)
+        view_code, view = take_view(source, capture_ns)
+        if not is_report_due:
+            bodies = builder.build_bodies(frame, view, grant)
+            return [(content, view_code + lag_steps) for content, lag_steps in bodies]
+        report = EMPTY_BODY, ViewState.PARTLY_BLIND | TRUNCATED_FLAG
+        byte_limit = grant.byte_limit - DATAGRAM_OVERHEAD_BYTES - len(EMPTY_BODY)
+        bodies = builder.build_bodies(frame, view, grant._replace(byte_limit=byte_limit))
+        if view is None or not bodies:
+            return [report] * len(builder.build_bodies(frame, None, grant))
+        bodies = bodies[: MAX_DATA_DATAGRAMS - 1]
+        return [*((content, view_code + lag_steps) for content, lag_steps in bodies), report]
+
     def _queue_upload(
-        self, time_ns: int, frame: int, source: Image | ViewState, unspent: _UnspentGrant
+        self, time_ns: int, frame: int, source: PoleView, unspent: _UnspentGrant
     ) -> None:
         boot, pole_row, grant, record = unspent
         capture_ns = self.get_capture_ns(frame)
@@ -306,10 +329,9 @@ class PoleAgent:
             return
         if boot is not self._boots[0] or grant.bundle_tag != compute_bundle_tag(self.bundle_hash):
             self._hellos.request_hello()  # the planner has not learned of the change yet
-        view_code, view = take_view(source, capture_ns)
-        bodies = builder.build_bodies(frame, view, grant)
-        if not bodies:
+        if not (coded_bodies := self._build_bodies(builder, frame, source, grant)):
             return
+        bodies, view_codes = zip(*coded_bodies, strict=True)
         lead_frames = min(record.frame_count, _WINDOW_REQUEST_FRAMES)
         needs_grant = self.newest_granted_frame < frame + lead_frames
         send_ns = max(time_ns, capture_ns + grant.send_offset_ns)
@@ -317,6 +339,7 @@ class PoleAgent:
             _, ordinal, _, _ = upload
             node = select_receiver(record.receivers, frame, pole_row, ordinal)
             self._hellos.upload_frames[node] = frame
+            view_code = view_codes[0 if ordinal == REPEAT_ORDINAL else ordinal]
             datagram = seal_upload(boot.upload_cipher, frame, upload, node, needs_grant, view_code)
             due_ns = send_ns + (REPEAT_DELAY_NS if ordinal == REPEAT_ORDINAL else 0)
             heapq.heappush(self._queue, (due_ns, capture_ns + DEADLINE_NS, node, datagram))

@@ -27,9 +27,15 @@ from polefuse.codec.sensor_calibration import (
 )
 from polefuse.constants import CLASS_NAMES, SECOND_NS, TOKENS_PER_POLE
 from polefuse.errors import InputError
-from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
+from polefuse.pole.encoder import (
+    DEFAULT_SENSOR,
+    MAX_SENSORS_PER_POLE,
+    EncodedFrame,
+    EncoderOutput,
+    NoView,
+    SensorOutput,
+)
 
-DEFAULT_SENSOR: Final = "camera"
 _LOG_INTERVAL_S: Final = 10.0
 
 logger = logging.getLogger(__name__)
@@ -92,16 +98,22 @@ def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> 
 
 def encode_images(
     settings: SensorSettings, object_log_odds: float, images: Sequence[SensorImage]
+) -> dict[str, SensorOutput]:
+    """Return, by sensor, the likeliest detections of the calibrated images of one pole."""
+    return {image.sensor: _encode_image(settings, object_log_odds, image) for image in images}
+
+
+def _encode_image(
+    settings: SensorSettings, object_log_odds: float, image: SensorImage
 ) -> EncodedFrame:
-    """Return one view with the likeliest detections of the calibrated images of one pole."""
-    detections = select_detections(settings, np.concatenate([image.detections for image in images]))
+    detections = select_detections(settings, image.detections)
     is_truncated = bool((detections["log_odds"][TOKENS_PER_POLE:] >= 0).any())
     detections = detections[:TOKENS_PER_POLE]
     view = EncodedFrame(
         np.zeros((TOKENS_PER_POLE, DETECTION_TOKEN_WIDTH), np.float16),
         np.zeros(TOKENS_PER_POLE, np.float32),
         np.zeros((TOKENS_PER_POLE, 2), np.float32),
-        sum(image.capture_ns for image in images) // len(images),
+        image.capture_ns,
         is_truncated,
     )
     positions_m = detections["position_m"]
@@ -116,8 +128,7 @@ class DetectionEncoder:
 
     def __init__(self, bundle: ModelBundle, pole: int) -> None:
         self._pole, self._lock = pole, threading.Lock()
-        self._new_images: dict[str, SensorImage] = {}
-        self._seeing_sensors: set[str] = set()
+        self._inputs: dict[str, SensorImage | NoView] = {}  # of every sensor so far
         self.set_bundle(bundle)
 
     def set_bundle(self, bundle: ModelBundle) -> None:
@@ -134,18 +145,11 @@ class DetectionEncoder:
 
         A detection's keys are the columns of a recording. capture_ns defaults to time.time_ns().
         """
-        sensor, image = sensor.strip().lower() or DEFAULT_SENSOR, None
         try:
-            if detections is not None:
-                capture_ns = time.time_ns() if capture_ns is None else capture_ns
-                image = SensorImage(sensor, capture_ns, _convert_detections(detections))
-        finally:
-            with self._lock:
-                if image is None:
-                    self._seeing_sensors.discard(sensor)
-                else:
-                    self._seeing_sensors.add(sensor)
-                    self._new_images[sensor] = image
+            self._store_image(detections, capture_ns, sensor)
+        except InputError:
+            self._store_image(None, None, sensor)
+            raise
 
     def read_lines(self, lines: Iterable[bytes]) -> None:
         """Submit one image per line of JSON. An invalid line is logged and skipped."""
@@ -155,17 +159,50 @@ class DetectionEncoder:
                 if text.strip():
                     line = msgspec.json.decode(text, type=_Line)
                     capture_ns = None if line.time_s is None else round(line.time_s * SECOND_NS)
-                    self.submit_image(line.detections, capture_ns, line.sensor)
+                    self._store_image(line.detections, capture_ns, line.sensor)
             except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 if time.monotonic() >= next_log_s:
                     next_log_s = time.monotonic() + _LOG_INTERVAL_S
                     logger.warning("line %d of the detections is skipped: %s", number, error)
 
     def encode_frame(self, frame: int) -> EncoderOutput:
-        """Return the images that were submitted since the previous call."""
+        """Return, by sensor, the newest image that was submitted since the previous call.
+
+        If DEFAULT_SENSOR is the only one, return its output alone.
+        """
         with self._lock:
-            images, self._new_images = list(self._new_images.values()), {}
-            if not images:
-                return NoView.NO_NEW_IMAGE if self._seeing_sensors else NoView.BLIND
-        images = [calibrate_image(self._settings, self._pole, image) for image in images]
-        return encode_images(self._settings, self._object_log_odds, images)
+            inputs = self._inputs.copy()
+            for sensor, item in inputs.items():
+                if isinstance(item, SensorImage):
+                    self._inputs[sensor] = NoView.NO_NEW_IMAGE
+        settings = self._settings
+        outputs: dict[str, SensorOutput] = {}
+        for sensor, item in inputs.items():
+            if settings.get_calibration(self._pole, sensor).is_excluded:
+                outputs[sensor] = NoView.UNUSED
+            elif isinstance(item, NoView):
+                outputs[sensor] = item
+            else:
+                image = calibrate_image(settings, self._pole, item)
+                outputs[sensor] = _encode_image(settings, self._object_log_odds, image)
+        if outputs.keys() <= {DEFAULT_SENSOR}:
+            return outputs.get(DEFAULT_SENSOR, NoView.BLIND)
+        return outputs
+
+    def _store_image(
+        self, detections: Sequence[Mapping[str, Any]] | None, capture_ns: int | None, sensor: str
+    ) -> None:
+        """An invalid image leaves the previous one valid, and its sensor blind if there is none."""
+        sensor = sensor.strip().lower() or DEFAULT_SENSOR
+        item: SensorImage | NoView | None = None
+        try:
+            if detections is None:
+                item = NoView.BLIND
+            else:
+                capture_ns = time.time_ns() if capture_ns is None else capture_ns
+                item = SensorImage(sensor, capture_ns, _convert_detections(detections))
+        finally:
+            with self._lock:
+                # One name beyond the limit makes the agent report it.
+                if sensor in self._inputs or len(self._inputs) <= MAX_SENSORS_PER_POLE:
+                    self._inputs[sensor] = item or self._inputs.get(sensor, NoView.BLIND)

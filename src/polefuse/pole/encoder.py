@@ -1,10 +1,14 @@
 """The interface between a pole's sensors and its agent."""
 
+from collections.abc import Mapping
 from enum import Enum, auto
-from typing import NamedTuple, Protocol
+from typing import Final, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
+
+DEFAULT_SENSOR: Final = "camera"
+MAX_SENSORS_PER_POLE: Final = 8
 
 
 class EncodedFrame(NamedTuple):
@@ -23,9 +27,26 @@ class NoView(Enum):
 
     BLIND = auto()  # the sensors cannot see, which is different from seeing an empty road
     NO_NEW_IMAGE = auto()  # the previous view is still the newest
+    UNUSED = auto()  # the sensor is out of service on purpose, so results are complete without it
 
 
-EncoderOutput = EncodedFrame | NoView
+SensorOutput = EncodedFrame | NoView
+# A mapping is by sensor name, and a sensor that it omits has no new image. Outside a mapping, an
+# EncodedFrame belongs to DEFAULT_SENSOR, and a NoView applies to every sensor.
+EncoderOutput = SensorOutput | Mapping[str, SensorOutput]
+
+
+def shift_capture_times(output: EncoderOutput, offset_ns: int) -> EncoderOutput:
+    """Return output with offset_ns added to each capture_ns that it states."""
+
+    def shift_view(view: SensorOutput) -> SensorOutput:
+        if isinstance(view, NoView) or view.capture_ns is None:
+            return view
+        return view._replace(capture_ns=view.capture_ns + offset_ns)
+
+    if isinstance(output, EncodedFrame | NoView):
+        return shift_view(output)
+    return {sensor: shift_view(view) for sensor, view in output.items()}
 
 
 class Encoder(Protocol):

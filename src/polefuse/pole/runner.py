@@ -6,6 +6,7 @@ import select
 import socket
 import threading
 import time
+from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Final
@@ -24,7 +25,7 @@ from polefuse.constants import (
 from polefuse.errors import InputError
 from polefuse.pole.agent import ENCODER_TIMEOUT_NS, PoleAgent
 from polefuse.pole.clock import ClockReading
-from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView
+from polefuse.pole.encoder import EncodedFrame, Encoder, EncoderOutput, NoView, SensorOutput
 from polefuse.pole.installation import Installation
 from polefuse.pole.replica_directory import Endpoint, ReplicaDirectory
 from polefuse.pole.upload_builder import compile_pole_kernels
@@ -91,6 +92,12 @@ def _draw_boot_id() -> int:
 
 def _convert_output(output: EncoderOutput, bundle: ModelBundle) -> EncoderOutput:
     """Return output with the agent's dtypes, or raise an InputError that says what is invalid."""
+    if isinstance(output, Mapping):
+        return {sensor: _convert_view(view, bundle) for sensor, view in output.items()}
+    return _convert_view(output, bundle)
+
+
+def _convert_view(output: SensorOutput, bundle: ModelBundle) -> SensorOutput:
     if isinstance(output, NoView):
         return output
     if not isinstance(output, EncodedFrame):

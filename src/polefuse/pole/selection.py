@@ -35,8 +35,10 @@ from polefuse.wire.grant import Grant
 from polefuse.wire.sizes import (
     MAX_DATAGRAM_TOKEN_BYTES,
     MAX_SUMMARY_BYTES,
+    PROTECTION_NONE,
     compute_upload_wire_bytes,
 )
+from polefuse.wire.view_code import MAX_AGE_CODE
 
 _PRECEDENCE_FACTOR: Final = 1e4
 _DATAGRAM_COST: Final = 10.0  # of each datagram after the first, in tokens at min_priority
@@ -52,6 +54,9 @@ _TOKEN_STATE: Final = np.dtype(
     ],
     align=True,
 )
+_LAG_COUNT: Final = MAX_AGE_CODE + 1
+# The selected tokens of one age. wire_bytes stays 0 for the age of the first token.
+_AGE_GROUP: Final = np.dtype([("count", "i2"), ("wire_bytes", "i4"), ("payload_bytes", "i4")])
 
 
 class Selection(NamedTuple):
@@ -193,24 +198,39 @@ def _write_summary_prefix(
 def _fill_grant(
     header: Record,
     states: Records,
+    sources: Records,
     indices: NDArray[np.int64],
     values: NDArray[np.float64],
     token_rates: NDArray[np.uint16],
     limits: tuple[int, int, int, int],
     frame: int,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
-    """Take the ranked tokens that fit; return their indices, their rates and the summary."""
+    """Take the ranked tokens that fit; return their indices, their rates and the summary.
+
+    The tokens of each age have their own datagrams. Those of the first token have the summary.
+    """
     byte_limit, wildcard_count, wildcard_rate, protection = limits
     query_mask, first_bit = header["query_mask"], 8 * get_summary_prefix_bytes(header["ranking"])
     bit_count = first_bit
     for index in range(TOKENS_PER_POLE):
         bit_count += query_mask >> index & 1
-    rates, count, payload_bytes, cutoff_value = np.empty(len(indices), np.int64), 0, 0, 0.0
+    rates, count, cutoff_value = np.empty(len(indices), np.int64), 0, 0.0
+    groups, first_lag, later_bytes = np.zeros(_LAG_COUNT, _AGE_GROUP), 0, 0
     for rank, index in enumerate(indices):
         is_wildcard, is_queried = token_rates[index] == 0, query_mask >> index & 1
         rate = wildcard_rate if is_wildcard else token_rates[index]
-        wire_bytes = compute_upload_wire_bytes(
-            count + 1, payload_bytes + rate, (bit_count - is_queried + 7) // 8, protection
+        lag = int(np.int64(sources[index]["lag_steps"]))
+        first_lag = first_lag if count else lag
+        group, first_group, is_first = groups[lag], groups[first_lag], lag == first_lag
+        group_bytes = (not is_first) * compute_upload_wire_bytes(
+            group["count"] + 1, group["payload_bytes"] + rate, 0, PROTECTION_NONE
+        )
+        wire_bytes = later_bytes + group_bytes - group["wire_bytes"]
+        wire_bytes += compute_upload_wire_bytes(
+            first_group["count"] + is_first,
+            first_group["payload_bytes"] + is_first * rate,
+            (bit_count - is_queried + 7) // 8,
+            protection,
         )
         if wire_bytes > byte_limit or is_wildcard > wildcard_count:
             cutoff_value = max(cutoff_value, values[rank])
@@ -220,7 +240,9 @@ def _fill_grant(
         state["sent_count"] = state["sent_count"] + 1 if state["is_reported"] else 1
         state["sent_frame"], state["is_reported"] = frame, True
         state["sent"] = state["current"]
-        count, payload_bytes = count + 1, payload_bytes + rate
+        count, later_bytes = count + 1, later_bytes + group_bytes - group["wire_bytes"]
+        group["count"], group["wire_bytes"] = group["count"] + 1, group_bytes
+        group["payload_bytes"] += rate
         wildcard_count -= is_wildcard
         query_mask, bit_count = query_mask & ~(1 << index), bit_count - is_queried
 
@@ -228,7 +250,8 @@ def _fill_grant(
     _write_summary_prefix(summary, header["ranking"], values, len(values) - count, cutoff_value)
     for index, state in enumerate(states):
         if query_mask >> index & 1:
-            summary[bit // 8] |= (state["is_reported"] and state["seen_frame"] == frame) << bit % 8
+            is_present = state["seen_frame"] == frame or sources[index]["is_held"]
+            summary[bit // 8] |= (state["is_reported"] and is_present) << bit % 8
             bit += 1
     return indices[:count], rates[:count], summary[: (bit + 7) // 8]
 
@@ -238,6 +261,7 @@ def _select_tokens(
     states: Records,
     frame: int,
     tokens: Records,
+    sources: Records,
     hint: NDArray[np.uint8],
     token_rates: NDArray[np.uint16],
     limits: tuple[int, int, int, int],
@@ -254,7 +278,8 @@ def _select_tokens(
         count = _count_profitable(
             indices[:count], values, token_rates, wildcard_rate, min_value, datagram_value
         )
-    return _fill_grant(header, states, indices[:count], values[:count], token_rates, limits, frame)
+    indices, values = indices[:count], values[:count]
+    return _fill_grant(header, states, sources, indices, values, token_rates, limits, frame)
 
 
 def _build_default_hint() -> NDArray[np.uint8]:
@@ -287,6 +312,7 @@ class TokenSelector:
             self._states,
             frame,
             view.tokens,
+            view.sources,
             hint,
             grant.token_rates,
             (grant.byte_limit, grant.wildcard_count, grant.wildcard_rate, grant.protection),

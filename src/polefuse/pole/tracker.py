@@ -2,10 +2,12 @@
 
 Grants and summaries name a candidate by its index. Each index holds one track: two independent
 constant-velocity Kalman filters, along and across the line of sight, where sensor errors are
-nearly uncorrelated. Tokens and tracks are paired greedily by likelihood.
+nearly uncorrelated. Tokens and tracks of one sensor are paired greedily by likelihood. The sensors
+share the indices, and each has its own time.
 """
 
 import math
+from collections.abc import Mapping
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -18,7 +20,7 @@ from polefuse.codec.tables import TablesReference
 from polefuse.constants import CAMERA, CLASS_COUNT, RADAR, SECOND_NS, TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
-from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.encoder import MAX_SENSORS_PER_POLE, EncodedFrame
 
 NO_ROW: Final = -1
 _TRACK_TIMEOUT_S: Final = 0.65
@@ -36,13 +38,19 @@ _CLASS_SMOOTHING: Final = 0.4
 _OBJECTNESS_SMOOTHING: Final = 0.1
 _SATURATION_RANGE_M: Final = 50.0
 _SATURATION_CONFIDENCE: Final = 0.6
-_TOLERATED_UNREADABLE_SALIENCE: Final = 1.0
+LIKELY_SALIENCE: Final = 0.5
+_TOLERATED_UNREADABLE_SALIENCE: Final = 1.0  # in total, of candidates below LIKELY_SALIENCE
+# An object with this speed cannot be at exactly the same position in the next image.
+_FAST_SPEED_M_S: Final = 5.0
+_MIN_FAST_VIEW_COUNT: Final = 3
+_NO_IMAGE: Final = -1.0  # replaces the elapsed time of a sensor that a view lacks
 
 # The covariance of position and speed along one axis.
 _AXIS: Final = np.dtype([("position_m2", "f8"), ("cross_m2_s", "f8"), ("speed_m2_s2", "f8")])
 _TRACK: Final = np.dtype(
     [
         ("track_id", "i4"),  # counts the tracks that the index has held
+        ("sensor", "i4"),
         ("view_count", "f4"),
         ("objectness_log_ratio", "f8"),  # a moving average
         ("unseen_s", "f8"),
@@ -58,6 +66,7 @@ _TRACK: Final = np.dtype(
 )
 _DETECTION: Final = np.dtype(
     [
+        ("sensor", "i4"),
         ("has_position", "?"),
         ("position_m", "c16"),
         ("range_m", "f8"),
@@ -94,13 +103,25 @@ TOKEN: Final = np.dtype(
 )
 
 
+# The image that one index belongs to.
+TOKEN_SOURCE: Final = np.dtype(
+    [
+        ("sensor", "u1"),
+        ("is_held", "?"),  # its candidate is in its sensor's newest image, which the view lacks
+        ("lag_steps", "u1"),  # its age minus that of the view's newest image, in AGE_STEP_NS
+    ]
+)
+
+
 class TrackedView(NamedTuple):
-    """A view whose rows are token indices."""
+    """Images of some sensors, whose rows are token indices. A mask has one bit per sensor."""
 
     token_bits: NDArray[np.uint16]  # [TOKENS_PER_POLE, token_width]; undefined in unused rows
     tokens: Records  # [TOKENS_PER_POLE], TOKEN
-    is_readable: bool  # the token head recognizes the tokens with most of the salience
-    is_truncated: bool
+    sources: Records  # [TOKENS_PER_POLE], TOKEN_SOURCE
+    unreadable_mask: int = 0  # the token head cannot read the tokens with most of the salience
+    truncated_mask: int = 0  # a likely object has no readable token
+    fast_mask: int = 0  # an object exceeds _FAST_SPEED_M_S
 
 
 @internal_kernel
@@ -213,7 +234,7 @@ def _reset_axis(axis: Record, variance_m2: float) -> None:
 @internal_kernel
 def _start_track(track: Record, detection: Record) -> None:
     track.track_id, track.view_count = track.track_id + 1, 0
-    track.objectness_log_ratio = 0.0
+    track.sensor, track.objectness_log_ratio = detection.sensor, 0.0
     track.unseen_s, track.has_position = 0.0, detection.has_position
     track.position_m, track.velocity_m_s = detection.position_m, 0j
     _reset_axis(track.radial, detection.radial_m2)
@@ -232,6 +253,8 @@ def _compute_cost(track: Record, detection: Record) -> float:
     determinant = radial_m2 * tangential_m2
     quadratic = residual_m.real**2 * tangential_m2 + residual_m.imag**2 * radial_m2
     if not quadratic < _MATCH_GATE * determinant or track.has_position != detection.has_position:
+        return math.inf
+    if track.sensor != detection.sensor:
         return math.inf
     cost = quadratic / determinant + _MISS_COST * track.is_missed
     residual_m_s, variance_m2_s2 = _compute_speed_residual(track, detection)
@@ -304,14 +327,40 @@ def _describe_token(
     token.radial_speed_m_s = measurements.radial_speed_m_s[row] if token.has_radar else 0.0
 
 
-@internal_kernel
-def _is_readable(
-    measurements: Measurements, salience: NDArray[np.float32], rows: NDArray[np.int64]
-) -> bool:
-    margin = _TOLERATED_UNREADABLE_SALIENCE
+@kernel
+def _find_unreadable_sensors(
+    measurements: Measurements,
+    detections: Records,
+    salience: NDArray[np.float32],
+    rows: NDArray[np.int64],
+) -> tuple[int, int]:
+    """Return the masks of the sensors whose image is unreadable, and whose likely object is."""
+    margins, unreadable_mask, likely_mask = np.zeros(MAX_SENSORS_PER_POLE), 0, 0
     for position, row in enumerate(rows):
-        margin += salience[row] if measurements.modalities[position].any() else -salience[row]
-    return margin >= 0
+        sensor, is_readable = detections[position].sensor, measurements.modalities[position].any()
+        margins[sensor] += salience[row] if is_readable else -salience[row]
+        if not is_readable and salience[row] >= LIKELY_SALIENCE:
+            likely_mask |= 1 << sensor
+    for sensor in range(MAX_SENSORS_PER_POLE):
+        tolerance = 0.0 if likely_mask >> sensor & 1 else _TOLERATED_UNREADABLE_SALIENCE
+        if margins[sensor] < -tolerance:
+            unreadable_mask |= 1 << sensor
+    return unreadable_mask, likely_mask
+
+
+@internal_kernel
+def _describe_sources(
+    sources: Records, tracks: Records, tokens: Records, elapsed_s: NDArray[np.float64]
+) -> int:
+    """Fill the zeroed sources, and return the mask of the sensors that see a fast object."""
+    fast_mask = 0
+    for index, track in enumerate(tracks):
+        sources[index].sensor = track.sensor
+        sources[index].is_held = elapsed_s[track.sensor] == _NO_IMAGE and track.unseen_s == 0
+        is_confirmed = tokens[index].view_count >= _MIN_FAST_VIEW_COUNT
+        if is_confirmed and abs(track.velocity_m_s) > _FAST_SPEED_M_S:
+            fast_mask |= 1 << track.sensor
+    return fast_mask
 
 
 @internal_kernel
@@ -349,22 +398,28 @@ def _track_tokens(
     tables: TablesReference,
     encoded: tuple[NDArray[np.uint16], NDArray[np.float32], NDArray[np.float32]],
     rows: NDArray[np.int64],
-    elapsed_s: float,
+    row_sensors: NDArray[np.int64],
+    elapsed_s: NDArray[np.float64],
     object_log_odds: float,
-) -> tuple[NDArray[np.uint16], Records, bool, bool]:
-    """Update tracks with rows of a view, and return the fields of its TrackedView."""
+) -> tuple[NDArray[np.uint16], Records, Records, int, int, int]:
+    """Update tracks with rows of a view, and return the fields of its TrackedView.
+
+    elapsed_s [sensor] is the time between the sensor's previous image and the one in the view.
+    """
     token_bits, salience, location_xy_m = encoded
     measurements = measure_tokens(tables, token_bits, rows)
     detections, tokens = np.empty(len(rows), _DETECTION), np.zeros(len(tracks), TOKEN)
     for position, row in enumerate(rows):
         location_m = complex(location_xy_m[row, 0], location_xy_m[row, 1])
         _read_detection(detections[position], measurements, position, location_m)
+        detections[position].sensor = row_sensors[row]
     for index, track in enumerate(tracks):
         tokens[index].source_row, track.is_missed = NO_ROW, track.unseen_s > 0
-        track.unseen_s += elapsed_s
-        track.position_m += elapsed_s * track.velocity_m_s
-        _predict_axis(track.radial, elapsed_s)
-        _predict_axis(track.tangential, elapsed_s)
+        period_s = max(elapsed_s[track.sensor], 0.0)
+        track.unseen_s += period_s
+        track.position_m += period_s * track.velocity_m_s
+        _predict_axis(track.radial, period_s)
+        _predict_axis(track.tangential, period_s)
     ordered_bits = np.empty_like(token_bits)
     for position, index in enumerate(_update_tracks(tracks, detections, rows, tokens)):
         token, row = tokens[index], rows[position]
@@ -376,7 +431,11 @@ def _track_tokens(
         token.surprise = min(surprise + residual_m.imag**2 / detection.tangential_m2, _MATCH_GATE)
         for column in range(token_bits.shape[1]):
             ordered_bits[index, column] = token_bits[row, column]
-    return ordered_bits, tokens, _is_readable(measurements, salience, rows), _is_saturated(tokens)
+    sources = np.zeros(len(tracks), TOKEN_SOURCE)
+    fast_mask = _describe_sources(sources, tracks, tokens, elapsed_s)
+    unreadable_mask, lost_mask = _find_unreadable_sensors(measurements, detections, salience, rows)
+    truncated_mask = -1 if _is_saturated(tokens) else lost_mask
+    return ordered_bits, tokens, sources, unreadable_mask, truncated_mask, fast_mask
 
 
 class TokenTracker:
@@ -386,16 +445,24 @@ class TokenTracker:
         self.bundle = bundle
         self._tracks = np.zeros(TOKENS_PER_POLE, _TRACK)
         self._tracks["unseen_s"] = 2 * _TRACK_TIMEOUT_S
-        self._capture_ns = 0
+        self._capture_times_ns = [0] * MAX_SENSORS_PER_POLE
 
     def track_view(
-        self, capture_ns: int, encoded: EncodedFrame, rows: NDArray[np.int64]
+        self,
+        capture_times_ns: Mapping[int, int],
+        encoded: EncodedFrame,
+        rows: NDArray[np.int64],
+        row_sensors: NDArray[np.int64],
     ) -> TrackedView:
-        """Return the used rows of encoded, captured at capture_ns, under their indices."""
-        elapsed_s = min(abs(capture_ns - self._capture_ns) / SECOND_NS, 2 * _TRACK_TIMEOUT_S)
-        self._capture_ns, bundle = capture_ns, self.bundle
+        """Return the used rows of encoded under their indices.
+
+        capture_times_ns has the time of each sensor in the view, and row_sensors each row's sensor.
+        """
+        elapsed_s, bundle = np.full(MAX_SENSORS_PER_POLE, _NO_IMAGE), self.bundle
+        for sensor, capture_ns in capture_times_ns.items():
+            elapsed_ns = abs(capture_ns - self._capture_times_ns[sensor])
+            elapsed_s[sensor] = min(elapsed_ns / SECOND_NS, 2 * _TRACK_TIMEOUT_S)
+            self._capture_times_ns[sensor] = capture_ns
         arrays = bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m
-        token_bits, tokens, is_readable, is_saturated = _track_tokens(
-            self._tracks, bundle.reference, arrays, rows, elapsed_s, bundle.object_log_odds
-        )
-        return TrackedView(token_bits, tokens, is_readable, is_saturated or encoded.is_truncated)
+        inputs = arrays, rows, row_sensors, elapsed_s, bundle.object_log_odds
+        return TrackedView(*_track_tokens(self._tracks, bundle.reference, *inputs))

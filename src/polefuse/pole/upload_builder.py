@@ -1,6 +1,7 @@
 """Turns a view and its grant into the plaintext bodies of an upload."""
 
 import itertools
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,11 +15,24 @@ from polefuse.planner.hints import skips_frame
 from polefuse.pole.encoder import EncodedFrame
 from polefuse.pole.selection import TokenSelector
 from polefuse.pole.tracker import TrackedView
-from polefuse.pole.views import Image, ViewMonitor
+from polefuse.pole.views import ViewMonitor
 from polefuse.wire.body import EMPTY_BODY, assign_datagrams, write_bodies
 from polefuse.wire.grant import Grant, pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
-from polefuse.wire.sizes import MAX_DATAGRAM_TOKEN_BYTES, compute_upload_wire_bytes
+from polefuse.wire.sizes import (
+    DATAGRAM_OVERHEAD_BYTES,
+    MAX_DATA_DATAGRAMS,
+    MAX_DATAGRAM_TOKEN_BYTES,
+    PROTECTION_NONE,
+    compute_upload_wire_bytes,
+)
+
+
+class Body(NamedTuple):
+    """The plaintext of one data datagram, whose tokens have one age."""
+
+    content: bytes
+    lag_steps: int  # see TOKEN_SOURCE
 
 
 @kernel
@@ -46,20 +60,47 @@ class UploadBuilder:
     def __init__(self, bundle: ModelBundle) -> None:
         self._bundle, self._selector = bundle, TokenSelector()
 
-    def build_bodies(self, frame: int, view: TrackedView | None, grant: Grant) -> list[bytes]:
+    def build_bodies(self, frame: int, view: TrackedView | None, grant: Grant) -> list[Body]:
         """Return the data bodies, which are within grant whatever the selector returns.
 
         Without a view, the one body has no summary, so it says nothing about the road.
         """
         if view is None:
             wire_bytes = compute_upload_wire_bytes(0, 0, 0, grant.protection)
-            return [EMPTY_BODY] if wire_bytes <= grant.byte_limit else []
-        selection = self._selector.select_tokens(frame, view, grant)
+            return [Body(EMPTY_BODY, 0)] if wire_bytes <= grant.byte_limit else []
+        indices, _, summary = self._selector.select_tokens(frame, view, grant)
+        lags = view.sources["lag_steps"][indices]
+        distinct_lags = dict.fromkeys(lags.tolist() or [0])
+        if len(distinct_lags) == 1:
+            [lag] = distinct_lags
+            return [Body(item, lag) for item in self._encode_tokens(view, indices, summary, grant)]
+        bodies: list[Body] = []
+        for lag in distinct_lags:
+            selected = indices[lags == lag]
+            contents = self._encode_tokens(view, selected, summary, grant)
+            bodies += [Body(content, lag) for content in contents]
+            sizes = [len(content) + DATAGRAM_OVERHEAD_BYTES for content in contents]
+            wildcard_count = grant.wildcard_count - int((grant.token_rates[selected] == 0).sum())
+            if not bodies:
+                break
+            summary, grant = (
+                b"",
+                grant._replace(
+                    byte_limit=grant.byte_limit - sum(sizes) - grant.protection * sum(sizes[:1]),
+                    wildcard_count=max(wildcard_count, 0),
+                    protection=PROTECTION_NONE,
+                ),
+            )
+        return bodies[:MAX_DATA_DATAGRAMS]
+
+    def _encode_tokens(
+        self, view: TrackedView, indices: NDArray[np.int64], summary: bytes, grant: Grant
+    ) -> list[bytes]:
         buffer, offsets = _encode_bodies(
             self._bundle.reference,
             view.token_bits,
-            selection.indices,
-            np.frombuffer(bytearray(selection.summary), np.uint8),
+            indices,
+            np.frombuffer(bytearray(summary), np.uint8),
             grant.token_rates,
             (grant.byte_limit, grant.wildcard_count, grant.wildcard_rate, grant.protection),
         )
@@ -78,6 +119,5 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
     grant, monitor = parse_grant(body), ViewMonitor(bundle)
     skips_frame(grant.hint, 0)
     monitor.add_output(encoded, 0)
-    assert isinstance(monitor.newest, Image)
     for view in (monitor.newest.view, None):
         UploadBuilder(bundle).build_bodies(0, view, grant)

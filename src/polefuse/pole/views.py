@@ -1,5 +1,6 @@
-"""Classifies an encoder's output as a new image, a repeat, or a failure to see."""
+"""Classifies each sensor's output as a new image, a repeat, or a failure to see."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
@@ -9,13 +10,30 @@ from numpy.typing import NDArray
 from polefuse.codec.bundle import ModelBundle
 from polefuse.constants import MILLISECOND_NS
 from polefuse.jit import internal_kernel, kernel
-from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
+from polefuse.pole.encoder import (
+    DEFAULT_SENSOR,
+    MAX_SENSORS_PER_POLE,
+    EncodedFrame,
+    EncoderOutput,
+    NoView,
+    SensorOutput,
+)
+from polefuse.pole.images import Image, PoleView, combine_images
 from polefuse.pole.tracker import TokenTracker, TrackedView, is_finite
-from polefuse.wire.view_code import MAX_VIEW_AGE_NS, TRUNCATED_FLAG, ViewState, encode_new_image
+from polefuse.wire.view_code import MAX_VIEW_AGE_NS, ViewState
 
 _FLOAT16_EXPONENT_MASK: Final = 0x7C00  # all set in infinity and NaN
 _HASH_MULTIPLIER: Final = 0x2C1B3C6D
 _NOT_FINITE: Final = -1
+_UNNAMED: Final = "\0"  # stands for the pole while it has no sensor
+_LIMIT_MS: Final = MAX_VIEW_AGE_NS // MILLISECOND_NS
+_FAULT_CAUSES: Final = {
+    ViewState.FROZEN: f"the encoder has had no new image for more than {_LIMIT_MS} ms",
+    ViewState.OUTDATED: f"no view is newer than {_LIMIT_MS} ms: encode_frame is too slow, "
+    "or its capture_ns is too old",
+    ViewState.BLIND: "the encoder returns NoView.BLIND",
+    ViewState.MEANINGLESS: "the bundle cannot read the tokens; was it fitted to them?",
+}
 
 
 class EncoderFailure(NamedTuple):
@@ -25,33 +43,13 @@ class EncoderFailure(NamedTuple):
 
 
 @dataclass(slots=True)
-class Image:
-    """A distinct view, which is sent in at most one frame."""
+class _Sensor:
+    source: Image | ViewState = ViewState.OUTDATED  # its newest image, or why it has none
+    image: Image | None = None  # outlives a failure, after which it may be repeated
+    failure_cause: str = ""  # of ViewState.ENCODER_ERROR
 
-    view: TrackedView
-    capture_ns: int  # on the group clock
-    checksum: int  # 0 without a used token
-    is_repeated: bool = False
-    is_sent: bool = False
-
-    def get_state(self, frame_ns: int) -> ViewState:
-        """Return what the image offers to the frame whose capture time is frame_ns."""
-        if not self.view.is_readable:
-            return ViewState.MEANINGLESS
-        if frame_ns - self.capture_ns > MAX_VIEW_AGE_NS:
-            return ViewState.FROZEN if self.is_repeated else ViewState.OUTDATED
-        return ViewState.NO_NEW_IMAGE if self.is_sent else ViewState.NEW_IMAGE
-
-
-def take_view(source: Image | ViewState, frame_ns: int) -> tuple[int, TrackedView | None]:
-    """Return the view code of an upload for frame_ns, and the view if it has not been sent."""
-    if isinstance(source, ViewState):
-        return source, None
-    is_truncated = source.view.is_truncated
-    if (state := source.get_state(frame_ns)) != ViewState.NEW_IMAGE:
-        return state | is_truncated * TRUNCATED_FLAG, None
-    source.is_sent = True
-    return encode_new_image(frame_ns - source.capture_ns, is_truncated), source.view
+    def record_failure(self, cause: str) -> None:
+        self.source, self.failure_cause = ViewState.ENCODER_ERROR, cause
 
 
 @internal_kernel
@@ -99,67 +97,126 @@ class ViewMonitor:
     """Follows the outputs of one encoder. Times are on the group clock.
 
     Attributes:
-        newest: The newest image, or the reason why the pole has none.
+        newest: Each sensor's newest image, or the reason why it has none.
     """
 
     def __init__(self, bundle: ModelBundle) -> None:
-        self.newest: Image | ViewState = ViewState.OUTDATED
+        self.newest = PoleView((ViewState.OUTDATED,), None)
         self.tracker = TokenTracker(bundle)
-        self._image: Image | None = None  # outlives a failure, after which it may be repeated
-        self._reported_capture_ns: int | None = None
-        self._failure_cause = ""
+        self._sensors = {_UNNAMED: _Sensor()}
 
     def add_output(
-        self, output: EncoderOutput | EncoderFailure, frame_ns: int, wall_error_ns: int = 0
+        self,
+        output: EncoderOutput | EncoderFailure,
+        frame_ns: int,
+        wall_error_ns: int = 0,
+        time_ns: int = 0,
     ) -> None:
-        """Apply the output for the frame captured at frame_ns.
+        """Apply the output for the frame captured at frame_ns, which was ready at time_ns.
 
         wall_error_ns is the pole's wall time minus the group's time.
         """
-        if isinstance(output, EncodedFrame):
-            self._add_view(output, frame_ns, wall_error_ns)
-        elif isinstance(output, EncoderFailure):
-            self._record_failure(output.cause)
-        elif output is NoView.BLIND:
-            self.newest = ViewState.BLIND
-        elif isinstance(self.newest, Image):
-            self.newest.is_repeated = True
+        previous_sensors, view = self._sensors, self.newest.view
+        outputs = self._split_output(output)
+        has_changed = self._sensors is not previous_sensors
+        for name, sensor in self._sensors.items():
+            if isinstance(item := outputs.get(name, NoView.NO_NEW_IMAGE), EncodedFrame):
+                arrival_ns = max(frame_ns, time_ns)
+                has_changed |= self._add_view(sensor, item, frame_ns, wall_error_ns, arrival_ns)
+            elif isinstance(item, EncoderFailure):
+                sensor.record_failure(item.cause)
+            elif item is not NoView.NO_NEW_IMAGE:
+                sensor.source = ViewState.BLIND
+            elif isinstance(sensor.source, Image):
+                sensor.source.is_repeated = True
+        if has_changed:
+            view = self._track_unsent_images(frame_ns)
+        self.newest = PoleView(tuple([sensor.source for sensor in self._sensors.values()]), view)
 
     def discard_image(self) -> None:
-        """Forget the newest image, whose age is unknown after a step of the clock."""
-        self.newest, self._image = ViewState.OUTDATED, None
+        """Forget the newest images, whose ages are unknown after a step of the clock."""
+        self._sensors = {name: _Sensor() for name in self._sensors}
+        self.newest = PoleView((ViewState.OUTDATED,) * len(self._sensors), None)
 
     def describe_fault(self, time_ns: int) -> str | None:
-        """Return why the pole cannot see at time_ns, or None if it can."""
-        newest, limit_ms = self.newest, MAX_VIEW_AGE_NS // MILLISECOND_NS
-        return {
-            ViewState.FROZEN: f"the encoder has had no new image for more than {limit_ms} ms",
-            ViewState.OUTDATED: f"no view is newer than {limit_ms} ms: encode_frame is too slow, "
-            "or its capture_ns is too old",
-            ViewState.BLIND: "the encoder returns NoView.BLIND",
-            ViewState.ENCODER_ERROR: self._failure_cause,
-            ViewState.MEANINGLESS: "the bundle cannot read the tokens; was it fitted to them?",
-        }.get(newest.get_state(time_ns) if isinstance(newest, Image) else newest)
+        """Return why sensors cannot see at time_ns, or None if all can."""
+        states, causes = self.newest.list_states(time_ns), []
+        for (name, sensor), state in zip(self._sensors.items(), states, strict=True):
+            if state > ViewState.NO_NEW_IMAGE:
+                cause = _FAULT_CAUSES.get(state, sensor.failure_cause)
+                causes.append(f"sensor {name!r}: {cause}" if len(states) > 1 else cause)
+        return "; ".join(causes) or None
 
-    def _record_failure(self, cause: str) -> None:
-        self.newest, self._failure_cause = ViewState.ENCODER_ERROR, cause
+    def _split_output(
+        self, output: EncoderOutput | EncoderFailure
+    ) -> Mapping[str, SensorOutput | EncoderFailure]:
+        """Return output by sensor. Replace _sensors if output adds or removes one."""
+        if isinstance(output, NoView | EncoderFailure):
+            return dict.fromkeys(self._sensors, output)
+        outputs = {DEFAULT_SENSOR: output} if isinstance(output, EncodedFrame) else output
+        names = [
+            name
+            for name in {**self._sensors, **outputs}
+            if name != _UNNAMED and outputs.get(name) is not NoView.UNUSED
+        ]
+        if len(names) > MAX_SENSORS_PER_POLE:
+            cause = f"the encoder has named more than {MAX_SENSORS_PER_POLE} sensors"
+            return self._split_output(EncoderFailure(cause))
+        if names != list(self._sensors):
+            self._sensors = {name: self._sensors.get(name, _Sensor()) for name in names}
+            self._sensors = self._sensors or {_UNNAMED: _Sensor(ViewState.BLIND)}
+        return outputs
 
-    def _add_view(self, encoded: EncodedFrame, frame_ns: int, wall_error_ns: int) -> None:
-        token_bits, reported_ns = (
-            self.tracker.bundle.get_token_bits(encoded.tokens),
-            encoded.capture_ns,
-        )
+    def _add_view(
+        self,
+        sensor: _Sensor,
+        encoded: EncodedFrame,
+        frame_ns: int,
+        wall_error_ns: int,
+        arrival_ns: int,
+    ) -> bool:
+        """Return whether encoded is a new image."""
+        token_bits = self.tracker.bundle.get_token_bits(encoded.tokens)
         rows, checksum = _list_used_rows(token_bits, encoded.salience, encoded.location_xy_m)
-        capture_ns = frame_ns if reported_ns is None else reported_ns - wall_error_ns
-        has_same_time = reported_ns is not None and reported_ns == self._reported_capture_ns
+        capture_ns = frame_ns if encoded.capture_ns is None else encoded.capture_ns - wall_error_ns
         if checksum == _NOT_FINITE:
-            self._record_failure("encode_frame returns NaN, infinity or a value beyond float16")
+            sensor.record_failure("encode_frame returns NaN, infinity or a value beyond float16")
         elif capture_ns > frame_ns + MAX_VIEW_AGE_NS:
-            self._record_failure("encode_frame returns a capture_ns in the future")
-        # Every view of an empty road is the same, so only its time can show a repeat.
-        elif self._image and (has_same_time or 0 < checksum == self._image.checksum):
-            self._image.is_repeated, self.newest = True, self._image
+            sensor.record_failure("encode_frame returns a capture_ns in the future")
+        elif sensor.image and self._is_repeat(sensor.image, encoded.capture_ns, checksum):
+            sensor.image.is_repeated, sensor.source = True, sensor.image
         else:
-            view = self.tracker.track_view(capture_ns, encoded, rows)
-            self.newest = self._image = Image(view, capture_ns, checksum)
-            self._reported_capture_ns = reported_ns
+            sensor.source = sensor.image = Image(encoded, rows, checksum, capture_ns, arrival_ns)
+            return True
+        return False
+
+    def _is_repeat(self, image: Image, reported_ns: int | None, checksum: int) -> bool:
+        """Return whether a view with the capture_ns reported_ns and with checksum is image."""
+        if reported_ns is not None and reported_ns == image.encoded.capture_ns:
+            return True
+        # Every view of an empty road is the same, so only its time can show a repeat.
+        if not 0 < checksum == image.checksum:
+            return False
+        # Feature tokens hold sensor noise. A list of detections may not change while traffic waits.
+        is_list = reported_ns is not None and bool(self.tracker.bundle.sensor_parameters)
+        return image.has_fast_object or not is_list
+
+    def _track_unsent_images(self, frame_ns: int) -> TrackedView | None:
+        """Return one view, so that no sensor's new image displaces another's unsent one."""
+        images = {
+            index: image
+            for index, sensor in enumerate(self._sensors.values())
+            if (image := sensor.image)
+            and not image.is_sent
+            and frame_ns - image.capture_ns <= MAX_VIEW_AGE_NS
+        }
+        if not images:
+            return None
+        encoded, rows, row_sensors, dropped_mask = combine_images(images)
+        capture_times_ns = {index: image.capture_ns for index, image in images.items()}
+        view = self.tracker.track_view(capture_times_ns, encoded, rows, row_sensors)
+        for index, image in images.items():
+            image.is_readable = not view.unreadable_mask >> index & 1
+            image.has_fast_object = bool(view.fast_mask >> index & 1)
+            image.lacks_objects = bool((view.truncated_mask | dropped_mask) >> index & 1)
+        return view

@@ -1,6 +1,6 @@
 """The production pole agents of one sector, with their clocks and reboots. It performs no I/O."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from random import Random
 
 import numpy as np
@@ -10,7 +10,13 @@ from polefuse.config.pole_file import build_pole_file
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, TOKENS_PER_POLE
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.clock import ClockReading
-from polefuse.pole.encoder import EncodedFrame, EncoderOutput
+from polefuse.pole.encoder import (
+    DEFAULT_SENSOR,
+    EncodedFrame,
+    EncoderOutput,
+    NoView,
+    shift_capture_times,
+)
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.scenario import RebootPoles, SkewClock
 from polefuse.simulation.scheduler import NEVER_NS, Scheduler
@@ -54,6 +60,7 @@ class PoleFleet:
         self._installed_bundles: list[list[ModelBundle]] = [[] for _ in rows]
         self._power_off_counts = [1] * len(rows)
         self._clock_offsets_ns = [0] * len(rows)
+        self._replaying_rows: set[int] = set()
         self._timers_ns = [NEVER_NS] * len(rows)
         self._schedule_installation()
         self._schedule_events()
@@ -155,8 +162,12 @@ class PoleFleet:
         if agent := self._agents[row]:
             # A pole numbers its view by its own clock, right or wrong.
             frame = agent.get_nearest_frame((capture_ns, capture_ns + self._clock_offsets_ns[row]))
-            if isinstance(view, EncodedFrame) and view.capture_ns is not None:
-                view = view._replace(capture_ns=view.capture_ns + self._clock_offsets_ns[row])
+            if isinstance(view, Mapping) and view and row not in self._replaying_rows:
+                # The sensors of a recording replace the one that saw the empty road.
+                view = {DEFAULT_SENSOR: NoView.UNUSED, **view}
+                self._replaying_rows.add(row)
+            if offset_ns := self._clock_offsets_ns[row]:
+                view = shift_capture_times(view, offset_ns)
             agent.submit_frame(self._read_clock(row), frame, view)
             self._set_timer(row, agent)
 

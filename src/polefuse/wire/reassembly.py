@@ -66,7 +66,7 @@ class Reassembly(NamedTuple):
     arrivals: Arrivals
     bodies: Bodies
     is_complete: NDArray[np.bool_]  # [pole]
-    view_codes: NDArray[np.uint8]  # [pole]
+    view_codes: NDArray[np.uint8]  # [body]
     arrived_wire_bytes: int
     ungranted_count: int  # datagrams beyond their pole's byte limit
 
@@ -125,8 +125,8 @@ def reassemble_uploads(
 ) -> Reassembly:
     """Enforce byte_limits and remove duplicates."""
     states = np.zeros(len(byte_limits), _POLE_STATE)
-    view_codes = np.zeros(len(states), np.uint8)
     entry_count = _count_entries(log, len(states))
+    view_codes = np.empty(entry_count, np.uint8)
     arrivals, bodies = np.empty((4, entry_count), np.int64), np.empty((4, entry_count), np.int64)
     end = arrival_count = body_count = arrived_bytes = ungranted_count = 0
     for _ in range(entry_count):
@@ -142,7 +142,6 @@ def reassemble_uploads(
             continue
         state["received_mask"] |= 1 << ordinal
         state["wire_bytes"] += wire_bytes
-        view_codes[row] = read_view_code(log, start - _ENTRY_BYTES)
         if is_new:
             arrival = (row, ordinal, wire_bytes, entry["offset_ns"])
             arrival_count = _append_column(arrivals, arrival_count, arrival)
@@ -151,6 +150,7 @@ def reassemble_uploads(
         if is_last:
             state["sent_mask"] = (2 << ordinal) - 1
         if is_new and not state["body_mask"] >> ordinal & 1:
+            view_codes[body_count] = read_view_code(log, start - _ENTRY_BYTES)
             body_count = _append_column(bodies, body_count, (row, ordinal, start, length))
         state["body_mask"] |= 1 << ordinal
 
@@ -161,7 +161,7 @@ def reassemble_uploads(
         Arrivals(*_split_rows(arrivals, arrival_count)),
         Bodies(*_split_rows(bodies, body_count)),
         is_complete,
-        view_codes,
+        view_codes[:body_count],
         arrived_bytes,
         ungranted_count,
     )

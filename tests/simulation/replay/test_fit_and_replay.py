@@ -11,7 +11,7 @@ from polefuse.codec.sensor_calibration import read_sensor_settings
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
 from polefuse.fusion.parameters import FilterParameters
-from polefuse.pole import EncodedFrame
+from polefuse.pole import NoView
 from polefuse.simulation.event_targets import select_poles
 from polefuse.simulation.preparation import create_world, load_inputs
 from polefuse.simulation.scenario import CutPoles
@@ -106,7 +106,8 @@ def test_replay_without_truth_delivers_results_and_no_score(directory):
 def test_replay_gives_each_image_once_and_never_before_its_time(directory):
     world, times_ns = create_world(build_scenario(directory), 0), []
     for step in range(30):
-        if isinstance(view := world.advance_frame().views[0], EncodedFrame):
+        if (views := world.advance_frame().views[0]) is not NoView.NO_NEW_IMAGE:
+            [view] = views.values()
             assert 0 <= step * FRAME_PERIOD_NS - view.capture_ns < FRAME_PERIOD_NS
             times_ns.append(view.capture_ns)
     np.testing.assert_allclose(times_ns, np.arange(21) / 7 * 1e9, atol=1e6)

@@ -58,6 +58,7 @@ class SectorBundles:
             token_indices=uploads.token_indices[order],
             rates=uploads.rates[order],
             payload_offsets=uploads.payload_offsets[order],
+            lags_s=uploads.lags_s[order],
             has_body=has_body,
             is_complete=uploads.is_complete & has_body,
         )

@@ -8,18 +8,29 @@ from numpy.typing import NDArray
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, MILLISECOND_NS, SECOND_NS
 from polefuse.jit import kernel
+from polefuse.planner.probes import LIVE_PERIOD_FRAMES
 from polefuse.planner.value import Records
 from polefuse.results.tables import UNKNOWN_EVIDENCE_AGE_MS
 from polefuse.server.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
 from polefuse.wire.upload_batch import UploadBatch
-from polefuse.wire.view_code import MAX_VIEW_AGE_NS, ViewState, decode_view_code
+from polefuse.wire.view_code import (
+    FAULT_REPORT_PERIOD,
+    MAX_EVIDENCE_AGE_NS,
+    ViewState,
+    decode_view_code,
+)
 
 _WINDOW_MS: Final = EVIDENCE_WINDOW_FRAMES * FRAME_PERIOD_MS
-_MAX_AGE_MS: Final = _WINDOW_MS + MAX_VIEW_AGE_NS // MILLISECOND_NS
+_MAX_AGE_MS: Final = MAX_EVIDENCE_AGE_NS // MILLISECOND_NS
 # A pole's report of a truncated view holds until its next upload, or for this many frames.
 _TRUNCATION_FRAMES: Final = 10
+# Within this many frames, every connected pole has had a grant.
+_REPORT_TIMEOUT_FRAMES: Final = LIVE_PERIOD_FRAMES + _TRUNCATION_FRAMES
+# A report of a failed sensor holds for this many further uploads, if they are all truncated.
+_FAULT_UPLOAD_COUNT: Final = 5 * FAULT_REPORT_PERIOD
 _NEW_IMAGE, _NO_NEW_IMAGE = int(ViewState.NEW_IMAGE), int(ViewState.NO_NEW_IMAGE)
 _BLINDNESS_CAUSES: Final = {
+    ViewState.PARTLY_BLIND: "one of its sensors has failed, which the pole's log names",
     ViewState.OUTDATED: "its encoder hangs or its views are too old",
     ViewState.BLIND: "its encoder reports that it is blind",
     ViewState.ENCODER_ERROR: "its encoder raises an exception or returns invalid values",
@@ -27,7 +38,15 @@ _BLINDNESS_CAUSES: Final = {
 }
 
 # [pole]: its newest upload.
-_REPORT: Final = np.dtype([("frame", "i8"), ("state", "u1"), ("is_truncated", "?")], align=True)
+_REPORT: Final = np.dtype(
+    [
+        ("frame", "i8"),
+        ("state", "u1"),
+        ("is_truncated", "?"),
+        ("fault_upload_count", "i2"),  # the rest of _FAULT_UPLOAD_COUNT
+    ],
+    align=True,
+)
 
 
 class Evidence(NamedTuple):
@@ -35,35 +54,42 @@ class Evidence(NamedTuple):
 
     ages_ms: NDArray[np.int64]  # of the newest fused view of its own poles
     is_missing: NDArray[np.bool_]  # it must abstain
-    is_truncated: NDArray[np.bool_]  # one of its poles has more candidates than tokens
+    is_truncated: NDArray[np.bool_]  # the tokens of one of its poles are known to lack objects
 
 
 @kernel
 def _record_reports(
-    reports: Records, frame: int, has_body: NDArray[np.bool_], view_codes: NDArray[np.uint8]
+    reports: Records,
+    frame: int,
+    has_body: NDArray[np.bool_],
+    view_codes: NDArray[np.uint8],
+    is_partly_blind: NDArray[np.bool_],
 ) -> NDArray[np.float32]:
     ages_s = np.zeros(len(reports), np.float32)
     for pole, report in enumerate(reports):
         if has_body[pole]:
             report.state, age_ns, report.is_truncated = decode_view_code(int(view_codes[pole]))
             report.frame, ages_s[pole] = frame, age_ns / SECOND_NS
+            count = _FAULT_UPLOAD_COUNT if is_partly_blind[pole] else report.fault_upload_count - 1
+            report.fault_upload_count = report.is_truncated * max(count, 0)
     return ages_s
 
 
 @kernel
 def _collect_evidence(
     reports: Records,
-    frames: tuple[int, int],
+    frames: tuple[int, int, int],
     ages_s: NDArray[np.float32],
     pole_weights: NDArray[np.float32],
     intersection_rows: NDArray[np.int64],
-    intersection_count: int,
+    was_incomplete: NDArray[np.bool_],
 ) -> Evidence:
     """Return the evidence in reports, with the ages of this frame's images alone.
 
-    frames holds the current frame and the newest decided one.
+    frames holds the current frame, the newest decided one, and the newest whose uploads reports
+    lacks. was_incomplete [intersection] stands in for those uploads.
     """
-    frame, decided_frame = frames
+    (frame, decided_frame, foreign_frame), intersection_count = frames, len(was_incomplete)
     evidence = Evidence(
         np.full(intersection_count, _MAX_AGE_MS),
         np.ones(intersection_count, np.bool_),
@@ -71,6 +97,14 @@ def _collect_evidence(
     )
     for pole, row in enumerate(intersection_rows):
         report = reports[pole]
+        is_failed = report.state > _NO_NEW_IMAGE or report.fault_upload_count > 0
+        if report.frame > foreign_frame:
+            evidence.is_truncated[row] |= is_failed
+        else:
+            evidence.is_truncated[row] |= (
+                was_incomplete[row] and frame - foreign_frame < _REPORT_TIMEOUT_FRAMES
+            ) or (is_failed and frame - report.frame < _REPORT_TIMEOUT_FRAMES)
+        evidence.is_truncated[row] |= pole_weights[pole] == 0
         if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
             continue
         if frame - report.frame < _TRUNCATION_FRAMES:
@@ -86,17 +120,30 @@ class ViewReports:
     """What each pole's newest fused upload said about its view.
 
     Attributes:
-        ages_s: [pole], the age of its image in the newest frame; 0 if that frame has none.
+        ages_s: [pole], the age of its newest image in the newest frame; 0 if that frame has none.
     """
 
     def __init__(self, layout: SectorLayout, outcomes: DecidedOutcomes) -> None:
         self.ages_s = np.zeros(layout.pole_count, np.float32)
         self._layout, self._outcomes = layout, outcomes
         self._reports = np.zeros(layout.pole_count, _REPORT)
+        self._foreign_frame = 0
+        self._was_incomplete = np.zeros(layout.intersection_count, np.bool_)
 
     def record_uploads(self, frame: int, uploads: UploadBatch) -> None:
         """Read the view codes of the uploads that arrived before frame closed."""
-        self.ages_s = _record_reports(self._reports, frame, uploads.has_body, uploads.view_codes)
+        self.ages_s = _record_reports(
+            self._reports, frame, uploads.has_body, uploads.view_codes, uploads.is_partly_blind
+        )
+
+    def inherit_flags(self) -> None:
+        """Keep is_incomplete of the newest decided result until its poles have reported here."""
+        self._foreign_frame = self._outcomes.result_frame
+        self._was_incomplete = self._outcomes.find_incomplete_results(self._layout.intersection_ids)
+
+    def find_partly_blind_poles(self) -> NDArray[np.bool_]:
+        """Return, per pole, whether some of its sensors can see and others cannot."""
+        return self._reports["fault_upload_count"] > 0
 
     def find_seeing_poles(self) -> NDArray[np.bool_]:
         """Return, per pole, whether it could see when it last uploaded."""
@@ -107,8 +154,11 @@ class ViewReports:
         return np.asarray(self._reports["state"] == ViewState.FROZEN)
 
     def describe_blind_poles(self) -> dict[int, str]:
-        """Return, by pole ID, the cause for each pole that cannot see and is not frozen."""
-        states = zip(self._layout.pole_ids.tolist(), self._reports["state"].tolist(), strict=True)
+        """Return, by pole ID, the cause for each pole with a blind sensor that is not frozen."""
+        codes = np.where(
+            self.find_partly_blind_poles(), ViewState.PARTLY_BLIND, self._reports["state"]
+        )
+        states = zip(self._layout.pole_ids.tolist(), codes.tolist(), strict=True)
         return {pole: cause for pole, state in states if (cause := _BLINDNESS_CAUSES.get(state))}
 
     def assess_evidence(self, frame: int, pole_weights: NDArray[np.float32]) -> Evidence:
@@ -120,11 +170,11 @@ class ViewReports:
         layout, outcomes = self._layout, self._outcomes
         evidence = _collect_evidence(
             self._reports,
-            (frame, outcomes.newest_frame),
+            (frame, outcomes.newest_frame, self._foreign_frame),
             self.ages_s,
             pole_weights,
             layout.pole_intersection_rows,
-            layout.intersection_count,
+            self._was_incomplete,
         )
         if not evidence.ages_ms.any():
             return evidence

@@ -9,7 +9,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import EVIDENCE_WINDOW_FRAMES, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.constants import (
+    EVIDENCE_WINDOW_FRAMES,
+    FRAME_PERIOD_NS,
+    MILLISECOND_NS,
+    PLAN_LEAD_FRAMES,
+)
 from polefuse.fusion.lifecycle import MAX_SILENT_FRAMES
 from polefuse.replication.values import NO_FRAME
 from polefuse.results.packing import unpack_outcome
@@ -52,7 +57,14 @@ class DecidedOutcomes:
         self._evidence: deque[tuple[int, Rows]] = deque(maxlen=EVIDENCE_WINDOW_FRAMES)
         # The newest outcome with results, and whether another replica run proposed it.
         self.result_frame, self._result_outcome, self.is_result_foreign = NO_FRAME, b"", False
+        # adopt_fusion_inputs can change the settings of a frame after it was fused.
+        self._proposal_settings: deque[tuple[int, SectorSettings]] = deque(maxlen=PLAN_LEAD_FRAMES)
+        self._result_settings: SectorSettings | None = None
         self._result_history: deque[tuple[int, bytes]] = deque(maxlen=MAX_SILENT_FRAMES)
+
+    def record_proposal(self, frame: int, settings: SectorSettings) -> None:
+        """Record that this replica has fused frame under settings."""
+        self._proposal_settings.append((frame, settings))
 
     def add_outcome(self, frame: int, outcome: bytes, is_own: bool) -> None:
         """Record the decided outcome of frame; is_own if this replica run proposed it."""
@@ -62,6 +74,9 @@ class DecidedOutcomes:
         if has_any_result(outcome):
             self.result_frame, self._result_outcome = frame, outcome
             self.is_result_foreign = not is_own
+            if self._get_settings:
+                settings = dict(self._proposal_settings).get(frame) if is_own else None
+                self._result_settings = settings or self._get_settings(frame)
             self._result_history.append((frame, outcome))
         if len(self._unread) >= _MAX_UNREAD_COUNT:
             self.read_outcomes()
@@ -90,10 +105,10 @@ class DecidedOutcomes:
         oldest_frame = self.result_frame - MAX_SILENT_FRAMES
         history = [item for item in self._result_history if item[0] >= oldest_frame]
         outcome = outcome._replace(objects=complete_objects(outcome, history))
-        if self._get_settings is None:
+        if self._get_settings is None or self._result_settings is None:
             return outcome.objects
         old, new = (
-            self._get_settings(key).sector.intersections for key in (self.result_frame, frame)
+            item.sector.intersections for item in (self._result_settings, self._get_settings(frame))
         )
         if outcome.intersection_ids.tolist() != [item.id for item in old]:
             return None
@@ -104,6 +119,11 @@ class DecidedOutcomes:
         outcome = unpack_outcome(self._result_outcome)
         is_same_layout = np.array_equal(outcome.intersection_ids, intersection_ids)
         return outcome.hazards if is_same_layout else None
+
+    def find_incomplete_results(self, intersection_ids: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Return, for each of intersection_ids, whether it has is_incomplete in result_frame."""
+        results, _ = decode_results_and_hazards(self._result_outcome)
+        return np.isin(intersection_ids, results["intersection"][results["incomplete_flag"] != 0])
 
     def list_intersections(self) -> tuple[IntersectionStatus, ...]:
         """Return the status of the intersections of the newest outcome."""

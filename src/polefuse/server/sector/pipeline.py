@@ -35,6 +35,7 @@ from polefuse.wire.upload_batch import UploadBatch
 _MAX_PLANNER_IDLE_FRAMES: Final = FRAMES_PER_SECOND
 # Late uploads reach the planner for this many frames after their own.
 _LATE_FRAME_COUNT: Final = 5
+_NO_BUNDLE_TAG: Final = -1
 
 
 @kernel
@@ -70,6 +71,8 @@ class SectorPipeline:
         self.layout = layout
         self.pole_ids: list[int] = layout.pole_ids.tolist()
         self.upload_frames = np.zeros(layout.pole_count, np.int64)  # of each pole's newest
+        # Such a pole belongs to another intersection by now, so its uploads are ignored.
+        self.is_departed = np.zeros(layout.pole_count, np.bool_)
         self.fusion = SectorFusion(layout, bundle)
         self.views = ViewReports(layout, outcomes)
         self._bundle, self._bundles = bundle, bundles or SectorBundles(bundle)
@@ -100,7 +103,8 @@ class SectorPipeline:
         self._resume_from_decided(frame)
         self._observe_late_uploads()
         uploads, measurements = self._bundles.decode_uploads(
-            self._take_uploads(collection, plan), plan.bundle_tags
+            self._take_uploads(collection, plan),
+            np.where(self.is_departed, _NO_BUNDLE_TAG, plan.bundle_tags),
         )
         self.views.record_uploads(frame, uploads)
         self.upload_frames[uploads.has_body] = frame
@@ -115,6 +119,8 @@ class SectorPipeline:
             uploads.arrivals,
         )
         coverage = self._planner.compute_coverage(plan, batch)
+        # An object that such a pole does not send may be one that its failed sensor would see.
+        coverage.new_candidates[self.views.find_partly_blind_poles()] = 0
         fused = self.fusion.fuse_frame(
             frame,
             batch.pole_rows,
@@ -122,6 +128,7 @@ class SectorPipeline:
             batch.measurements,
             coverage,
             self.views.ages_s,
+            uploads.lags_s,
         )
         self._planner.observe_frame(plan, batch, fused.token_slots)
         self._fused_frame = frame
@@ -164,6 +171,7 @@ class SectorPipeline:
         if outcomes.result_frame >= max(self.fusion.newest_frame, 0) and (
             outcomes.is_result_foreign or fused_frame is None
         ):
+            self.views.inherit_flags()
             objects = outcomes.extract_objects(frame)
             if objects is not None:
                 hazards = outcomes.extract_hazards(self.layout.intersection_ids)

@@ -15,7 +15,7 @@ from polefuse.server.sector.closing import CloseTimer
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan, encode_frame_plan
 from polefuse.server.sector.ingest import Ingest
-from polefuse.server.sector.layout_changes import adopt_fusion_inputs
+from polefuse.server.sector.layout_changes import adopt_fusion_inputs, find_departed_poles
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.plan_builder import PlanBuilder
@@ -71,7 +71,7 @@ class FrameProposer:
         self._target = settings
 
     def adopt_blocked_target(self, frame: int) -> None:
-        """Use the target's bundles and poses without an epoch if a member of frame is down."""
+        """Use the target's bundles and geometry without an epoch if a member of frame is down."""
         if self._early_target is not self._target and self._replica.is_member_down(frame):
             self._early_target = self._target
             if self.get_settings(frame).revision < self._target.revision:
@@ -238,6 +238,7 @@ class FrameProposer:
                 # With skipped frames in the evidence window, one missing upload is an abstain.
                 reason = AbstainReason.OVERLOAD
             outcome = pipeline.fuse_frame(collection, grants, reason)
+            self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
         else:
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
@@ -270,6 +271,7 @@ class FrameProposer:
                 if not self.calibration_snapshot:
                     self.calibration_snapshot = self.pipeline.fusion.calibration.pack_snapshot()
                 self.pipeline = self._create_pipeline(settings)
+            self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
         if self.calibration_snapshot:
             self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
             self.calibration_snapshot = b""

@@ -22,7 +22,7 @@ from polefuse.simulation.real.recorder import RecorderQueue, run_recorder
 from polefuse.simulation.real.subscribers import run_subscribers
 from polefuse.simulation.real.view_ring import ViewRing, run_world
 from polefuse.simulation.real.watchdog import Watchdog
-from polefuse.simulation.replay.world import World
+from polefuse.simulation.replay.world import ReplayWorld, World
 from polefuse.simulation.sector_context import SectorContext, compute_attach_ns
 
 _FORK_NS_PER_SECTOR = 150 * MILLISECOND_NS
@@ -52,7 +52,8 @@ class LoadGenerator:
 
     def start_sector(self, context: SectorContext, world: World) -> None:
         sector, api, board = context.sector.id, self._api, self._fault_board
-        ring = ViewRing(context.layout.pole_count, context.bundle.token_width, sector)
+        shape = context.layout.pole_count, context.bundle.token_width
+        ring = ViewRing(*shape, sector, is_replay=isinstance(world, ReplayWorld))
         queue = RecorderQueue()
         start = self.start_process
         start(f"world-{sector}", partial(run_world, context, world, ring), _WORLD_NICENESS)

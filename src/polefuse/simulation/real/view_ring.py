@@ -2,12 +2,13 @@
 
 import mmap
 import multiprocessing
+from collections.abc import Mapping
 
 import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_NS, LATEST_CLOSE_NS, TOKENS_PER_POLE
 from polefuse.evaluation.records import RecordBuffer
-from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
+from polefuse.pole.encoder import MAX_SENSORS_PER_POLE, EncodedFrame, EncoderOutput
 from polefuse.simulation.recording.expectations import advance_recorded_world
 from polefuse.simulation.replay.world import ReplayFrame, World
 from polefuse.simulation.sector_context import SectorContext
@@ -25,15 +26,21 @@ _NO_NEW_IMAGE = -1
 class ViewRing:
     """A ring buffer of frames for one writer and one reader, both forked after its creation."""
 
-    def __init__(self, pole_count: int, token_width: int, sector: int) -> None:
+    def __init__(
+        self, pole_count: int, token_width: int, sector: int, is_replay: bool = False
+    ) -> None:
+        """A replay has MAX_SENSORS_PER_POLE views per pole, which it names by their indices."""
+        view_count = pole_count * (MAX_SENSORS_PER_POLE if is_replay else 1)
+        self._is_replay = is_replay
+        self._sensor_indices: list[dict[str, int]] = [{} for _ in range(pole_count)]
         dtype = np.dtype(
             [
-                ("tokens", np.float16, (pole_count, TOKENS_PER_POLE, token_width)),
-                ("salience", np.float32, (pole_count, TOKENS_PER_POLE)),
-                ("location_xy_m", np.float32, (pole_count, TOKENS_PER_POLE, 2)),
-                ("is_blind", np.bool_, (pole_count,)),
-                ("is_truncated", np.bool_, (pole_count,)),
-                ("capture_ns", np.int64, (pole_count,)),  # 0 unless a recording is replayed
+                ("tokens", np.float16, (view_count, TOKENS_PER_POLE, token_width)),
+                ("salience", np.float32, (view_count, TOKENS_PER_POLE)),
+                ("location_xy_m", np.float32, (view_count, TOKENS_PER_POLE, 2)),
+                ("is_blind", np.bool_, (view_count,)),
+                ("is_truncated", np.bool_, (view_count,)),
+                ("capture_ns", np.int64, (view_count,)),  # 0 unless a recording is replayed
             ],
             align=True,
         )
@@ -57,8 +64,11 @@ class ViewRing:
             self._slots[index] = *arrays, frame.is_blind, frame.is_truncated, 0
         else:
             self._slots["capture_ns"][index] = _NO_NEW_IMAGE
-            for row, view in enumerate(frame.views):
-                if isinstance(view, EncodedFrame):
+            for pole, views in enumerate(frame.views):
+                indices = self._sensor_indices[pole]
+                for sensor, view in views.items() if isinstance(views, Mapping) else ():
+                    assert isinstance(view, EncodedFrame)
+                    row = pole * MAX_SENSORS_PER_POLE + indices.setdefault(sensor, len(indices))
                     for name, values in view._asdict().items():
                         self._slots[name][index, row] = values
         self._filled_slots.release()
@@ -68,12 +78,10 @@ class ViewRing:
         self._filled_slots.acquire()
         index = self._read_count % _SLOT_COUNT
         slot = self._slots[index]
-        views = apply_view_flags(self._views[index], slot["is_blind"], slot["is_truncated"])
-        for row in np.flatnonzero(slot["capture_ns"]):
-            view, capture_ns = views[row], int(slot["capture_ns"][row])
-            assert isinstance(view, EncodedFrame)
-            is_new = capture_ns != _NO_NEW_IMAGE
-            views[row] = view._replace(capture_ns=capture_ns) if is_new else NoView.NO_NEW_IMAGE
+        if self._is_replay:
+            views = self._copy_images(slot)
+        else:
+            views = apply_view_flags(self._views[index], slot["is_blind"], slot["is_truncated"])
         self._read_count += 1
         # Sectors take turns, since their worlds would otherwise occupy every core at once.
         if (self._read_count + self._sector) % _BATCH_SLOT_COUNT == 0:
@@ -81,6 +89,20 @@ class ViewRing:
                 self._free_slots.release()
             self._freed_count = self._read_count
         return views
+
+    def _copy_images(self, slot: RecordArray) -> list[EncoderOutput]:
+        """An agent keeps an image until it has a grant, which can outlast its slot."""
+        images: list[dict[str, EncodedFrame]] = [{} for _ in self._sensor_indices]
+        for row in np.flatnonzero(slot["capture_ns"] != _NO_NEW_IMAGE).tolist():
+            pole, sensor = divmod(row, MAX_SENSORS_PER_POLE)
+            images[pole][str(sensor)] = EncodedFrame(
+                slot["tokens"][row].copy(),
+                slot["salience"][row].copy(),
+                slot["location_xy_m"][row].copy(),
+                int(slot["capture_ns"][row]),
+                bool(slot["is_truncated"][row]),
+            )
+        return list(images)
 
 
 def run_world(context: SectorContext, world: World, ring: ViewRing, records: RecordBuffer) -> None:

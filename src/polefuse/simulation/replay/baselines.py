@@ -23,7 +23,8 @@ from polefuse.evaluation.plain_tracker import (
 from polefuse.evaluation.reading import open_directory
 from polefuse.evaluation.records import RecordWriter
 from polefuse.pole.detections import calibrate_image
-from polefuse.simulation.replay.files import MAX_SENSORS_PER_POLE, Recording, load_recording
+from polefuse.pole.encoder import MAX_SENSORS_PER_POLE
+from polefuse.simulation.replay.files import Recording, load_recording
 from polefuse.simulation.replay.world import group_images_by_step
 from polefuse.simulation.scenario import WARM_UP_FRAMES, Scenario
 from polefuse.simulation.world.objects import RECORDED_RADIUS_M, RecordArray

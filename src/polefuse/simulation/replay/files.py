@@ -16,7 +16,8 @@ from polefuse.config.csv_table import CsvTable, normalize_column_name, read_csv_
 from polefuse.constants import CLASS_NAMES, FRAME_PERIOD_NS, MAX_POLES_PER_INTERSECTION, SECOND_NS
 from polefuse.errors import InputError
 from polefuse.evaluation.areas import Areas, group_areas
-from polefuse.pole.detections import DEFAULT_SENSOR, SensorImage
+from polefuse.pole.detections import SensorImage
+from polefuse.pole.encoder import DEFAULT_SENSOR, MAX_SENSORS_PER_POLE
 from polefuse.simulation.scenario import MAX_DURATION_S, SiteSettings
 from polefuse.simulation.world.objects import RecordArray
 from polefuse.simulation.world.trajectories import (
@@ -27,7 +28,6 @@ from polefuse.simulation.world.trajectories import (
 
 MAX_POLE_ID: Final = 999_999
 MAX_DETECTION_ROWS: Final = 10_000_000
-MAX_SENSORS_PER_POLE: Final = 8
 _MAX_COORDINATE_M: Final = 1000
 # Positions are relative to the centre of the intersection.
 POLE_DTYPE: Final = np.dtype(

@@ -32,14 +32,16 @@ from polefuse.fusion.interface import Coverage, FusedFrame
 from polefuse.fusion.parameters import FORMAT_VERSION, FilterParameters, select_fusion_parameters
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.pole.detections import calibrate_image, encode_images
-from polefuse.pole.views import ViewMonitor, take_view
+from polefuse.pole.images import take_view
+from polefuse.pole.tracker import TOKEN_SOURCE
+from polefuse.pole.views import ViewMonitor
 from polefuse.simulation.replay.baselines import list_baseline_streams, track_stream
 from polefuse.simulation.replay.files import Recording
 from polefuse.simulation.replay.samples import build_intersection_layout
 from polefuse.simulation.replay.world import create_true_traffic, group_images_by_step
 from polefuse.simulation.world.truth import build_truth
 from polefuse.training.regression import FloatArray
-from polefuse.wire.view_code import decode_view_code
+from polefuse.wire.view_code import AGE_STEP_NS, decode_view_code
 
 Values = Mapping[str, float]
 
@@ -187,7 +189,8 @@ class Excerpt:
         for step in self._steps:
             shape, frame_ns = (len(monitors), TOKENS_PER_POLE), step * FRAME_PERIOD_NS
             tokens, is_used = np.zeros((*shape, bundle.token_width), "f2"), np.zeros(shape, bool)
-            has_image, ages_s = np.zeros(shape, np.float32), np.zeros(len(monitors), np.float32)
+            has_image, ages_s = np.zeros((2, len(monitors)), np.float32)
+            sources = np.zeros(shape, TOKEN_SOURCE)
             for row, monitor in enumerate(monitors):
                 if images := self._images[row].get(step):
                     monitor.add_output(
@@ -200,10 +203,12 @@ class Excerpt:
                         view.tokens["salience"] > 0,
                     )
                     ages_s[row] = decode_view_code(code)[1] / SECOND_NS
-                    has_image[row] = 1
-            coverage = Coverage(has_image[:, 0].copy(), has_image, np.zeros(shape, np.bool_))
+                    has_image[row], sources[row] = 1, view.sources
+            is_held = sources["is_held"].copy()
+            coverage = Coverage(has_image, has_image[:, None] * ~is_held, is_held)
+            lags_s = sources["lag_steps"][is_used] * np.float32(AGE_STEP_NS / SECOND_NS)
             measurements = read_measurements(bundle, tokens[is_used])
-            batches.append((*np.nonzero(is_used), measurements, coverage, ages_s))
+            batches.append((*np.nonzero(is_used), measurements, coverage, ages_s, lags_s))
         return batches
 
 

@@ -12,7 +12,7 @@ from polefuse.config.layout import SectorLayout
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
 from polefuse.pole.detections import SensorImage, calibrate_image, encode_images
-from polefuse.pole.encoder import EncodedFrame, EncoderOutput, NoView
+from polefuse.pole.encoder import EncoderOutput, NoView, shift_capture_times
 from polefuse.simulation.replay.files import Recording
 from polefuse.simulation.world.objects import OBJECT_DTYPE
 from polefuse.simulation.world.sector_world import SectorWorld
@@ -35,13 +35,7 @@ class ReplayFrame(NamedTuple):
 
     def shift_views(self, start_ns: int) -> "ReplayFrame":
         """Return the frame with Unix capture times, for a recording that starts at start_ns."""
-        views = [
-            view._replace(capture_ns=start_ns + (view.capture_ns or 0))
-            if isinstance(view, EncodedFrame)
-            else view
-            for view in self.views
-        ]
-        return self._replace(views=views)
+        return self._replace(views=[shift_capture_times(view, start_ns) for view in self.views])
 
 
 def group_images_by_step(images: Sequence[SensorImage]) -> dict[int, list[SensorImage]]:

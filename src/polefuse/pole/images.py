@@ -1,0 +1,127 @@
+"""The images of a pole's sensors, and what they offer to the upload of one frame."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.constants import TOKENS_PER_POLE
+from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.tracker import LIKELY_SALIENCE, NO_ROW, TrackedView
+from polefuse.wire.view_code import (
+    MAX_EVIDENCE_AGE_NS,
+    MAX_VIEW_AGE_NS,
+    TRUNCATED_FLAG,
+    ViewState,
+    encode_new_image,
+)
+
+
+@dataclass(slots=True)
+class Image:
+    """A distinct view of one sensor, which is sent in at most one frame."""
+
+    encoded: EncodedFrame
+    rows: NDArray[np.int64]  # the used ones
+    checksum: int  # 0 without a used token
+    capture_ns: int  # on the group clock, like arrival_ns
+    arrival_ns: int
+    is_readable: bool = True
+    has_fast_object: bool = False
+    lacks_objects: bool = False  # the agent has no token for one that the encoder reported
+    is_repeated: bool = False
+    is_sent: bool = False
+
+    def get_state(self, frame_ns: int) -> ViewState:
+        """Return what the image offers to the frame whose capture time is frame_ns."""
+        if not self.is_readable:
+            return ViewState.MEANINGLESS
+        if (age_ns := frame_ns - self.capture_ns) <= MAX_VIEW_AGE_NS:
+            return ViewState.NO_NEW_IMAGE if self.is_sent else ViewState.NEW_IMAGE
+        if frame_ns - self.arrival_ns > MAX_VIEW_AGE_NS:
+            return ViewState.FROZEN if self.is_repeated else ViewState.OUTDATED
+        # The next image of a slow sensor has the same delay, and is not overdue yet.
+        was_usable = self.arrival_ns - self.capture_ns <= MAX_VIEW_AGE_NS
+        is_valid = was_usable and age_ns < MAX_EVIDENCE_AGE_NS
+        return ViewState.NO_NEW_IMAGE if is_valid else ViewState.OUTDATED
+
+
+class PoleView(NamedTuple):
+    """The state of all sensors of a pole at one time."""
+
+    sources: tuple[Image | ViewState, ...]  # [sensor]: its newest image, or why it has none
+    view: TrackedView | None  # holds every image of sources that can still be sent
+
+    def list_states(self, frame_ns: int) -> list[ViewState]:
+        """Return what each sensor offers to the frame whose capture time is frame_ns."""
+        return [
+            source.get_state(frame_ns) if isinstance(source, Image) else source
+            for source in self.sources
+        ]
+
+    def is_partly_blind(self, frame_ns: int) -> bool:
+        """Return whether some sensors can see at frame_ns, and others cannot."""
+        states = self.list_states(frame_ns)
+        return min(states) <= ViewState.NO_NEW_IMAGE < max(states)
+
+
+def combine_images(
+    images: Mapping[int, Image],
+) -> tuple[EncodedFrame, NDArray[np.int64], NDArray[np.int64], int]:
+    """Return the most salient tokens of images, which are by sensor, as one view.
+
+    Also return its used rows, each row's sensor, and the mask of sensors that lose a likely object.
+    """
+    if len(images) == 1:
+        [(sensor, image)] = images.items()
+        return image.encoded, image.rows, np.full(TOKENS_PER_POLE, sensor), 0
+    parts = [[array[image.rows] for array in image.encoded[:3]] for image in images.values()]
+    tokens, salience, location_xy_m = map(np.concatenate, zip(*parts, strict=True))
+    sensors = np.repeat(list(images), [len(image.rows) for image in images.values()])
+    order = np.argsort(-salience, kind="stable")
+    kept, dropped = order[:TOKENS_PER_POLE], order[TOKENS_PER_POLE:]
+    dropped_mask = np.bitwise_or.reduce(1 << sensors[dropped[salience[dropped] >= LIKELY_SALIENCE]])
+    padded = np.zeros((TOKENS_PER_POLE, tokens.shape[1]), tokens.dtype)
+    padded[: len(kept)] = tokens[kept]
+    encoded = EncodedFrame(padded, salience[kept], location_xy_m[kept])
+    return encoded, np.arange(len(kept)), sensors[kept], int(dropped_mask)
+
+
+def take_view(pole_view: PoleView, frame_ns: int) -> tuple[int, TrackedView | None]:
+    """Return the view code of an upload for frame_ns, and the images that have not been sent.
+
+    The code has the age of the newest of them.
+    """
+    states, view = pole_view.list_states(frame_ns), pole_view.view
+    age_codes, is_truncated = {}, False
+    for sensor, source in enumerate(pole_view.sources):
+        if not isinstance(source, Image) or states[sensor] > ViewState.NO_NEW_IMAGE:
+            is_truncated = True
+            continue
+        is_truncated |= source.lacks_objects or source.encoded.is_truncated
+        if states[sensor] == ViewState.NEW_IMAGE:
+            source.is_sent = True
+            age_codes[sensor] = encode_new_image(frame_ns - source.capture_ns, False)
+    if not age_codes or view is None:
+        state = max(min(states), ViewState.NO_NEW_IMAGE)
+        return state | (is_truncated and state == ViewState.NO_NEW_IMAGE) * TRUNCATED_FLAG, None
+    code = min(age_codes.values())
+    if len(states) > 1:
+        view = _select_images(view, states, {key: age - code for key, age in age_codes.items()})
+    return code | is_truncated * TRUNCATED_FLAG, view
+
+
+def _select_images(
+    view: TrackedView, states: list[ViewState], lag_steps: Mapping[int, int]
+) -> TrackedView:
+    """Return view with the tokens of the sensors in lag_steps only."""
+    tokens, sources = view.tokens.copy(), view.sources.copy()
+    sensors, is_used = sources["sensor"], tokens["source_row"] != NO_ROW
+    token_states = np.array(states)[sensors]
+    sources["is_held"] = (sources["is_held"] | is_used) & (token_states == ViewState.NO_NEW_IMAGE)
+    sources["lag_steps"] = np.array([lag_steps.get(key, 0) for key in range(len(states))])[sensors]
+    is_withheld = token_states != ViewState.NEW_IMAGE
+    tokens["source_row"][is_withheld], tokens["salience"][is_withheld] = NO_ROW, 0
+    return view._replace(tokens=tokens, sources=sources)

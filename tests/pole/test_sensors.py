@@ -1,0 +1,151 @@
+"""Time, blindness and truncation belong to each sensor of a pole."""
+
+import pytest
+
+from polefuse.pole import NoView
+from tests.pole.detectors import (
+    Detector,
+    DetectorCluster,
+    RoadUser,
+    build_cars,
+    list_nothing,
+    list_pedestrians,
+)
+from tests.sector.cluster import list_overruns
+
+CARS = build_cars()
+EMPTY_RADAR = Detector(list_nothing, "radar")
+
+
+def assert_correct(counts, max_error_share=0.01):
+    assert counts["road_users"] and not counts["abstains"] + counts["incomplete"], counts
+    assert counts["missed"] + counts["false"] <= max_error_share * counts["road_users"], counts
+    assert not counts["alarms"], counts
+
+
+@pytest.mark.parametrize("pole_count", [1, 4])
+@pytest.mark.parametrize(
+    ("camera", "radar"),
+    [
+        ({"delay_s": 0.25}, {}),
+        ({"delay_s": 0.0}, {"delay_s": 0.4}),
+        ({"delay_s": 0.3, "rate_hz": 3}, {"rate_hz": 20}),
+    ],
+)
+def test_each_sensor_is_fused_with_its_own_age(pole_count, camera, radar):
+    detectors = [Detector(CARS, **camera), Detector(CARS, "radar", **radar)]
+    cluster = DetectorCluster([detectors] * pole_count)
+    assert_correct(cluster.count_errors(CARS, 100))
+    assert not list_overruns(cluster)
+    assert not cluster.get_status().stale_poles
+
+
+@pytest.mark.parametrize("budget_mbit_s", [0.1, 0.05])
+def test_sensors_with_different_ages_share_a_tight_grant(budget_mbit_s):
+    detectors = [Detector(list_pedestrians, delay_s=0.3), Detector(CARS, "radar")]
+    cluster = DetectorCluster([detectors] * 4, budget_mbit_s=budget_mbit_s)
+    counts = cluster.count_errors(lambda time_s: CARS(time_s) + list_pedestrians(time_s), 100)
+    assert_correct(counts, 0.03)
+    assert not list_overruns(cluster)
+
+
+def test_synchronized_images_that_arrive_in_different_frames_are_both_sent():
+    camera = Detector(list_pedestrians, rate_hz=5, delay_s=0.12)
+    cluster = DetectorCluster([[camera, EMPTY_RADAR._replace(rate_hz=5)]] * 4)
+    assert_correct(cluster.count_errors(list_pedestrians, 50))
+
+
+def test_images_of_a_fast_radar_do_not_deny_what_a_slow_camera_sees():
+    cluster = DetectorCluster([[Detector(list_pedestrians, rate_hz=2), EMPTY_RADAR]])
+    assert_correct(cluster.count_errors(list_pedestrians, 100))
+
+
+@pytest.mark.parametrize("budget_mbit_s", [1.6, 0.03])
+@pytest.mark.parametrize(
+    "failed_camera",
+    [Detector(lambda _: None), Detector(lambda _: False), Detector(list_nothing, delay_s=0.8)],
+    ids=["null", "silent", "outdated"],
+)
+def test_failed_sensor_is_reported_while_another_works(failed_camera, budget_mbit_s):
+    working = [Detector(list_pedestrians), Detector(CARS, "radar")]
+    cluster = DetectorCluster([working], budget_mbit_s=budget_mbit_s)
+    cluster.detectors[0] = [failed_camera, working[1]]
+    cluster.run_frames(12)
+    counts = cluster.count_errors(CARS, 80)
+    assert counts["incomplete"] == 80 and not counts["abstains"]
+    assert counts["missed"] <= 0.02 * counts["road_users"]
+    assert "one of its sensors" in cluster.get_status().list_pole_faults()["blind"][0]
+    assert cluster.agents[0].views.describe_fault(cluster.now_ns).startswith("sensor 'camera'")
+    assert not list_overruns(cluster)
+
+    cluster.detectors[0] = working
+    cluster.run_frames(5)
+    assert not cluster.count_errors(CARS, 10)["incomplete"]
+    assert not cluster.get_status().blind_poles
+
+
+def test_poles_with_a_failed_camera_do_not_outvote_a_working_one():
+    blind = [Detector(lambda _: None), Detector(CARS, "radar")]
+    camera = Detector(lambda time_s: CARS(time_s) + list_pedestrians(time_s))
+    cluster = DetectorCluster([[camera], blind, blind, blind])
+    counts = cluster.count_errors(list_pedestrians, 100)
+    assert counts["missed"] <= 0.01 * counts["road_users"]
+
+
+@pytest.mark.parametrize("budget_mbit_s", [1.6, 0.03])
+def test_result_without_a_blind_pole_is_incomplete_also_after_a_takeover(budget_mbit_s):
+    detectors = [[Detector(list_nothing)], [Detector(lambda _: None)]]
+    cluster = DetectorCluster(detectors, budget_mbit_s=budget_mbit_s)
+    outcomes = cluster.run_frames(20)
+    del cluster.replicas[cluster.owner_node]
+    outcomes += cluster.run_frames(80)
+    assert all(item.is_incomplete[0] or item.abstain_reasons[0] for item in outcomes)
+    cluster.detectors[1] = detectors[0]
+    assert not cluster.run_frames(60)[-1].is_incomplete[0]
+
+
+@pytest.mark.parametrize("camera_count", [1, 2])
+def test_truncation_lasts_until_the_next_image_of_its_sensor(camera_count):
+    crowd = [RoadUser("pedestrian", complex(index % 10, index // 10) * 4) for index in range(90)]
+    cameras = [
+        Detector(lambda _, index=index: crowd[index::camera_count], f"camera {index}", rate_hz=5)
+        for index in range(camera_count)
+    ]
+    cluster = DetectorCluster([[*cameras, EMPTY_RADAR]])
+    assert cluster.count_errors(list_nothing, 20)["incomplete"] == 20
+
+
+def test_unused_sensor_is_not_missed():
+    cluster = DetectorCluster([[Detector(list_pedestrians), EMPTY_RADAR]])
+    encode_images = cluster.filter_view
+    cluster.filter_view = lambda *arguments: encode_images(*arguments) | {"radar": NoView.UNUSED}
+    assert_correct(cluster.count_errors(list_pedestrians, 30))
+
+
+@pytest.mark.parametrize("rate_hz", [2, 10])
+@pytest.mark.parametrize("deceleration_m_s2", [2, 6])
+def test_waiting_car_with_identical_detections_stays(rate_hz, deceleration_m_s2):
+    def list_cars(time_s):
+        remaining_s = max(5 - time_s, 0)
+        return [RoadUser("car", complex(-15 - deceleration_m_s2 * remaining_s**2 / 2, -2))]
+
+    cluster = DetectorCluster([[Detector(list_cars, rate_hz=rate_hz, noise_m=0)]])
+    cluster.run_frames(40)
+    assert_correct(cluster.count_errors(list_cars, 50))
+    assert not cluster.get_status().frozen_poles
+
+
+def test_detector_that_repeats_moving_cars_with_new_times_is_frozen():
+    cluster = DetectorCluster([[Detector(lambda time_s: CARS(min(time_s, 5)), noise_m=0)]])
+    assert cluster.run_frames(25)[-1].abstain_reasons[0]
+    assert cluster.get_status().frozen_poles == (0,)
+
+
+@pytest.mark.parametrize("delay_s", [0.15, 0.2, 0.4])
+def test_delayed_camera_at_the_lowest_rate_gives_every_result(delay_s):
+    cluster = DetectorCluster([[Detector(list_pedestrians, rate_hz=2, delay_s=delay_s)]])
+    for _ in range(20):
+        [outcome] = cluster.run_frames(1)
+        assert not outcome.abstain_reasons[0] and not outcome.is_incomplete[0]
+        assert delay_s <= outcome.evidence_age_ms[0] / 1000 < 0.9
+        assert cluster.agents[0].views.describe_fault(cluster.now_ns) is None
