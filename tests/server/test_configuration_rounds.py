@@ -14,7 +14,7 @@ from polefuse.config.configuration import Configuration, merge_configurations, v
 from polefuse.config.revisions import is_decided, seal_revision
 from polefuse.config.site import Replica
 from polefuse.config.site_file import format_site, parse_site
-from polefuse.config.votes import Proposal
+from polefuse.config.votes import Proposal, compute_vote_weights
 from polefuse.errors import InputError
 from polefuse.server import configuration_store
 from polefuse.server.admin.cluster_client import ClusterError, Failure
@@ -42,7 +42,8 @@ def replace_two_members(site):
 class LossyCluster:
     """A ClusterClient that loses requests and replies, restarts nodes, and interleaves commands."""
 
-    def __init__(self, path, seed):
+    def __init__(self, path, seed, has_pulls=False):
+        self.has_pulls, self.interrupted = has_pulls, collections.defaultdict(set)
         self.path, self.rng = path, Random(seed)
         self.stores, self.decided, self.refused = {}, collections.defaultdict(set), set()
         self.command_count = self.depth = 0
@@ -56,18 +57,31 @@ class LossyCluster:
     def run_command(self):
         self.command_count += 1
         base = self.stores[self.rng.choice(MEMBERS)].configuration
+        if self.has_pulls and self.rng.random() < 0.3:
+            return self.pull_configuration(base)
         proposed = change_budget(base, 20 + self.command_count)
         try:
             decided = ConfigurationProposer(self, base, MEMBERS).decide_successor(proposed)
         except ClusterError as error:
             if "nothing was changed" in str(error):
                 self.refused.add(proposed.site.lineage[-1])
+            else:
+                self.interrupted[base.compute_checksum()].add(proposed.site.lineage[-1])
             return
         for revision, checksum in enumerate(decided.site.lineage, 1):
             self.decided[revision].add(checksum)
         if not decided.descends_from(proposed):
             self.refused.add(proposed.site.lineage[-1])
         self.push_configuration(list(map(SITE.get_node, MEMBERS)), decided)
+
+    def pull_configuration(self, base):
+        interrupted = set(self.interrupted[base.compute_checksum()])
+        with contextlib.suppress(ClusterError):
+            decided = ConfigurationProposer(self, base, MEMBERS).decide_successor(base)
+            if decided == base:
+                self.refused |= interrupted
+            for revision, checksum in enumerate(decided.site.lineage, 1):
+                self.decided[revision].add(checksum)
 
     def call_node(self, node, method, argument):
         if self.depth < 2 and self.command_count < 12 and self.rng.random() < 0.1:
@@ -102,10 +116,10 @@ def count_violations(tmp_path, monkeypatch):
         configuration_store, "replace_file", lambda path, text: path.write_text(text)
     )
 
-    def run_schedules():
+    def run_schedules(has_pulls=False):
         violation_count = revision_count = 0
-        for seed in range(100):
-            cluster = LossyCluster(tmp_path / str(seed), seed)
+        for seed in range(200 if has_pulls else 100):
+            cluster = LossyCluster(tmp_path / str(seed), seed, has_pulls)
             try:
                 while cluster.command_count < 12:
                     cluster.run_command()
@@ -122,6 +136,67 @@ def count_violations(tmp_path, monkeypatch):
 
 def test_no_revision_has_two_contents_and_no_refused_change_applies(count_violations):
     assert count_violations() == 0
+
+
+def test_change_that_a_pull_has_not_shown_never_applies(count_violations):
+    assert count_violations(has_pulls=True) == 0
+
+
+class ReliableCluster(LossyCluster):
+    def call_node(self, node, method, argument):
+        return getattr(self.stores[node.id], method)(argument)
+
+
+@pytest.mark.parametrize("is_acceptor_down", [False, True])
+def test_pull_finishes_or_voids_an_interrupted_change(tmp_path, is_acceptor_down):
+    cluster, interrupted = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
+    cluster.stores[MEMBERS[0]].record_vote(
+        Proposal(INITIAL.compute_checksum(), (1, 0), interrupted)
+    )
+    for node in MEMBERS[1:]:
+        cluster.stores[node].record_vote(Proposal(INITIAL.compute_checksum(), (1, 0)))
+    proposer = ConfigurationProposer(cluster, INITIAL, MEMBERS[is_acceptor_down:])
+    assert proposer.decide_successor(INITIAL) == (INITIAL if is_acceptor_down else interrupted)
+    later = change_budget(INITIAL, 6)
+    decided = ConfigurationProposer(cluster, INITIAL, MEMBERS[:2]).decide_successor(later)
+    assert decided == (later if is_acceptor_down else interrupted)
+
+
+@pytest.mark.parametrize("change_count", [2, 18])
+def test_overtaken_command_is_not_applied(tmp_path, change_count):
+    cluster, newest = ReliableCluster(tmp_path, 0), INITIAL
+    for index in range(change_count):
+        newest = change_budget(newest, 30 + index)
+    cluster.push_configuration(list(map(SITE.get_node, MEMBERS)), newest)
+    proposer, proposed = ConfigurationProposer(cluster, INITIAL, MEMBERS), change_budget(INITIAL, 5)
+    assert not proposer.was_applied(proposed, proposer.decide_successor(proposed))
+
+
+@pytest.mark.parametrize(
+    "sizes", [(1, 1, 1), (2, 1, 1), (5, 1, 1), (3, 2, 1), (3, 1, 1, 1), (2, 2, 2)]
+)
+def test_quorum_survives_the_loss_of_any_zone(sizes):
+    zones = [f"z{index}" for index, size in enumerate(sizes) for _ in range(size)]
+    nodes = [
+        replace(node, zone=zone) for node, zone in zip(build_nodes(len(zones)), zones, strict=True)
+    ]
+    weights = compute_vote_weights(build_test_site(10, 1, nodes))
+    assert len(weights) == len(nodes)
+    for zone in zones:
+        lost_weight = sum(weight for node, weight in weights.items() if node.zone == zone)
+        assert 2 * lost_weight < sum(weights.values())
+
+
+@pytest.mark.xfail(strict=True, reason="a node that loses its disk forgets its vote")
+def test_revision_keeps_its_content_when_one_acceptor_is_empty_and_the_other_is_down(tmp_path):
+    cluster, first = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
+    assert ConfigurationProposer(cluster, INITIAL, MEMBERS[1:]).decide_successor(first) == first
+    for path in (tmp_path / str(MEMBERS[1])).iterdir():
+        path.unlink()
+    cluster.restart_node(MEMBERS[1])
+    with contextlib.suppress(ClusterError):
+        proposer = ConfigurationProposer(cluster, INITIAL, MEMBERS[:2])
+        assert proposer.decide_successor(change_budget(INITIAL, 6)) == first
 
 
 def test_schedules_find_acceptors_that_do_not_report_accepted_proposals(

@@ -61,6 +61,7 @@ class SiteHeader(msgspec.Struct):
 
     nodes: Annotated[tuple[Node, ...], msgspec.Meta(min_length=1)]
     revision: int = 1
+    destroyed_node_ids: tuple[int, ...] = ()
 
 
 def parse_site(text: str) -> Site:

@@ -4,16 +4,23 @@ The administrator's command is the proposer. The acceptors are the nodes that ho
 preceding configuration, so a spare node that is down costs no quorum.
 """
 
+from collections import Counter
+
 from msgspec.structs import replace
 
 from polefuse.config.configuration import Configuration, validate_successor
 from polefuse.config.site import Node, Record, Site
+from polefuse.constants import REPLICA_COUNT
 
 Ballot = tuple[int, int]  # an attempt number, and a random number that identifies the proposer
 
 
 class Proposal(Record, frozen=True):
-    """Asks for a promise if successor is None, and otherwise for the acceptance of successor."""
+    """Asks for a promise if successor is None, and otherwise for the acceptance of successor.
+
+    A successor that is the base itself records that no lower ballot can decide anything. It is
+    accepted with None as its successor, and decides nothing either.
+    """
 
     base_checksum: str  # of the preceding configuration
     ballot: Ballot
@@ -29,9 +36,27 @@ class Vote(Record, frozen=True):
 
 
 def list_voters(site: Site) -> list[Node]:
-    """Return the nodes of which a majority decides the next change of site."""
+    """Return the nodes that decide the next change of site."""
     node_ids = {replica.node for sector in site.sectors for replica in sector.replicas}
     return [node for node in site.nodes if node.id in node_ids]
+
+
+def compute_vote_weights(site: Site) -> dict[Node, int]:
+    """Return the weight of each voter. A quorum has more than half of their sum.
+
+    The weights are equal unless one zone has half of the voters. That zone then weighs slightly
+    less than the others together, so that a quorum survives the loss of any zone.
+    """
+    voters = list_voters(site)
+    counts = Counter(node.failure_domain for node in voters)
+    ((largest, largest_count),) = counts.most_common(1)
+    other_count = len(voters) - largest_count
+    if largest_count < other_count or len(counts) < REPLICA_COUNT:
+        return dict.fromkeys(voters, 1)
+    return {
+        node: 2 * other_count - 1 if node.failure_domain == largest else 2 * largest_count
+        for node in voters
+    }
 
 
 def cast_vote(current: Configuration, vote: Vote, proposal: Proposal) -> Vote:
@@ -40,5 +65,7 @@ def cast_vote(current: Configuration, vote: Vote, proposal: Proposal) -> Vote:
         return vote
     if proposal.successor is None:
         return replace(vote, promised=proposal.ballot)
+    if proposal.successor == current:
+        return Vote(vote.base_checksum, proposal.ballot, replace(proposal, successor=None))
     validate_successor(current, proposal.successor)
     return Vote(vote.base_checksum, proposal.ballot, proposal)

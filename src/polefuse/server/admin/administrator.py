@@ -143,8 +143,11 @@ class Administrator:
     def change_site(self, target: Site) -> None:
         """Move the running site to target, and update the site file and the pole files."""
         target = record_removals(self.site, target)
+        # An unfinished move is part of the running site, and not of the state to reach.
+        target = replace(target, sectors=tuple(replace(s, retiring=()) for s in target.sectors))
         validate_change(self.site, target)
         self._validate_bundles(target)
+        self._require_stopped(set(target.destroyed_node_ids) - set(self.site.destroyed_node_ids))
         # After an interrupted command, the local files are older than the running site.
         initial = min(self.site, self.local_site, key=lambda site: site.revision)
         initial_revision, node_ids = self.site.revision, {node.id for node in self.site.nodes}
@@ -160,6 +163,13 @@ class Administrator:
             ) from None
         with self._lock_directory():
             save_configuration(self.directory, self.site, self.access, initial)
+
+    def _require_stopped(self, node_ids: set[int]) -> None:
+        """Raise ClusterError if one of the nodes runs a replica, whose votes would be forgotten."""
+        nodes = [node for node in self.site.nodes if node.id in node_ids]
+        for node, status in ClusterView(self._client.fetch_statuses(nodes)).statuses.items():
+            if status.sectors:
+                raise ClusterError(f"node {node.name} is running; remove it without --destroyed")
 
     def _validate_bundles(self, target: Site) -> None:
         """Raise InputError if target newly needs a bundle that is invalid, or on no node."""
@@ -263,6 +273,7 @@ class Administrator:
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
+        self._settle_interrupted_change()
         try:
             previous = self.local_site
         except InputError:
@@ -270,12 +281,29 @@ class Administrator:
         with self._lock_directory(adopts_site=False):
             save_configuration(self.directory, self.site, self.access, previous)
 
+    def _settle_interrupted_change(self) -> None:
+        """Finish a change that the nodes may have decided, and rule out one that they have not."""
+        base, view = Configuration(self.site, self.access), self.fetch_view()
+        try:
+            proposer = ConfigurationProposer(self._client, base, view.reachable_ids)
+            decided = proposer.decide_successor(base)
+        except ClusterError:
+            self._report(
+                "Too few nodes can vote, so the change of an interrupted command may still take "
+                "effect later"
+            )
+            return
+        if decided != base:
+            self._client.push_configuration(list(view.statuses), decided)
+            self.site, self.access = decided.site, decided.access
+            self._report("The change of an interrupted or concurrent command has taken effect")
+
     def _commit_configuration(self, proposed: Configuration, view: ClusterView) -> None:
         base = Configuration(self.site, self.access)
         proposer = ConfigurationProposer(self._client, base, view.reachable_ids)
         decided = proposer.decide_successor(proposed)
         failures = self._client.push_configuration(list(view.statuses), decided)
-        if not decided.descends_from(proposed):
+        if not proposer.was_applied(proposed, decided):
             raise ClusterError(
                 "another administrator's change, or that of an interrupted command, came first; "
                 "this one was not applied, so run `polefuse site pull` and repeat it"

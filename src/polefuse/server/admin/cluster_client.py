@@ -64,7 +64,7 @@ class ClusterClient:
     """
 
     def __init__(self, directory: SiteDirectory, role: Role) -> None:
-        self.destroyed_ids: Container[int] = ()
+        self.destroyed_ids: Container[int] = directory.load_header().destroyed_node_ids
         self._headers = {
             "Authorization": f"Bearer {directory.load_token(role)}",
             "Content-Type": "application/json",

@@ -3,12 +3,13 @@
 import random
 import secrets
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Final
 
+from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations
-from polefuse.config.site import Node
-from polefuse.config.votes import Proposal, Vote, list_voters
+from polefuse.config.site import Node, Site
+from polefuse.config.votes import Proposal, Vote, compute_vote_weights
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
 
@@ -26,50 +27,76 @@ class ConfigurationProposer:
         self._client = client
         self._base = self._newest = base
         self._base_checksum = base.compute_checksum()
-        voters = list_voters(base.site)
-        self._quorum = len(voters) // 2 + 1
+        self._weights = voters = compute_vote_weights(base.site)
         self._voters = [node for node in voters if node.id in reachable_ids]
         self._refusals = {node: "is down" for node in voters if node.id not in reachable_ids}
         self._highest_number = 0
-        self._was_offered = False
+        self._was_offered = self._is_void = False
 
     def decide_successor(self, proposed: Configuration) -> Configuration:
         """Return a decided configuration after the base, which may be another command's.
+
+        If proposed is the base, return the change of an interrupted command, or else the base. In
+        that case no change that was proposed earlier can take effect any more.
 
         The message of a ClusterError says whether proposed can still take effect.
         """
         start_s = time.monotonic()
         for _ in range(_MAX_ATTEMPT_COUNT):
-            if len(self._voters) < self._quorum:
+            if not self._is_quorum(self._voters):
                 break
             self._run_ballot(proposed)
-            if self._newest != self._base:
+            if self._newest != self._base or self._is_void:
                 return self._newest
             time.sleep(random.uniform(0, _BACKOFF_FACTOR * (time.monotonic() - start_s)))
         reasons = [f"node {node.name} {text}" for node, text in self._refusals.items()]
         consequence = "nothing was changed"
         if self._was_offered:
             consequence = "it may still take effect with the next command, so repeat this one"
+        quorum = f"{len(self._weights) // 2 + 1} nodes"
+        if len(set(self._weights.values())) > 1:
+            quorum = "more nodes, in at least two zones"
         raise ClusterError(
-            f"the change needs the votes of {self._quorum} nodes, but "
+            f"the change needs the votes of {quorum}, but "
             f"{', '.join(reasons[:3]) or 'other commands preempted it'}; {consequence}"
         )
+
+    def was_applied(self, proposed: Configuration, decided: Configuration) -> bool:
+        """Return whether decided includes proposed. Raise ClusterError if that cannot be told."""
+        newest: Site | AccessList = decided.site
+        own: Site | AccessList = proposed.site
+        if proposed.site == self._base.site:
+            newest, own = decided.access, proposed.access
+        if newest.revision - own.revision < len(newest.lineage):
+            return decided.descends_from(proposed)
+        if self._was_offered:
+            raise ClusterError(
+                "too many other changes have followed to tell whether this one was applied; run "
+                "`polefuse site pull`, and repeat it if necessary"
+            )
+        return False
+
+    def _is_quorum(self, nodes: Iterable[Node]) -> bool:
+        return 2 * sum(map(self._weights.__getitem__, nodes)) > sum(self._weights.values())
 
     def _run_ballot(self, proposed: Configuration) -> None:
         ballot = (self._highest_number + 1, secrets.randbits(52))
         promises = self._collect_votes(Proposal(self._base_checksum, ballot))
-        if len(promises) < self._quorum or self._newest != self._base:
+        if not self._is_quorum(promises) or self._newest != self._base:
             return
-        accepted = {vote.accepted.ballot: vote.accepted for vote in promises if vote.accepted}
+        accepted = {
+            vote.accepted.ballot: vote.accepted for vote in promises.values() if vote.accepted
+        }
         successor = (accepted[max(accepted)].successor if accepted else None) or proposed
         self._was_offered |= successor == proposed
         votes = self._collect_votes(Proposal(self._base_checksum, ballot, successor))
-        if len(votes) >= self._quorum:
+        if self._is_quorum(votes):
+            self._is_void = successor == self._base
             self._newest = merge_configurations(self._newest, successor)
 
-    def _collect_votes(self, proposal: Proposal) -> list[Vote]:
+    def _collect_votes(self, proposal: Proposal) -> dict[Node, Vote]:
         """Return the votes in favour of proposal."""
-        votes = []
+        votes = {}
         for node, answer in self._client.request_votes(self._voters, proposal).items():
             if isinstance(answer, Failure):
                 self._exclude_voter(node, answer.message)
@@ -78,7 +105,7 @@ class ConfigurationProposer:
             else:
                 self._highest_number = max(self._highest_number, answer.promised[0])
                 if answer.promised == proposal.ballot:
-                    votes.append(answer)
+                    votes[node] = answer
         return votes
 
     def _reconcile_voter(self, node: Node) -> None:

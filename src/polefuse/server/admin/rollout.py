@@ -34,13 +34,14 @@ def roll_out_bundle(
     bundle_hash = upload_bundle(administrator, archive)
     states = administrator.fetch_primary_states()
     for sector in sectors:
-        state = states.get(sector.id)
-        if (
-            state
-            and state.lagging_bundle_poles
-            and bundle_hash not in sector.bundle_hashes
-            and not force
-        ):
+        if force or len(sector.bundle_hashes) < 2 or bundle_hash in sector.bundle_hashes:
+            continue
+        if (state := states.get(sector.id)) is None:
+            raise ClusterError(
+                f"the primary of sector {sector.name} did not answer, so its poles may still lack "
+                f"bundle {sector.bundle_hashes[0]}; repeat the command, or pass --force"
+            )
+        if state.lagging_bundle_poles:
             raise ClusterError(
                 f"poles {list(state.lagging_bundle_poles[:10])} of sector {sector.name} still lack "
                 f"bundle {sector.bundle_hashes[0]}; install it, or pass --force to lock them out"

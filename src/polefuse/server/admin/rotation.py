@@ -78,7 +78,7 @@ def _list_unconfirmed_poles(administrator: Administrator) -> list[int]:
     unconfirmed: set[int] = set()
     for sector in administrator.site.sectors:
         if state := states.get(sector.id):
-            unconfirmed.update(state.previous_key_poles, state.silent_poles)
+            unconfirmed.update(state.previous_key_poles, state.silent_poles, state.unheard_poles)
         else:
             unconfirmed.update(pole.id for pole in sector.poles)
     if len(access.root_key_ids) <= 1:

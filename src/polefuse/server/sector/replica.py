@@ -260,6 +260,9 @@ class SectorReplica:
             blindness_causes=tuple(blindness_causes.values()),
             incompatible_poles=dict(self._sessions.foreign_versions),
             previous_key_poles=self._sessions.list_previous_key_poles() if is_owner else (),
+            unheard_poles=tuple(
+                key for key, item in sessions.items() if is_owner and not item.upload_ciphers
+            ),
             lagging_bundle_poles=self._list_lagging_poles() if is_owner else (),
             wrong_bundle_poles=tuple(
                 key for key, item in sessions.items() if item.has_wrong_bundle

@@ -84,6 +84,7 @@ class SectorStatus(msgspec.Struct, frozen=True):
     excluded_poles: tuple[int, ...] = ()  # their tokens are checked, but not fused
     blind_poles: tuple[int, ...] = ()
     blindness_causes: tuple[str, ...] = ()  # of each of blind_poles
+    unheard_poles: tuple[int, ...] = ()  # they have a key, even before their epoch, but no boot
     refused_birth_count: int = 0  # objects that found no free slot in this replica's fusion
 
     def list_pole_faults(self) -> dict[str, dict[int, str]]:
