@@ -181,7 +181,7 @@ _REMOVAL_CHECKS = [
         "clocks",
         "",
         "fence_covers_votes",
-        "median_clock earlier_first_clock vote_when_synchronized latest_clock_in_bound "
+        "median_clock two_clocks_to_start vote_when_synchronized latest_clock_in_bound "
         "clock_error_margin",
     ),
 ]

@@ -5,7 +5,7 @@
  * takes no time. Two wall clocks are right, within CLOCK_ERROR of each other. The wall clock of C
  * jumps at will, up to WRONG_OFFSET in either direction. Round trips take no time, so a sample is
  * a point; an interval would move the clock less far towards that point. A clock may be anchored
- * at any time, and an anchored clock may follow any step.
+ * at any time, and an anchored clock may follow any step. The poles agree with any right clock.
  *
  * With RUNNING_GROUP, all three wall clocks jump at will, but the group is anchored, refuses the
  * steps, and restarts one node at a time.
@@ -15,11 +15,12 @@
 #define NODES 3
 #define CLOCK_ERROR 1   /* CLOCK_ERROR_BOUND_NS */
 #define WRONG_OFFSET 3
+#define MAX_STEP 1      /* MAX_STEP_NS; a larger one only raises the bound */
 #define NO_TIME (-100)
 
 mtype = { /* safeguards */
-    median_clock, earlier_first_clock, vote_when_synchronized, latest_clock_in_bound,
-    clock_error_margin, anchored_clock
+    median_clock, vote_when_synchronized, latest_clock_in_bound,
+    clock_error_margin, anchored_clock, two_clocks_to_start
 };
 mtype = { /* goals */ resume_with_wrong_clock };
 
@@ -43,6 +44,8 @@ short latest_vote = NO_TIME;            /* the latest time by which any acceptor
     (IS_ANCHORED(node) && HAS(anchored_clock) -> clocks[node].anchored : clocks[node].wall)
 #define EARLIEST_WALL(node) (node == C || RUNNING_GROUP -> -WRONG_OFFSET : 0)
 #define LATEST_WALL(node) (node == C || RUNNING_GROUP -> WRONG_OFFSET : CLOCK_ERROR)
+#define IS_RIGHT(time) (0 <= (time) && (time) <= CLOCK_ERROR)
+#define DO_WALLS_AGREE (MAX(self.wall, other.wall) - MIN(self.wall, other.wall) <= CLOCK_ERROR)
 #define MEDIAN(x, y, z) MAX(MIN(x, y), MIN(MAX(x, y), z))
 
 inline finish_step() {
@@ -58,8 +61,11 @@ inline add_sample() {
     :: else
     fi;
     if
-    :: self.group == NO_TIME && other.group == NO_TIME ->
-        self.group = (HAS(earlier_first_clock) -> MIN(self.wall, other.wall) : self.wall)
+    :: self.group == NO_TIME && other.group == NO_TIME -> /* GroupClock._choose_first_offset */
+        if
+        :: DO_WALLS_AGREE || !HAS(two_clocks_to_start) -> self.group = MIN(self.wall, other.wall)
+        :: else -> self.group = (IS_RIGHT(self.wall) -> self.wall : other.wall)
+        fi
     :: self.group == NO_TIME && other.group != NO_TIME -> self.group = other.group
     :: else
     fi;
@@ -70,8 +76,10 @@ inline add_sample() {
 }
 
 /* Fence._compute_clock_bound */
+#define WALL_BOUND (IS_ANCHORED(node) || IS_RIGHT(self.group) \
+    -> MEDIAN(self.wall, other.wall, self.group + MAX_STEP) : MAX(self.wall, other.wall))
 #define CLOCK_BOUND (HAS(clock_error_margin) * CLOCK_ERROR \
-    + (HAS(latest_clock_in_bound) -> MAX(self.group, MAX(self.wall, other.wall)) : self.group))
+    + (HAS(latest_clock_in_bound) -> MAX(self.group, WALL_BOUND) : self.group))
 
 proctype link(byte node, peer) {
     short peer_sample;

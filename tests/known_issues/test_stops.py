@@ -8,7 +8,7 @@ from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedul
 from tests.known_issues.marks import check_precondition, mark_known_issue
 from tests.replication.scripted_schedules import build_change, build_fault
 from tests.replication.test_clock_steps import build_restart, build_steps
-from tests.replication.test_recovery import build_cluster, get_status_at
+from tests.replication.test_recovery import build_cluster
 from tests.sector.cluster import start_cluster
 from tests.simulation.test_virtual_run import compute_report
 
@@ -55,13 +55,6 @@ def test_saturated_group_completes_a_change_of_members():
             continue  # Three replicas alone saturate the core.
         assert is_serving(cluster, 75), f"seed {seed}"
         assert cluster.processes[1].get_status().members == (3, 1, 2), f"seed {seed}"
-
-
-@mark_known_issue("the limit of 5 s counts from the first anchor, which a step does not move")
-def test_group_follows_a_second_small_step_of_all_clocks():
-    cluster = build_cluster(*build_steps(3, 40, 3), *build_steps(43, 100, 6), is_single_fault=False)
-    check_precondition(get_status_at(cluster, 40, 0).is_ready, "the first step is followed")
-    assert get_status_at(cluster, 80, 0).is_ready
 
 
 @mark_known_issue("the group has saved frames of the future, and waits for that time")

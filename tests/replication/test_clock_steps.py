@@ -61,6 +61,13 @@ def test_small_lasting_step_is_followed_and_its_correction_costs_under_ten_secon
     assert_on_time(run_cluster(cluster), 51, 55)
 
 
+def test_each_of_two_small_steps_is_followed():
+    cluster = build_cluster(*build_steps(3, 30, 3), *build_steps(33, 60, 6), is_single_fault=False)
+    status = get_status_at(cluster, 60, 0)
+    assert status.is_ready
+    assert abs(status.clock_offset_ns) < SECOND_NS // 100
+
+
 def test_restart_with_clocks_beyond_the_retention_period_expires_nothing():
     faults = *build_restart(5), *build_steps(5.5, 100, 3 * DAY_S)
     cluster = build_cluster(*faults, is_single_fault=False, retention_frames=200)

@@ -195,12 +195,13 @@ class DiskLosses:
     def _list_witness_summaries(self, witness: int) -> list[Summary] | None:
         """Return the summaries of the members that must hold a confirmation, once all are fresh.
 
-        A witness that is a replacement may leave with this disk, and one without an anchored clock
+        A witness that is a replacement may leave with this disk, and a clock that is not confirmed
         cannot bound the loss by the time. Either of them needs all other members.
         """
         membership, nodes = self._membership, {witness}
         peers, summary = membership.peers, membership.peers[witness].summary
-        if summary.losses.find_confirmed_frame(witness) or summary.held_back_ns is None:
+        has_time = summary.held_back_ns is not None or self._timeline.clock.is_confirmed
+        if summary.losses.find_confirmed_frame(witness) or not has_time:
             nodes.update(membership.epochs.get_members(MAX_FRAME))
             nodes.difference_update((membership.node, *membership.target.destroyed_nodes))
         is_complete = all(node in peers and peers[node].is_fresh for node in nodes)

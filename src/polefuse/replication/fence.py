@@ -1,6 +1,7 @@
 """Finds the newest frame on which an earlier incarnation of this replica may have voted."""
 
 from polefuse.constants import PLAN_LEAD_FRAMES, REPLICA_COUNT
+from polefuse.replication.group_clock import MAX_STEP_NS
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Summary
@@ -63,10 +64,12 @@ class Fence:
         self.frame = max(self._restart_frame, self._lost_frame)
 
     def _compute_clock_bound(self, summary: Summary) -> int:
+        clock, wall_times_ns = self._timeline.clock, (self._timeline.now.wall_ns, summary.wall_ns)
+        group_ns = self._timeline.now.monotonic_ns + clock.offset_ns
         # The maximum is right if either wall clock is.
-        latest_ns = max(
-            self._timeline.now.monotonic_ns + self._timeline.clock.offset_ns,
-            self._timeline.now.wall_ns,
-            summary.wall_ns,
-        )
+        wall_ns = max(wall_times_ns)
+        if clock.is_confirmed:
+            # The other members may have followed a step, but none that large on one clock's word.
+            wall_ns = sorted([*wall_times_ns, group_ns + MAX_STEP_NS])[1]
+        latest_ns = max(group_ns, wall_ns)
         return self._timeline.get_frame_at(latest_ns + CLOCK_ERROR_BOUND_NS) + PLAN_LEAD_FRAMES

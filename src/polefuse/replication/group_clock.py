@@ -1,11 +1,13 @@
 """The median of the members' clocks, held as an offset from the monotonic clock."""
 
+import itertools
 from typing import Final
 
 import msgspec
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.replication.interface import Instant
+from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS
 from polefuse.replication.messages import Echo, Summary
 
 _SAMPLE_LIFETIME_NS: Final = 2 * SECOND_NS
@@ -13,8 +15,10 @@ _SAMPLE_LIFETIME_NS: Final = 2 * SECOND_NS
 _TOLERANCE_NS: Final = 40 * MILLISECOND_NS
 # An anchored clock follows a step of the wall clock once it has lasted this long.
 _STEP_DELAY_NS: Final = 20 * SECOND_NS
-# It never moves further from its anchor, because moving back stops the results for as long.
+# It follows no larger step, because moving back stops the results for as long.
 MAX_STEP_NS: Final = 5 * SECOND_NS
+# A hello states only the frame in which it was sent.
+_POLE_TOLERANCE_NS: Final = CLOCK_ERROR_BOUND_NS // 2
 
 
 class _Sample(msgspec.Struct, frozen=True, gc=False):
@@ -43,7 +47,8 @@ class _AnchoredClock:
             self._wall_offset_ns, self._step_time_ns = wall_offset_ns, now.monotonic_ns
         distance_ns = abs(wall_offset_ns - self._anchor_ns)
         has_lasted = now.monotonic_ns >= self._step_time_ns + _STEP_DELAY_NS
-        if distance_ns <= (MAX_STEP_NS if has_lasted else _TOLERANCE_NS):
+        step_ns = min(distance_ns, abs(wall_offset_ns - self.offset_ns))
+        if distance_ns <= _TOLERANCE_NS or (has_lasted and step_ns <= MAX_STEP_NS):
             self.offset_ns = wall_offset_ns
         elif distance_ns > MAX_STEP_NS and abs(wall_offset_ns - group_offset_ns) <= _TOLERANCE_NS:
             # The monotonic clock has stood still, as in a suspended machine.
@@ -56,7 +61,8 @@ class GroupClock:
     A sample is an interval as wide as its round trip, and moves the clock only as far as it proves
     it wrong. A heartbeat that waited in a queue or behind a pause therefore changes nothing.
 
-    A starting group follows its wall clocks. Once it serves frames at a time on which two of them
+    A starting group waits until two wall clocks roughly agree, or most poles agree with one. It
+    then follows its wall clocks. Once it serves frames at a time on which two of them
     agree, it is anchored: each member contributes an _AnchoredClock instead of its wall clock, and
     a member that restarts takes its anchor from a peer.
     """
@@ -66,6 +72,22 @@ class GroupClock:
         self.is_synchronized = False
         self._samples: dict[int, _Sample] = {}
         self._anchored: _AnchoredClock | None = None
+        self._pole_offsets_ns: dict[int, int] = {}  # by pole ID
+        self._pole_count = 0
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether this clock continues the one by which frames were last served."""
+        return self._anchored is not None or self._agrees_with_poles(self.offset_ns)
+
+    @property
+    def is_disputed(self) -> bool:
+        """Whether it has heard another member's wall clock, and cannot tell which one is right."""
+        return bool(self._samples) and not self.is_synchronized
+
+    def add_pole_sample(self, pole: int, offset_ns: int, pole_count: int) -> None:
+        """Record the offset of a pole, one of pole_count, that took its time from the group."""
+        self._pole_offsets_ns[pole], self._pole_count = offset_ns, pole_count
 
     def add_sample(self, now: Instant, node: int, summary: Summary, echo: Echo) -> None:
         """Update the clock from a member's heartbeat that echoes one of this incarnation."""
@@ -78,8 +100,9 @@ class GroupClock:
         if summary.group_ns is not None and (adopts_anchor or not self.is_synchronized):
             self.offset_ns = sample.clamp_offset(own_offset_ns, summary.wall_ns - summary.group_ns)
         elif not self.is_synchronized:
-            # Two clocks have no median. The earlier one cannot decide a future frame.
-            self.offset_ns = min(own_offset_ns, sample.highest_ns)
+            if (first_offset_ns := self._choose_first_offset(now)) is None:
+                return
+            self.offset_ns = first_offset_ns
         self.is_synchronized = True
         if adopts_anchor:
             self._anchored = _AnchoredClock(self.offset_ns, now)
@@ -115,6 +138,22 @@ class GroupClock:
         """Return the proven difference between node's wall clock and the group clock."""
         sample = self._samples.get(node)
         return None if sample is None else sample.clamp_offset(self.offset_ns) - self.offset_ns
+
+    def _choose_first_offset(self, now: Instant) -> int | None:
+        """Return the offset with which a group starts; None if one wrong clock could set it."""
+        own_offset_ns = now.wall_ns - now.monotonic_ns
+        peer_offsets_ns = [item.clamp_offset(own_offset_ns) for item in self._list_samples(now)]
+        offsets_ns = sorted([own_offset_ns, *peer_offsets_ns])
+        for earlier_ns, later_ns in itertools.pairwise(offsets_ns):
+            if later_ns - earlier_ns <= CLOCK_ERROR_BOUND_NS:
+                return earlier_ns  # It cannot decide a future frame.
+        if len(peer_offsets_ns) > 1:
+            return offsets_ns[1]
+        return next(filter(self._agrees_with_poles, offsets_ns), None)
+
+    def _agrees_with_poles(self, offset_ns: int) -> bool:
+        errors_ns = (abs(item - offset_ns) for item in self._pole_offsets_ns.values())
+        return 2 * sum(error_ns <= _POLE_TOLERANCE_NS for error_ns in errors_ns) > self._pole_count
 
     def _list_samples(self, now: Instant) -> list[_Sample]:
         oldest_ns = now.monotonic_ns - _SAMPLE_LIFETIME_NS

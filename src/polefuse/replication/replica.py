@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
 from polefuse.replication import messages
 from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.checkpoints import build_checkpoint, restore_records
@@ -241,6 +241,11 @@ class Replica:
     def add_ungranted_range(self, granted_frame: int, frame: int) -> None:
         """State that at frame, the newest grant that a pole had received was for granted_frame."""
         self._witnesses.add_ungranted_range(granted_frame, frame)
+
+    def observe_pole_clock(self, pole: int, frame: int, monotonic_ns: int, pole_count: int) -> None:
+        """State that pole, one of pole_count, was in frame by the time it took from the group."""
+        offset_ns = frame * FRAME_PERIOD_NS + self._timeline.phase_ns - monotonic_ns
+        self._timeline.clock.add_pole_sample(pole, offset_ns, pole_count)
 
     def expect_close(self, frame: int, close_offset_ns: int, receivers: tuple[int, ...]) -> None:
         """State when frame closes, from its capture, and which nodes receive its uploads.

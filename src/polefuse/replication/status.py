@@ -88,6 +88,11 @@ class StatusBuilder:
         return PeerStatus(node, is_reachable, offset_ns, round_trip_ns)
 
     def _describe_clock_fault(self) -> str | None:
+        if self._timeline.clock.is_disputed:
+            return (
+                "its clock and that of the only reachable replica are over 1 s apart; correct the "
+                "wrong one, or start the third node"
+            )
         if step_ns := self._timeline.clock.compute_refused_step_ns(self._timeline.now):
             remedy = "correct them; if they are right, the service follows them shortly"
             if abs(step_ns) > MAX_STEP_NS:

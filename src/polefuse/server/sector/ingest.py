@@ -90,9 +90,7 @@ class Ingest:
             return
         current_frame, drop_counts = self._get_frame(time_ns), self._counters.drop_counts
         batch, self._queue = b"".join(self._queue), []
-        capacity = _MAX_QUEUED_DATAGRAMS_PER_POLE * (len(self._sessions.by_pole) or 1)
-        entries = np.empty((4, min(capacity, len(batch) // ENTRY_HEADER_BYTES)), np.int64)
-        count = index_batch(batch, entries)
+        entries, count, capacity = self._index_datagrams(batch)
         self._counters.datagram_count += count
         if count > capacity:
             drop_counts[DropReason.OVERLOAD] += count - capacity
@@ -115,6 +113,18 @@ class Ingest:
             if reason := self._receive_hello(arrival_ns, time_ns, datagram, address):
                 drop_counts[reason] += 1
 
+    def list_verified_hellos(self, batch: bytes) -> list[tuple[Hello, int]]:
+        """Return the authentic hellos in batch with verified clocks, and their monotonic times."""
+        entries, count, _ = self._index_datagrams(batch)
+        hellos = []
+        for position in entries[0, :count].tolist():
+            datagram, _, monotonic_ns = unpack_entry(batch, position)
+            hello = parse_hello(datagram)
+            session = hello and hello.is_clock_verified and self._sessions.by_pole.get(hello.pole)
+            if hello and session and verify_hello(session.key, datagram, hello, self._node):
+                hellos.append((hello, monotonic_ns))
+        return hellos
+
     def take_direct_hellos(self) -> list[Hello]:
         """Return the hellos that were accepted from poles since the previous call."""
         hellos, self._direct_hellos = self._direct_hellos, []
@@ -130,6 +140,12 @@ class Ingest:
         for hello in message.hellos:
             if is_current_hello(hello, self._get_frame(time_ns)):
                 self._sessions.apply_hello(hello)
+
+    def _index_datagrams(self, batch: bytes) -> tuple[NDArray[np.int64], int, int]:
+        """Return the index of batch, its number of datagrams, and the most that an index holds."""
+        capacity = _MAX_QUEUED_DATAGRAMS_PER_POLE * (len(self._sessions.by_pole) or 1)
+        entries = np.empty((4, min(capacity, len(batch) // ENTRY_HEADER_BYTES)), np.int64)
+        return entries, index_batch(batch, entries), capacity
 
     def _receive_uploads(
         self,

@@ -113,6 +113,10 @@ class SectorReplica:
         # Before the first decision, the group clock may be this node's wrong one.
         if datagrams and self._ingest.collections:
             self._ingest.queue_datagrams(datagrams)
+        elif datagrams:
+            for hello, monotonic_ns in self._ingest.list_verified_hellos(datagrams):
+                pole_count = len(self._sessions.by_pole)
+                self._replica.observe_pole_clock(hello.pole, hello.frame, monotonic_ns, pole_count)
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
