@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from polefuse.cli.server_addresses import parse_zone_links
 from polefuse.config import site_edits
 from polefuse.config.configuration import validate_change
+from polefuse.config.migration import plan_next_step
 from polefuse.config.site import Node, Replica
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
@@ -103,3 +104,25 @@ def test_changes_that_would_cost_a_zone_are_refused():
     sector = replace(site.sectors[0], replicas=(Replica(0, 0), Replica(1, 0), Replica(3, 0)))
     with pytest.raises(InputError, match="3 different zones"):
         validate_change(site, replace(site, sectors=(sector, *site.sectors[1:])))
+
+
+@pytest.mark.parametrize(("zones", "sector_count"), [("aabcd", 4), ("aabbcd", 8), ("aabbccdd", 8)])
+def test_replicas_of_a_lost_zone_move_to_running_nodes(zones, sector_count):
+    site = build_test_site(sector_count, 1, build_zoned_nodes(zones))
+    target = site_edits.remove_node(site, "n0", destroyed=True, down_ids={0, 1})
+    for before, after in zip(site.sectors, target.sectors, strict=True):
+        assert 1 not in set(after.node_ids) - set(before.node_ids)
+
+
+def test_interrupted_assignment_of_zones_continues():
+    site = build_test_site(1, 1, build_zoned_nodes([""] * 5))
+    zones = iter("bc")
+    nodes = [
+        replace(node, zone="a" if node.id in site.sectors[0].node_ids else next(zones))
+        for node in site.nodes
+    ]
+    target = site_edits.separate_zones(site, replace(site, nodes=tuple(nodes)))
+    interrupted = plan_next_step(site, target)
+    assert len(set(list_zones(interrupted, interrupted.sectors[0]))) == 2
+    resumed = site_edits.separate_zones(interrupted, interrupted)
+    assert sorted(list_zones(resumed, resumed.sectors[0])) == list("abc")

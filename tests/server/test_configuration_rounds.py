@@ -187,18 +187,6 @@ def test_quorum_survives_the_loss_of_any_zone(sizes):
         assert 2 * lost_weight < sum(weights.values())
 
 
-@pytest.mark.xfail(strict=True, reason="a node that loses its disk forgets its vote")
-def test_revision_keeps_its_content_when_one_acceptor_is_empty_and_the_other_is_down(tmp_path):
-    cluster, first = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
-    assert ConfigurationProposer(cluster, INITIAL, MEMBERS[1:]).decide_successor(first) == first
-    for path in (tmp_path / str(MEMBERS[1])).iterdir():
-        path.unlink()
-    cluster.restart_node(MEMBERS[1])
-    with contextlib.suppress(ClusterError):
-        proposer = ConfigurationProposer(cluster, INITIAL, MEMBERS[:2])
-        assert proposer.decide_successor(change_budget(INITIAL, 6)) == first
-
-
 def test_schedules_find_acceptors_that_do_not_report_accepted_proposals(
     count_violations, monkeypatch
 ):

@@ -1,5 +1,7 @@
 """A command refuses if it cannot confirm that its change is safe."""
 
+import shutil
+
 import pytest
 
 from polefuse.codec.bundle_archive import pack_bundle
@@ -29,6 +31,19 @@ def test_pull_shows_a_change_that_was_accepted_but_never_sent(cluster):
     assert "has taken effect" in cluster.run_command("site", "pull").stderr
     assert cluster.site == site
     assert cluster.fetch_status("n0")["site_revision"] == site.revision
+
+
+def test_copy_without_the_new_root_key_refuses_or_says_that_its_change_applies(cluster, tmp_path):
+    options = ("--site", shutil.copytree(cluster.directory.path, tmp_path / "site"))
+    cluster.run_command("keys", "rotate-root")
+    cluster.run_command("keys", "retire-pole-keys", "--force")
+    revision = cluster.fetch_status("n0")["site_revision"]
+    cluster.run_command("site", "add-node", "n9", "127.0.0.9", *options, expected_status=2)
+    assert cluster.fetch_status("n0")["site_revision"] == revision
+    completed = cluster.run_command("keys", "add-token", "cabinet", *options, expected_status=2)
+    assert "the running site has the change" in completed.stderr
+    headers = {"Authorization": f"Bearer {completed.stdout.strip()}"}
+    assert cluster.fetch(cluster.get_urls()[0], "/v1/site", headers)[0] == 200
 
 
 def test_third_bundle_is_refused_without_an_answer_of_the_primary(cluster):

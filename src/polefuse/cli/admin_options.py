@@ -57,7 +57,12 @@ def connect_administrator(site_directory: Path) -> Iterator[Administrator]:
 
 def change_site(site_directory: Path, edit: Callable[[Site], Site]) -> None:
     """Move the running site to edit(site)."""
+    move_replicas(site_directory, lambda site, _: edit(site))
+
+
+def move_replicas(site_directory: Path, edit: Callable[[Site, set[int]], Site]) -> None:
+    """Move the running site to edit(site, IDs of the nodes that are down)."""
     with connect_administrator(site_directory) as administrator:
         administrator.require_no_local_edits()
-        administrator.change_site(edit(administrator.site))
+        administrator.change_site(edit(administrator.site, administrator.down_ids))
         report_progress(f"The site is at revision {administrator.site.revision}.")

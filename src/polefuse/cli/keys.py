@@ -87,8 +87,8 @@ def add_token(
         token, entry = create_token(name, "admin" if admin else "subscriber")
         scope = {administrator.site.get_intersection(item).id for item in intersections or ()}
         entry = replace(entry, intersections=tuple(sorted(scope)))
-        administrator.change_access(replace(access, tokens=(*access.tokens, entry)))
-        typer.echo(token)
+        changed = replace(access, tokens=(*access.tokens, entry))
+        administrator.change_access(changed, lambda: typer.echo(token))
 
 
 @command.command()

@@ -11,6 +11,7 @@ from polefuse.cli.admin_options import (
     change_site,
     connect_administrator,
     exit_on_cluster_error,
+    move_replicas,
     report_progress,
     require_confirmation,
 )
@@ -95,7 +96,9 @@ def add_node(
 @command.command()
 def drain_node(node: NodeArgument, site: SiteOption = Path()) -> None:
     """Move all of a node's replicas, with their history, to the other nodes."""
-    change_site(site, lambda current: site_edits.set_drained(current, node, True))
+    move_replicas(
+        site, lambda current, down_ids: site_edits.set_drained(current, node, True, down_ids)
+    )
 
 
 @command.command()
@@ -109,7 +112,12 @@ def remove_node(
     node: NodeArgument, destroyed: DestroyedOption = False, site: SiteOption = Path()
 ) -> None:
     """Drain a node, and remove it from the site."""
-    change_site(site, lambda current: site_edits.remove_node(current, node, destroyed=destroyed))
+    move_replicas(
+        site,
+        lambda current, down_ids: site_edits.remove_node(
+            current, node, destroyed=destroyed, down_ids=down_ids
+        ),
+    )
 
 
 @command.command()
@@ -217,9 +225,7 @@ def apply_site_file(
             require_confirmation(f"{len(lost_ids)} pole(s) are removed permanently", is_confirmed)
         if deletion := administrator.describe_deletion(target):
             require_confirmation(deletion, is_confirmed)
-        if {node.zone for node in set(target.nodes) - set(running.nodes)} - {""}:
-            target = site_edits.set_sectors(target, target.sectors)  # separates replicas by zone
-        administrator.change_site(target)
+        administrator.change_site(site_edits.separate_zones(running, target))
         report_progress(f"The site is at revision {administrator.site.revision}.")
 
 

@@ -2,7 +2,7 @@
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -53,12 +53,14 @@ def place_sectors(
     links: Sequence[ZoneLink] = (),
     *,
     rebalance: bool = False,
+    down_ids: Container[int] = (),
 ) -> tuple[Sector, ...]:
     """Return sectors with full replica groups on the nodes that are not drained.
 
     Existing replicas on such nodes stay, unless two are in one zone, or rebalance is set and a
     change evens out the load. Priorities may change whenever a replica is added. A sector without
-    any replica also gets a phase and a hello period.
+    any replica also gets a phase and a hello period. The nodes in down_ids get a new replica only
+    if no other node may.
     """
     active_nodes = {node.id: node for node in nodes if not node.drained}
     if len(active_nodes) < REPLICA_COUNT:
@@ -74,9 +76,9 @@ def place_sectors(
 
     def search_groups(links: Sequence[ZoneLink], max_fusion_load: float) -> _Placement:
         placements = (
-            _GroupSearch(by_load, active_nodes, links, max_fusion_load, rebalance).fill_groups(
-                share
-            )
+            _GroupSearch(
+                by_load, active_nodes, links, max_fusion_load, rebalance, down_ids
+            ).fill_groups(share)
             for share in _INDEX_TOLERANCES
         )
         return min(placements, key=lambda placement: placement.peaks)
@@ -114,11 +116,12 @@ class _GroupSearch:
         links: Sequence[ZoneLink],
         max_fusion_load: float,
         rebalance: bool,
+        down_ids: Container[int],
     ) -> None:
         self._sectors, self._nodes = sectors, nodes
         self._round_trips_ms = {frozenset(link.zones): link.round_trip_ms for link in links}
         self._rebalance = rebalance
-        self._loads = WorkerLoads(list(nodes.values()), max_fusion_load)
+        self._loads = WorkerLoads(list(nodes.values()), max_fusion_load, down_ids)
         self._groups = {sector.id: self._list_valid_replicas(sector) for sector in sectors}
 
     def fill_groups(self, tolerance_share: float) -> _Placement:

@@ -1,7 +1,7 @@
 """The edits behind `polefuse site`. Each returns the target site; migration plans the steps."""
 
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -16,28 +16,45 @@ def add_node(site: Site, name: str, host: str, port: int, workers: int, zone: st
     return replace(site, nodes=(*site.nodes, Node(node_id, name, host, port, workers, zone=zone)))
 
 
-def set_sectors(site: Site, sectors: Sequence[Sector]) -> Site:
+def set_sectors(site: Site, sectors: Sequence[Sector], down_ids: Container[int] = ()) -> Site:
     """Return site with sectors. Unplaced ones get replicas, phases and the usual model."""
     hashes = statistics.mode(sector.bundle_hashes for sector in site.sectors)
     sectors = [item if item.replicas else replace(item, bundle_hashes=hashes) for item in sectors]
-    return replace(site, sectors=place_sectors(sectors, site.nodes, site.zone_links))
+    return replace(
+        site, sectors=place_sectors(sectors, site.nodes, site.zone_links, down_ids=down_ids)
+    )
 
 
-def set_drained(site: Site, name_or_id: str, drained: bool) -> Site:
+def separate_zones(running: Site, target: Site) -> Site:
+    """Return target with the moves that its new zones need, or that an interruption has left."""
+    domains = {node.id: node.failure_domain for node in running.nodes}
+    has_shared_zone = any(
+        len({domains[node] for node in sector.node_ids}) < len(sector.replicas)
+        for sector in running.sectors
+    )
+    has_new_zone = any(node.zone for node in set(target.nodes) - set(running.nodes))
+    return set_sectors(target, target.sectors) if has_shared_zone or has_new_zone else target
+
+
+def set_drained(site: Site, name_or_id: str, drained: bool, down_ids: Container[int] = ()) -> Site:
     """Return site with the node's flag set; a drained node's replicas move to other nodes."""
     node = site.get_node(name_or_id)
     nodes = tuple(replace(item, drained=drained) if item == node else item for item in site.nodes)
-    return set_sectors(replace(site, nodes=nodes), site.sectors)
+    return set_sectors(replace(site, nodes=nodes), site.sectors, down_ids)
 
 
-def remove_node(site: Site, name_or_id: str, *, destroyed: bool = False) -> Site:
-    """Return site without the node, whose replicas move to other nodes."""
+def remove_node(
+    site: Site, name_or_id: str, *, destroyed: bool = False, down_ids: Container[int] = ()
+) -> Site:
+    """Return site without the node, whose replicas move to others, if possible not to down_ids."""
     node = site.get_node(name_or_id)
     nodes = tuple(item for item in site.nodes if item != node)
     if destroyed and node.id not in site.destroyed_node_ids:
         site = replace(site, destroyed_node_ids=(*site.destroyed_node_ids, node.id))
     removed_node_ids = (*site.removed_node_ids, node.id)
-    return set_sectors(replace(site, nodes=nodes, removed_node_ids=removed_node_ids), site.sectors)
+    return set_sectors(
+        replace(site, nodes=nodes, removed_node_ids=removed_node_ids), site.sectors, down_ids
+    )
 
 
 def replace_node(

@@ -1,7 +1,7 @@
 """The planned load of each worker, by which placement compares replica groups."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Final
 
 from polefuse.config.site import Node, Replica
@@ -13,9 +13,15 @@ _EXCESS_WEIGHT: Final = 1000.0
 
 
 class WorkerLoads:
-    """The load of each worker, with all nodes up and with any one node or zone down."""
+    """The load of each worker, with all nodes up and with any one node or zone down.
 
-    def __init__(self, nodes: Sequence[Node], max_fusion_load: float) -> None:
+    The nodes in down_ids get a replica only if no other node may.
+    """
+
+    def __init__(
+        self, nodes: Sequence[Node], max_fusion_load: float, down_ids: Container[int] = ()
+    ) -> None:
+        self._down_ids = down_ids
         self._max_fusion_load = max_fusion_load
         self._worker_counts = {node.id: node.workers for node in nodes}
         self._domains = {node.id: node.failure_domain for node in nodes}
@@ -66,8 +72,7 @@ class WorkerLoads:
                 self._index_loads[worker.worker],
             )
 
-        workers = (item for item in self._loads if self._domains[item.node] not in used_domains)
-        return min(workers, key=get_cost)
+        return min(self._list_candidates(used_domains), key=get_cost)
 
     def move_fusion(self, group: Sequence[Replica], priority: int) -> list[Replica]:
         """Return group with its primary or first standby on the worker that would fuse least."""
@@ -80,9 +85,14 @@ class WorkerLoads:
             failover_load = self._failover_loads[worker].get(used_domains[0], 0.0)
             return self._primary_loads[worker] + failover_load / (1 - STANDBY_COST)
 
-        workers = (item for item in self._loads if self._domains[item.node] not in used_domains)
-        others.insert(priority, min(workers, key=compute_fusion_load))
+        others.insert(priority, min(self._list_candidates(used_domains), key=compute_fusion_load))
         return others
+
+    def _list_candidates(self, used_domains: Container[str | int]) -> list[Replica]:
+        workers = [item for item in self._loads if self._domains[item.node] not in used_domains]
+        if self._down_ids:
+            return [item for item in workers if item.node not in self._down_ids] or workers
+        return workers
 
     def compute_group_cost(self, load: float, group: Sequence[Replica]) -> float:
         """Return the increase of the sum of squared loads that adding group would cause."""

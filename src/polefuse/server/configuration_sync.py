@@ -63,12 +63,14 @@ class ConfigurationSynchronizer:
             await self.poll_nodes()
 
     async def poll_nodes(self) -> None:
-        """Ask several nodes at once, and return when one has answered or all have failed."""
-        requests = [asyncio.create_task(self._poll_node(node)) for node in self._choose_nodes()]
-        self._requests = {*requests, *(task for task in self._requests if not task.done())}
-        for request in asyncio.as_completed(requests):
-            if await request:
-                return
+        """Ask several nodes and, if they fail, the rest. Return when one has answered."""
+        chosen = self._choose_nodes()
+        for nodes in (chosen, [node for node in self._list_peers() if node not in chosen]):
+            requests = [asyncio.create_task(self._poll_node(node)) for node in nodes]
+            self._requests = {*requests, *(task for task in self._requests if not task.done())}
+            for request in asyncio.as_completed(requests):
+                if await request:
+                    return
 
     async def load_bundle(self, bundle_hash: str) -> bool:
         """Load a bundle from the disk or from another node, and return whether it was found."""

@@ -31,12 +31,27 @@ from polefuse.server.admin.cluster_view import (
     list_pending_work,
     wait_for_sectors,
 )
-from polefuse.server.admin.directory_updates import save_configuration, save_credentials
+from polefuse.server.admin.directory_updates import (
+    prepare_key_files,
+    save_configuration,
+    save_credentials,
+)
 from polefuse.server.admin.disk_forecast import describe_deletion
 from polefuse.server.admin.histories import HistoryOperator
 from polefuse.server.admin.proposer import ConfigurationProposer
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import NodeStatus
+
+
+@contextlib.contextmanager
+def _report_as_applied() -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        raise InputError(
+            f"the running site has the change, but this directory does not: {error}. Correct that, "
+            "and run `polefuse site pull`"
+        ) from None
 
 
 class Administrator:
@@ -52,6 +67,7 @@ class Administrator:
         running = self._fetch_newest_configuration(view)
         self.site, self.access = running.site, running.access
         self._client.destroyed_ids = self.site.destroyed_node_ids
+        self.down_ids = {node.id for node in view.failures}
         self._adopt_local_access()
 
     def _adopt_local_access(self) -> None:
@@ -133,11 +149,14 @@ class Administrator:
                 "apply` to use them, or `polefuse site pull` to discard them"
             )
 
-    def change_access(self, access: AccessList) -> None:
-        """Make access the next revision of the access list."""
+    def change_access(
+        self, access: AccessList, report_decision: Callable[[], None] = lambda: None
+    ) -> None:
+        """Make access the next revision. report_decision is called before any file is written."""
         access = seal_revision(access, self.access)
         self._commit_configuration(Configuration(self.site, access), self.fetch_view())
-        with self._lock_directory():
+        report_decision()
+        with _report_as_applied(), self._lock_directory():
             save_credentials(self.directory, self.site, self.access, self.site)
 
     def change_site(self, target: Site) -> None:
@@ -150,8 +169,8 @@ class Administrator:
         self._require_stopped(set(target.destroyed_node_ids) - set(self.site.destroyed_node_ids))
         # After an interrupted command, the local files are older than the running site.
         initial = min(self.site, self.local_site, key=lambda site: site.revision)
-        initial_revision, node_ids = self.site.revision, {node.id for node in self.site.nodes}
-        self.directory.mark_new_nodes(node for node in target.nodes if node.id not in node_ids)
+        initial_revision = self.site.revision
+        prepare_key_files(self.directory, self.site, target, self.access)
         try:
             self._apply_steps(target)
         except ClusterError as error:
@@ -161,7 +180,7 @@ class Administrator:
                 f"revision {self.site.revision} is decided and takes effect by itself, but the "
                 f"command stopped after it: {error}"
             ) from None
-        with self._lock_directory():
+        with _report_as_applied(), self._lock_directory():
             save_configuration(self.directory, self.site, self.access, initial)
 
     def _require_stopped(self, node_ids: set[int]) -> None:

@@ -6,6 +6,24 @@ from polefuse.config.access import AccessList
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.durability import sync_directory
+from polefuse.errors import InputError
+
+
+def prepare_key_files(
+    directory: SiteDirectory, current: Site, target: Site, access: AccessList
+) -> None:
+    """Raise InputError unless directory can create the secrets of the nodes and poles to add."""
+    node_ids = {node.id for node in current.nodes}
+    new_nodes = [node for node in target.nodes if node.id not in node_ids]
+    pole_ids = {pole for sector in current.sectors for pole in sector.used_pole_ids}
+    if new_nodes or any(not pole_ids.issuperset(item.used_pole_ids) for item in target.sectors):
+        directory.load_pole_keys([], access)
+    if new_nodes:
+        directory.load_authority(access)
+    try:
+        directory.mark_new_nodes(new_nodes)
+    except OSError as error:
+        raise InputError(f"{error.filename}: {error.strerror}; nothing was changed") from None
 
 
 def save_configuration(

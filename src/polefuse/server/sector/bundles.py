@@ -24,8 +24,9 @@ class SectorBundles:
         return settings.sector.bundle_hashes or (self._site_bundle.hash,)
 
     def get_model(self, settings: SectorSettings) -> ModelBundle:
-        """Return the bundle that fuses and plans under settings, if this node has it."""
-        return self._loaded.get(self.list_hashes(settings)[0], self._site_bundle)
+        """Return the bundle that fuses and plans under settings: the first that is loaded."""
+        bundles = filter(None, map(self._loaded.get, self.list_hashes(settings)))
+        return next(bundles, self._site_bundle)
 
     def find_bundle(self, tag: int) -> ModelBundle | None:
         """Return the bundle that tag names, or None if this node lacks it."""
