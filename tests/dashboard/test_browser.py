@@ -186,7 +186,7 @@ def test_frame_outside_the_history_is_reported(page, cluster, frame):
     assert count_scene_pixels(page) == 0
 
 
-def edit_statuses(page, edit_sector):
+def edit_statuses(page, edit_sector, pattern="**/v1/status"):
     def fulfill_status(route):
         response = route.fetch()
         status = response.json()
@@ -194,7 +194,7 @@ def edit_statuses(page, edit_sector):
             edit_sector(sector)
         route.fulfill(response=response, json=status)
 
-    page.route("**/v1/status", fulfill_status)
+    page.route(pattern, fulfill_status)
 
 
 def test_uplink_is_relative_to_the_budget_and_late_results_are_marked(page, cluster):
@@ -208,6 +208,150 @@ def test_uplink_is_relative_to_the_budget_and_late_results_are_marked(page, clus
     expect(page.locator("#sectors data.budget")).to_have_text("0.25")
     expect(page.locator("#sectors .bars .granted")).to_have_attribute("style", "width: 93.6%;")
     expect(page.locator("#ranking .badge")).to_have_text(["abstain", "late"])
+
+
+def test_uplink_compares_grants_and_arrivals_under_the_current_budget(page, cluster):
+    state = {"budget_bytes": 250_000, "total_bytes": 0, "frame_count": 0}
+
+    def edit_sector(sector):
+        state["total_bytes"] += 5 * state["budget_bytes"]
+        state["frame_count"] += 10
+        sector["state"] |= dict.fromkeys(("budget_bytes", "granted_bytes"), state["budget_bytes"])
+        counters = sector["state"]["counters"]
+        counters |= dict.fromkeys(("granted_bytes", "arrived_bytes"), state["total_bytes"])
+        counters["proposed_frame_count"] = state["frame_count"]
+
+    edit_statuses(page, edit_sector, f"{cluster.urls[0]}/v1/status")
+    for node in (1, 2):
+        page.route(f"{cluster.urls[node]}/v1/status", lambda route: route.abort())
+    page.goto(cluster.address)
+    for budget_bytes, expected in ((250_000, [20, 10, 10]), (12_500, [1, 0.5, 0.5])):
+        state["budget_bytes"] = budget_bytes
+        row = page.locator(
+            "#sectors > *", has=page.locator(f".budget:text-is('{expected[0]:.2f}')")
+        )
+        texts = row.evaluate(
+            "row => [...row.querySelectorAll('data')].map(item => item.textContent)"
+        )
+        assert list(map(float, texts[1:4])) == expected
+
+
+def test_replica_without_a_quorum_is_no_primary_and_reports_no_pole_fault(page, cluster):
+    def edit_sector(sector):
+        sector["state"] |= {"is_owner": True, "blind_poles": list(range(8))}
+        sector["state"]["replica"] |= {"is_ready": False, "unready_reason": "no quorum"}
+
+    edit_statuses(page, edit_sector, f"{cluster.urls[2]}/v1/status")
+    page.goto(cluster.address)
+    expect(page.locator("#nodes [data-id='2']")).to_contain_text("no quorum · primary of 0/1")
+    select_intersection(page)
+    expect(page.locator("#poles")).to_contain_text("tokens")
+    assert "blind" not in page.inner_text("#poles").lower()
+
+
+def test_pole_of_another_protocol_is_named_and_counted_in_the_header(page, cluster):
+    poles = list(range(8))
+    changes = {"silent_poles": poles, "incompatible_poles": dict.fromkeys(poles, 2)}
+    edit_statuses(page, lambda sector: sector["state"].update(changes))
+    page.goto(cluster.address)
+    select_intersection(page)
+    expect(page.locator("#poles")).to_contain_text("incompatible", ignore_case=True)
+    expect(page.locator("#summary [data-id=poles][data-state=degraded] strong")).to_have_text("8")
+
+
+@pytest.mark.parametrize(
+    ("replica_changes", "peer_changes", "expected_text"),
+    [
+        ({"disk_error": "No space left on device"}, {}, "No space left"),
+        ({"clock_offset_ns": -15_000_000}, {"clock_offset_ns": 15_000_000}, "clock is 30 ms from"),
+        ({}, {"round_trip_ns": 92_000_000}, "round trip of 92 ms"),
+    ],
+)
+def test_node_problem_shows_in_the_header(
+    page, cluster, replica_changes, peer_changes, expected_text
+):
+    def edit_sector(sector):
+        sector["state"]["replica"].update(replica_changes)
+        for peer in sector["state"]["replica"]["peers"]:
+            peer.update(peer_changes)
+
+    edit_statuses(page, edit_sector, f"{cluster.urls[0]}/v1/status")
+    page.goto(cluster.address)
+    expect(page.locator("#nodes [data-id='0']")).to_contain_text(expected_text)
+    expect(page.locator("#summary [data-id=nodes]")).to_have_attribute("data-state", "degraded")
+
+
+def test_list_is_reordered_although_a_row_keeps_the_focus(page, cluster):
+    abstaining_ids = {3}
+    route_large_site(page, sector_count=1, abstaining_ids=abstaining_ids)
+    page.goto(cluster.address)
+    page.click("#ranking [data-id='0']")
+    page.mouse.move(0, 0)
+    page.keyboard.press("l")
+    abstaining_ids.add(24)
+    expect(page.locator("#ranking > *").nth(1)).to_have_attribute("data-id", "24")
+
+
+def test_saved_frame_is_read_without_waiting_for_a_silent_replica(page, cluster):
+    page.goto(cluster.address)
+    select_intersection(page)
+    expect_live_results(page)
+    page.route(f"{cluster.urls[2]}/**/history?*", lambda route: None)
+    # Without the idle timeout, only a concurrent request to another replica can succeed.
+    page.evaluate("""() => {
+      const startTimer = setTimeout;
+      window.setTimeout = (handler, delayMs) => delayMs < 3000 ? startTimer(handler, delayMs) : 0;
+    }""")
+    page.click("#previous-frame")
+    expect(page.locator("#mode")).to_have_text("SAVED")
+    expect(page.locator("#frame-facts dd").first).to_have_text(POSITIVE_NUMBER)
+
+
+def test_saved_frame_is_shown_although_its_neighbours_cannot_be_read(page, cluster):
+    page.goto(cluster.address)
+    intersection = select_intersection(page)
+    frame = read_displayed_frame(page) - 5
+    query = f"first_frame={frame}&last_frame={frame}"
+    page.route(lambda url: "/history?" in url and query not in url, lambda route: route.abort())
+    page.goto(f"{cluster.urls[0]}/#intersection={intersection}&frame={frame}")
+    expect(page.locator("#mode")).to_have_text("SAVED")
+    expect_frame(page, frame)
+
+
+def test_address_follows_the_playback(page, cluster):
+    page.goto(cluster.address)
+    frame = read_displayed_frame(page) - 5
+    page.goto(f"{cluster.urls[0]}/#intersection=0&frame={frame}")
+    expect(page.locator("#toggle-playback")).to_have_text("Play")
+    page.click("#toggle-playback")
+    expect(page).to_have_url(re.compile(rf"frame=(?!{frame})\d+$"))
+
+
+def test_click_on_a_sector_without_intersections_changes_nothing(page, cluster):
+    def add_sector(route):
+        site = route.fetch().json()
+        site["sectors"].append(site["sectors"][0] | {"id": 1, "intersections": []})
+        route.fulfill(json=site)
+
+    page.route("**/v1/site", add_sector)
+    page.goto(cluster.address)
+    page.click("#sectors [data-id='1']")
+    expect(page.locator("#intersection-name")).to_contain_text("Intersection 0")
+
+
+def test_links_survive_the_removal_of_poles_and_intersections(page, tmp_path):
+    with start_cluster(tmp_path, "site.intersections=2") as cluster:
+        page.goto(f"{cluster.address}&intersection=abc")
+        expect(page.locator("#poles [data-id='0']")).to_contain_text(re.compile(r"[1-9]\d* tokens"))
+        frame = read_displayed_frame(page)
+        cluster.run_command("site", "remove-intersections", "1")
+        expect(page.locator("#ranking > *")).to_have_count(1)
+        expect(page.locator("#selection-error")).to_contain_text("no intersection abc")
+
+        page.goto(f"{cluster.urls[0]}/#intersection=1&frame={frame}")
+        expect(page.locator("#intersection-name")).to_have_text("Intersection 1 (removed)")
+        expect_frame(page, frame)
+        expect(page.locator("#poles > :not(.neighbour)").first).to_contain_text("removed")
 
 
 def test_old_results_are_not_live(page, cluster):

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from polefuse import __version__
 from polefuse.config.site import Node
@@ -61,6 +62,12 @@ def measure_usage() -> ProcessUsage:
     return ProcessUsage(cpu_seconds, own.ru_maxrss * _MAXRSS_UNIT_BYTES)
 
 
+def _mark_unresponsive(report: WorkerReport) -> WorkerReport:
+    problems = (f"worker {report.worker.index} does not respond",)
+    worker = replace(report.worker, is_ready=False, problems=problems)
+    return replace(report, worker=worker, sectors=[])
+
+
 class StatusExchange:
     """One slot per worker of node, and a last one for the supervisor, which creates it."""
 
@@ -105,22 +112,28 @@ class StatusExchange:
         """Update the calling worker's report."""
         self._board.write_slot(report.worker.index, msgspec.msgpack.encode(report))
 
-    def request_reports(self, oldest_s: float) -> bool:
-        """Ask for each report that predates the monotonic time oldest_s; False if there is none."""
+    def request_reports(self, start_s: float, stop_s: float) -> bool:
+        """Ask to renew each report of a monotonic time in [start_s, stop_s); False without one."""
         payloads = map(self._board.read_slot, range(self._node.workers))
         descriptors = [
             descriptor
             for descriptor, payload in zip(self.request_descriptors, payloads, strict=True)
-            if payload and _decode_report_time(payload).time_s < oldest_s
+            if payload and start_s <= _decode_report_time(payload).time_s < stop_s
         ]
         for descriptor in descriptors:
             os.eventfd_write(descriptor, 1)
         return bool(descriptors)
 
-    def read_node_status(self) -> NodeStatus:
-        """Combine the latest reports. The calling worker must have published one."""
+    def read_node_status(self, oldest_s: float) -> NodeStatus:
+        """Combine the latest reports. The calling worker must have published one.
+
+        A worker whose report predates the monotonic time oldest_s counts as hung.
+        """
         payloads = filter(None, map(self._board.read_slot, range(self._node.workers)))
-        reports = list(map(_decode_worker_report, payloads))
+        reports = [
+            report if report.time_s >= oldest_s else _mark_unresponsive(report)
+            for report in map(_decode_worker_report, payloads)
+        ]
         supervisor = _decode_supervisor_report(self._board.read_slot(self._node.workers))
         workers = [report.worker for report in reports]
         usages = [supervisor.usage, *(worker.usage for worker in workers)]

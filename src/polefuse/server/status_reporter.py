@@ -24,8 +24,8 @@ _CHECKS_PER_SECOND: Final = SECOND_NS // CHECK_INTERVAL_NS
 _CHECKS_PER_REPORT: Final = 5 * _CHECKS_PER_SECOND
 _FAILURE_REPORT_DURATION_S: Final = 60.0
 _MAX_REPORT_AGE_S: Final = 1.0
-# A reader waits for other workers' reports for this many intervals.
-_POLL_COUNT, _POLL_INTERVAL_S = 20, 0.005
+# A reader waits for other workers' reports for this many intervals, and then takes them for hung.
+_POLL_COUNT, _POLL_INTERVAL_S = 200, 0.005
 _get_logged_fields: Final = attrgetter("unready_reason", "owner_node", "disk_error")
 
 
@@ -46,6 +46,7 @@ class StatusReporter:
         self._failures: dict[int, tuple[float, str]] = {}  # time and description, by sector ID
         self._failure_count = 0
         self._is_ready = False
+        self._expired_s = 0.0  # The workers with earlier reports have left a request unanswered.
         self._exchange = exchange
         self._cpu_meter = RateMeter()
         self._links = links
@@ -127,13 +128,15 @@ class StatusReporter:
 
     async def read_node_status(self) -> NodeStatus:
         """Return this worker's current status with the other workers' recent reports."""
-        self._publish_status()
         oldest_s = time.monotonic() - _MAX_REPORT_AGE_S
+        self._publish_status()
         for _ in range(_POLL_COUNT):
-            if not self._exchange.request_reports(oldest_s):
+            if not self._exchange.request_reports(self._expired_s, oldest_s):
                 break
             await asyncio.sleep(_POLL_INTERVAL_S)
-        return self._exchange.read_node_status()
+        else:
+            self._expired_s = max(self._expired_s, oldest_s)
+        return self._exchange.read_node_status(self._expired_s)
 
 
 def _log_changes(sector: int, previous: ReplicaStatus | None, status: ReplicaStatus) -> None:

@@ -19,6 +19,7 @@ from polefuse.constants import (
     TOKENS_PER_POLE,
 )
 from polefuse.fusion.publication import PUBLISHED_RADIUS_M
+from polefuse.replication.timing import MAX_ROUND_TRIP_NS
 from polefuse.results.tables import DEFAULT_ALARM_THRESHOLD
 from polefuse.server.status import LATENCY_BOUNDS_S, MAX_CLOCK_OFFSET_MS
 
@@ -36,6 +37,7 @@ _SHARED_CONSTANTS: Final = {
     "FRAME_PERIOD_MS": FRAME_PERIOD_NS // MILLISECOND_NS,
     "LATENCY_BOUNDS_MS": [round(1000 * bound_s) for bound_s in LATENCY_BOUNDS_S],
     "MAX_CLOCK_OFFSET_MS": MAX_CLOCK_OFFSET_MS,
+    "MAX_ROUND_TRIP_MS": MAX_ROUND_TRIP_NS // MILLISECOND_NS,
     "PUBLISHED_RADIUS_M": PUBLISHED_RADIUS_M,
     "TOKENS_PER_POLE": TOKENS_PER_POLE,
 }

@@ -1,6 +1,9 @@
 // Authenticated requests to the nodes' HTTP API.
 
 const IDLE_TIMEOUT_MS = 3000;
+// A read also goes to the next replica once this long has passed without response headers.
+const HEDGE_DELAY_MS = 300;
+const SLOW_REPLICA_HOLD_MS = 10_000;
 
 export class HttpError extends Error {
   constructor(status, message) {
@@ -12,6 +15,9 @@ export class HttpError extends Error {
 export const sleepFor = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 
 export class ApiClient {
+  /** By base URL, when a read from it last had to be hedged. */
+  #slowTimesMs = new Map();
+
   constructor(token) {
     this.token = token;
   }
@@ -60,17 +66,43 @@ export class ApiClient {
   /** Return the saved results of firstFrame to lastFrame from the first replica that has them. */
   async fetchHistory(intersection, firstFrame, lastFrame, signal) {
     const query = `first_frame=${firstFrame}&last_frame=${lastFrame}`;
-    const errors = [];
+    const path = `/v1/intersections/${intersection.id}/history?${query}`;
+    const isSlow = (url) => performance.now() - this.#slowTimesMs.get(url) < SLOW_REPLICA_HOLD_MS;
     // Reverse priority order keeps reads off the replica that fuses.
-    for (const { url } of intersection.sector.replicas.toReversed()) {
-      try {
-        const path = `/v1/intersections/${intersection.id}/history`;
-        return await this.fetchValues(`${url}${path}?${query}`, signal);
-      } catch (error) {
-        signal.throwIfAborted();
-        errors.push(error);
-      }
+    const urls = intersection.sector.replicas.map(({ url }) => url).reverse()
+      .sort((first, second) => isSlow(first) - isSlow(second));
+    const completion = new AbortController();
+    const readSignal = AbortSignal.any([signal, completion.signal]);
+    let nextTurn = Promise.resolve();
+    const reads = urls.map((url) => {
+      const turn = nextTurn;
+      let startNextRead;
+      nextTurn = new Promise((resolve) => { startNextRead = resolve; });
+      return turn.then(() => this.#readReplica(url, path, readSignal, startNextRead));
+    });
+    try {
+      return await Promise.any(reads);
+    } catch ({ errors }) {
+      signal.throwIfAborted();
+      throw errors.find((error) => error instanceof HttpError) ?? new Error("no replica is reachable");
+    } finally {
+      completion.abort();
     }
-    throw errors.find((error) => error instanceof HttpError) ?? new Error("no replica is reachable");
+  }
+
+  /** Return the values of path. Call startNextRead if the replica at url fails or is slow. */
+  async #readReplica(url, path, signal, startNextRead) {
+    const timer = setTimeout(() => {
+      this.#slowTimesMs.set(url, performance.now());
+      startNextRead();
+    }, HEDGE_DELAY_MS);
+    try {
+      return await this.fetchValues(`${url}${path}`, signal, () => clearTimeout(timer));
+    } catch (error) {
+      startNextRead();
+      throw error;
+    } finally {
+      clearTimeout(timer);
+    }
   }
 }

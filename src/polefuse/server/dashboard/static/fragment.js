@@ -1,12 +1,13 @@
 // The URL fragment, which browsers never send to a server: token, intersection and frame.
 
-export function readFragment() {
-  const parameters = new URLSearchParams(location.hash.slice(1));
+/** intersection is its text if that is no integer. */
+export function readFragment(address = location.href) {
+  const parameters = new URLSearchParams(new URL(address).hash.slice(1));
   const parseInteger = (name) =>
     /^\d{1,12}$/.test(parameters.get(name)) ? Number(parameters.get(name)) : null;
   return {
     token: parameters.get("token"),
-    intersection: parseInteger("intersection"),
+    intersection: parseInteger("intersection") ?? parameters.get("intersection"),
     frame: parseInteger("frame"),
   };
 }

@@ -4,18 +4,20 @@ import { DEADLINE_MS } from "./constants.js";
 import { createElement, getElement, setText, updateRows } from "./dom.js";
 import { formatCount, formatPercent } from "./format.js";
 import { computeOnTimeFraction } from "./latency.js";
+import { listProblems } from "./node_list.js";
 import { reloadFromNode } from "./sign_in.js";
 
 const MAX_NAMED_NODE_COUNT = 5;
 
-export function renderSummary(ranking, latencyCounts, pollers) {
+export function renderSummary(ranking, latencyCounts, pollers, faultyPoleCount) {
   const countState = (state) => ranking.filter((entry) => entry.state === state).length;
   const describeState = (state, label) => {
     const value = countState(state);
     return { id: state, label, value, state: value ? state : "none" };
   };
-  const describeRatio = (id, label, count, total) =>
-    ({ id, label, value: `${count} / ${total}`, state: count === total ? "ok" : "abstain" });
+  const describeRatio = (id, label, count, total, completeState = "ok") =>
+    ({ id, label, value: `${count} / ${total}`, state: count === total ? completeState : "abstain" });
+  const hasNodeProblem = pollers.some(({ newest }) => newest && listProblems(newest).length);
   const resultCount = ranking.length - countState("abstain") - countState("offline");
   const readyCount = pollers.filter((poller) => poller.newest?.is_ready).length;
   const onTimeFraction = computeOnTimeFraction(latencyCounts);
@@ -27,8 +29,9 @@ export function renderSummary(ranking, latencyCounts, pollers) {
     describeState("hazard", "with a hazard"),
     describeState("abstain", "abstaining"),
     describeState("offline", "without data"),
+    { id: "poles", label: "faulty poles", value: faultyPoleCount, state: faultyPoleCount ? "degraded" : "none" },
     { id: "on-time", label: `published within ${DEADLINE_MS} ms`, ...onTime },
-    describeRatio("nodes", "nodes ready", readyCount, pollers.length),
+    describeRatio("nodes", "nodes ready", readyCount, pollers.length, hasNodeProblem ? "degraded" : "ok"),
   ];
   updateRows(getElement("summary"), "div", items, (row, { label, value, state }) => {
     row.dataset.state = state;

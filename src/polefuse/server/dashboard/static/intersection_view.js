@@ -83,7 +83,10 @@ export class IntersectionView {
 
   showFrame(frame) {
     if (!Number.isFinite(frame)) return;
-    this.#playback ??= new Playback(this.feed, this.#requestRender);
+    this.#playback ??= new Playback(this.feed, () => {
+      if (this.#playback?.isPlaying) this.#updateAddress();
+      this.#requestRender();
+    });
     this.#playback.setPlaying(false);
     this.#playback.seekFrame(frame);
     this.#updateAddress();

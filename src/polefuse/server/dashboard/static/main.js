@@ -8,7 +8,7 @@ import { getElement, handleRowClicks, setText } from "./dom.js";
 import { readFragment } from "./fragment.js";
 import { renderBanner, renderSummary } from "./header.js";
 import { IntersectionView } from "./intersection_view.js";
-import { sumHistograms } from "./latency.js";
+import { sumHistograms, sumValues } from "./latency.js";
 import { LatencyChart } from "./latency_chart.js";
 import { renderNodes } from "./node_list.js";
 import { rankIntersections } from "./ranking.js";
@@ -31,13 +31,29 @@ const rankingList = new RankingList(selectIntersection);
 const latencyChart = new LatencyChart();
 let site = null;
 let ranking = [];
+let requestedId = null;
 
 /** An unknown id selects the site's first intersection, and is reported unless it is null. */
 function selectIntersection(id) {
+  requestedId = id;
   const isUnknown = id !== null && !site.intersections.has(id);
   setText("selection-error", isUnknown ? `This site has no intersection ${id}. Its first one is shown.` : "");
   view.showIntersection(site, site.intersections.get(id) ?? site.intersections.values().next().value);
   requestRender();
+  if (isUnknown && Number.isInteger(id)) selectRemovedIntersection(id);
+}
+
+/** Show the saved frame of the intersection id if it was removed, and no live frame is shown. */
+async function selectRemovedIntersection(id) {
+  const [route] = await api.fetchValues(`${getConnectedUrl()}/v1/intersections/${id}`).catch(() => []);
+  const sector = site.sectors.find((item) => item.id === route?.sector);
+  if (!sector || !route.is_removed || id !== requestedId || view.isLive) return;
+  setText("selection-error", "This intersection was removed, so it has only saved frames.");
+  view.showIntersection(site, { id, name: `Intersection ${id} (removed)`, poles: [], sector });
+}
+
+function getConnectedUrl() {
+  return monitor.pollers.find((poller) => poller.newest)?.url ?? "";
 }
 
 function adoptSite(selectedId) {
@@ -56,7 +72,7 @@ function applyFragment({ token, intersection, frame }) {
 }
 
 function renderCity() {
-  if (site !== monitor.site) adoptSite(view.feed.intersection.id);
+  if (site !== monitor.site) adoptSite(requestedId ?? view.feed.intersection.id);
   const { pollers } = monitor;
   renderNodes(pollers);
   if (pollers.every((poller) => poller.connection === "connecting")) return;
@@ -69,7 +85,7 @@ function renderCity() {
   rankingList.showRanking(ranking, selected.id);
   latencyChart.showHistogram(latencyCounts);
   renderSectors(sectors, selected.sector.id);
-  renderSummary(ranking, latencyCounts, pollers);
+  renderSummary(ranking, latencyCounts, pollers, sumValues(sectors.map((sector) => sector.poleFaults.size)));
   renderBanner(pollers, api.token);
 }
 
@@ -77,6 +93,8 @@ const initialFragment = readFragment();
 adoptSite(initialFragment.intersection);
 view.showFrame(initialFragment.frame);
 bindControls(view);
-addEventListener("hashchange", () => applyFragment(readFragment()));
-handleRowClicks(getElement("sectors"), (sectorId) =>
-  selectIntersection(ranking.find(({ intersection }) => intersection.sector.id === sectorId).id));
+addEventListener("hashchange", ({ newURL }) => applyFragment(readFragment(newURL)));
+handleRowClicks(getElement("sectors"), (sectorId) => {
+  const worst = ranking.find(({ intersection }) => intersection.sector.id === sectorId);
+  if (worst) selectIntersection(worst.id);
+});

@@ -1,6 +1,6 @@
 // Node health, with the worst node first.
 
-import { MAX_CLOCK_OFFSET_MS } from "./constants.js";
+import { MAX_CLOCK_OFFSET_MS, MAX_ROUND_TRIP_MS } from "./constants.js";
 import { fillStatusRow, getElement, updateRows } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 import { STATES } from "./ranking.js";
@@ -8,19 +8,34 @@ import { STATES } from "./ranking.js";
 // The same limit as in the example alert rules.
 const MAX_LAG_FRAMES = 100;
 
-function listProblems(status) {
+export function listProblems(status) {
   const replicas = status.sectors.map((sector) => sector.state.replica);
   const lagFrames = Math.max(0, ...replicas.map((replica) => replica.missing_frame_count));
   const offsetMs = Math.max(0, ...replicas.map((replica) => Math.abs(replica.clock_offset_ns) / 1e6));
+  const peers = replicas.flatMap((replica) => replica.peers.map((peer) => ({
+    clockGapMs: peer.is_reachable && peer.clock_offset_ns !== null
+      ? Math.abs(peer.clock_offset_ns - replica.clock_offset_ns) / 1e6
+      : 0,
+    roundTripMs: peer.round_trip_ns / 1e6,
+    isClockCorrect: Math.max(Math.abs(peer.clock_offset_ns) / 1e6, offsetMs) <= MAX_CLOCK_OFFSET_MS,
+  })));
+  // A clock that is too far from the median is reported on its own node only.
+  const gapMs = Math.max(0, ...peers.filter((peer) => peer.isClockCorrect).map((peer) => peer.clockGapMs));
+  const roundTripMs = Math.max(0, ...peers.map((peer) => peer.roundTripMs));
   return [
+    ...new Set(status.workers.flatMap((worker) => worker.problems)),
+    status.credentials.error,
     ...new Set(replicas.flatMap((replica) => [replica.disk_error, replica.unready_reason])),
     lagFrames > MAX_LAG_FRAMES && `lags by ${lagFrames} frames`,
     offsetMs > MAX_CLOCK_OFFSET_MS && `clock offset ${Math.round(offsetMs)} ms`,
+    gapMs > MAX_CLOCK_OFFSET_MS && `clock is ${Math.round(gapMs)} ms from a peer's`,
+    roundTripMs > MAX_ROUND_TRIP_MS && `round trip of ${Math.round(roundTripMs)} ms to a peer`,
+    status.workers.some((worker) => worker.stream_only_nodes.length) && "no UDP to a peer",
   ].filter(Boolean);
 }
 
 function listUsage({ newest, oldest }) {
-  const primaryCount = newest.sectors.filter((sector) => sector.state.is_owner).length;
+  const primaryCount = newest.sectors.filter(({ state }) => state.is_owner && state.replica.is_ready).length;
   const elapsedS = newest.uptime_seconds - oldest.uptime_seconds;
   return [
     `primary of ${primaryCount}/${newest.sectors.length}`,

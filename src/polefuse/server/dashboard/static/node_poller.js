@@ -6,6 +6,8 @@ const WINDOW_MS = 10_000;
 // A node's last status is no longer shown once it has left a request unanswered for this long.
 const RESPONSE_TIMEOUT_MS = 900;
 
+const formatBudgets = (status) => status.sectors.map((sector) => sector.state.budget_bytes).join();
+
 export class NodePoller {
   /** One of "connecting", "connected", "stale", "unreachable" and "unauthorized". */
   connection = "connecting";
@@ -57,6 +59,7 @@ export class NodePoller {
       const isComparable = (sample) =>
         timeMs - sample.timeMs <= WINDOW_MS &&
         sample.status.uptime_seconds < status.uptime_seconds &&
+        formatBudgets(sample.status) === formatBudgets(status) &&
         sample.status.worker_restart_count === status.worker_restart_count;
       this.#samples = [...this.#samples.filter(isComparable), { timeMs, status }];
     } catch (error) {

@@ -43,11 +43,10 @@ export class Playback {
   async #loadClip(frame) {
     const [firstFrame, lastFrame] = [frame - CLIP_RADIUS_FRAMES, frame + CLIP_RADIUS_FRAMES];
     Object.assign(this, { firstFrame, lastFrame, results: new Map(), error: null });
-    const request = this.feed.fetchSavedResults(firstFrame, lastFrame).catch((error) => {
-      // Before the first live result, the feed cannot tell that lastFrame is in the future.
-      if (error.status !== 404) throw error;
-      return this.feed.fetchSavedResults(firstFrame, frame);
-    });
+    // The frames on either side of frame may be undecided, lost or in the future.
+    const request = this.feed.fetchSavedResults(firstFrame, lastFrame)
+      .catch(() => this.feed.fetchSavedResults(firstFrame, frame))
+      .catch(() => this.feed.fetchSavedResults(frame, frame));
     this.#request = request;
     const [{ value: results = [], reason: error = null }] = await Promise.allSettled([request]);
     if (this.#request !== request) return;

@@ -32,7 +32,9 @@ function listPoles(site, intersection, result) {
     .filter(({ pole }) => !own.some(({ id }) => id === pole))
     .map(({ pole: id }) => {
       const pole = site.poles.get(id);
-      return { id, label: pole ? `${pole.name}, ${pole.intersection.name}` : `Pole ID ${id}`, isOwn: false };
+      // The site no longer tells to which intersection a removed pole belonged.
+      const label = pole ? `${pole.name}, ${pole.intersection.name}` : `Pole ID ${id} (removed)`;
+      return { id, label, isOwn: !pole };
     });
   return [...own, ...neighbours];
 }

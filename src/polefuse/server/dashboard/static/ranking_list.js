@@ -3,15 +3,20 @@
 import { fillStatusRow, getElement, handleRowClicks, updateRows } from "./dom.js";
 
 const MAX_ROW_COUNT = 50;
+const FOCUS_HOLD_MS = 3000;
 
 export class RankingList {
   #list = getElement("ranking");
   #search = getElement("search");
   #ranking = [];
   #selectedId = null;
+  #focusTimeMs = -Infinity;
 
   constructor(selectIntersection) {
     handleRowClicks(this.#list, selectIntersection);
+    this.#list.addEventListener("keyup", ({ key }) => {
+      if (key === "Tab") this.#focusTimeMs = performance.now();
+    });
     this.#search.addEventListener("input", () => this.#renderRows(this.#findMatches()));
     this.#search.addEventListener("keydown", ({ key }) => {
       const [firstMatch] = key === "Enter" ? this.#findMatches() : [];
@@ -22,8 +27,8 @@ export class RankingList {
   showRanking(ranking, selectedId) {
     this.#ranking = ranking;
     this.#selectedId = selectedId;
-    // The order is frozen under the mouse and the keyboard focus, so that both hit the intended row.
-    const isFrozen = this.#list.querySelector(":focus-visible") ||
+    // The order is frozen under the mouse and while Tab moves the focus, so that both hit the intended row.
+    const isFrozen = performance.now() - this.#focusTimeMs < FOCUS_HOLD_MS ||
       (matchMedia("(hover: hover)").matches && this.#list.querySelector(":hover"));
     this.#renderRows(isFrozen ? this.#findDisplayedEntries() : this.#findMatches());
   }

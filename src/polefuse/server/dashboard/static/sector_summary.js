@@ -27,7 +27,8 @@ function computeUplink(replicas, current) {
   const frameCount = sumIncrease("proposed_frame_count");
   if (frameCount <= 0) return null;
   return {
-    granted: current.newest.state.granted_bytes,  // with hellos, as `polefuse status` counts it
+    used: current.newest.state.granted_bytes,  // with hellos, as `polefuse status` counts it
+    granted: sumIncrease("granted_bytes") / frameCount,
     arrived: sumIncrease("arrived_bytes") / frameCount,
     late: sumIncrease("late_bytes") / frameCount,
     budget: current.newest.state.budget_bytes,
@@ -41,16 +42,21 @@ function computeLateFraction(histograms) {
 }
 
 function collectPoleFaults(replicas) {
-  return new Map(POLE_FAULTS.flatMap((fault) =>
-    replicas.flatMap(({ newest }) => newest.state[`${fault}_poles`].map((id) => [id, fault]))));
+  const states = replicas.map(({ newest }) => newest.state);
+  const faults = new Map(POLE_FAULTS.flatMap((fault) =>
+    states.flatMap((state) => state[`${fault}_poles`].map((id) => [id, fault]))));
+  // The claim of another protocol is not authenticated, so it counts only for a silent pole.
+  for (const id of states.flatMap((state) => Object.keys(state.incompatible_poles).map(Number))) {
+    if (faults.get(id) === "silent") faults.set(id, "incompatible");
+  }
+  return faults;
 }
 
 function summarizeSector(sector, replicas) {
   const getFrame = (replica) => replica.newest.state.replica.newest_decided_frame;
-  // A replica without a quorum still reports its last outcome, which is not current.
-  const [current] = replicas
-    .filter(({ newest }) => newest.state.replica.is_ready)
-    .sort((first, second) => getFrame(second) - getFrame(first));
+  // A replica without a quorum still reports its last outcome and silent poles, which are not current.
+  const readyReplicas = replicas.filter(({ newest }) => newest.state.replica.is_ready);
+  const [current] = readyReplicas.toSorted((first, second) => getFrame(second) - getFrame(first));
   const sources = current ? replicas : [];
   const histograms = sources.map(({ newest, oldest }) =>
     newest.serving.latency_counts.map((count, bucket) => count - oldest.serving.latency_counts[bucket]));
@@ -62,7 +68,7 @@ function summarizeSector(sector, replicas) {
     firstRetainedFrame: current?.newest.state.replica.first_retained_frame,
     uplink: computeUplink(sources, current),
     lateFraction: computeLateFraction(histograms),
-    poleFaults: collectPoleFaults(replicas),
+    poleFaults: collectPoleFaults(readyReplicas),
     latencyCounts: sumHistograms(histograms),
   };
 }

@@ -13,14 +13,15 @@ const MBIT_S_PER_FRAME_BYTE = 8 / FRAME_PERIOD_MS / 1000;
 function classifySector({ current, lateFraction, uplink }) {
   if (!current) return { state: "offline", severity: 3 };
   if (lateFraction) return { state: "late", severity: 2 };
-  const fraction = uplink?.granted ? Math.max(uplink.granted / uplink.budget, uplink.late / uplink.granted) : 0;
+  const fraction = uplink?.granted ? Math.max(uplink.used / uplink.budget, uplink.late / uplink.granted) : 0;
   return { state: "ok", severity: Math.floor(Math.min(fraction, 1) / SEVERITY_STEP) * SEVERITY_STEP };
 }
 
 function createBars(uplink) {
   return createElement("span", "bars", ...SERIES.map((name) => {
     const bar = createElement("span", name);
-    bar.style.width = `${uplink ? Math.min(100, (100 * uplink[name]) / uplink.budget) : 0}%`;
+    const bytes = uplink?.[name === "granted" ? "used" : name];
+    bar.style.width = `${uplink ? Math.min(100, (100 * bytes) / uplink.budget) : 0}%`;
     return bar;
   }));
 }
@@ -37,7 +38,7 @@ export function renderSectors(summaries, selectedSectorId) {
     row.replaceChildren(
       createElement("span", "name", sector.name),
       createBars(uplink),
-      createElement("data", "used", uplink ? formatPercent(uplink.granted / uplink.budget) : "–"),
+      createElement("data", "used", uplink ? formatPercent(uplink.used / uplink.budget) : "–"),
       ...["budget", ...SERIES].map((name) =>
         createElement("data", name, uplink ? (uplink[name] * MBIT_S_PER_FRAME_BYTE).toFixed(2) : "–")),
       createElement("span", "", item.current ? formatQuantile(latencyCounts, 0.99) : "no data"),
