@@ -1,6 +1,7 @@
 """A recorder's log, indexed for the checks. Times are on the clock of each sector's nodes."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -103,11 +104,11 @@ class History:
     def is_frame_in_outage(self, capture_ns: int) -> bool:
         return self.is_in_outage(capture_ns) or self.is_in_outage(capture_ns + DEADLINE_NS)
 
-    def list_pole_fault_modes(self, intersection: int, capture_ns: int) -> set[str]:
-        """Return the modes of the current and just ended faults of intersection's poles."""
+    def list_pole_fault_modes(self, poles: Iterable[int], capture_ns: int) -> set[str]:
+        """Return the modes of the current and just ended faults of poles."""
         return {
             fault.mode
-            for pole in list_own_poles(intersection)
+            for pole in poles
             for fault in self.pole_faults.get(pole, ())
             if fault.start_s <= self.get_elapsed_s(capture_ns) < fault.end_s + POLE_RECOVERY_S
         }

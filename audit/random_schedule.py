@@ -33,7 +33,6 @@ def format_scenario(seed: int) -> str:
         f"seed = {seed}\nduration_s = {DURATION_S}\nradio.loss = 0.15\n"
         "site = { intersections = 9, intersections_per_sector = 3 }\n"
         "cluster.workers_per_node = 1\n"
-        'subscribers.replicas = "all"\n'
         "events = [\n" + "".join(f"    {{ {table} }},\n" for table in tables) + "]"
     )
 

@@ -14,8 +14,9 @@ from audit.radio_checks import EVIDENCE_FRAME_COUNT, SectorTraffic, is_delivered
 # A frame must contain tokens if the radio delivered this many uploads of tokens by this age.
 MIN_UPLOAD_COUNT = 20
 MAX_UPLOAD_AGE_NS = 100 * MILLISECOND_NS
-# An intersection has evidence if each of its poles had an upload delivered by this age, in one of
-# the last EVIDENCE_FRAME_COUNT frames. Fewer poles may all have sent to a node that just failed.
+# An intersection has evidence if each of its healthy poles had an upload delivered by this age in
+# the last EVIDENCE_FRAME_COUNT frames, and together at least that many. Fewer uploads may all have
+# gone to a node that just failed.
 EVIDENCE_UPLOAD_AGE_NS = 50 * MILLISECOND_NS
 
 
@@ -91,12 +92,15 @@ def check_fused_frames(
             yield Violation("frame without tokens", detail)
 
 
-def has_recent_upload(traffic: SectorTraffic, pole: int, outcome: Outcome) -> bool:
-    return any(
-        not row["is_hello"]
-        and is_delivered_by(row, outcome.capture_ns - age * FRAME_NS + EVIDENCE_UPLOAD_AGE_NS)
-        for age in range(EVIDENCE_FRAME_COUNT)
-        for row in traffic.uploads.get((pole, outcome.frame - age), [])
+def count_recent_uploads(traffic: SectorTraffic, pole: int, outcome: Outcome) -> int:
+    return len(
+        {
+            age
+            for age in range(EVIDENCE_FRAME_COUNT)
+            for row in traffic.uploads.get((pole, outcome.frame - age), [])
+            if not row["is_hello"]
+            and is_delivered_by(row, outcome.capture_ns - age * FRAME_NS + EVIDENCE_UPLOAD_AGE_NS)
+        }
     )
 
 
@@ -105,13 +109,18 @@ def check_missing_evidence(
 ) -> Iterator[Violation]:
     """The service does not report its own loss of uploads as no_evidence."""
     for outcome in outcomes:
-        poles = list_own_poles(outcome.intersection)
+        if outcome.abstain_reason != "no_evidence":
+            continue
+        upload_counts = [
+            count_recent_uploads(traffic, pole, outcome)
+            for pole in list_own_poles(outcome.intersection)
+            if not history.list_pole_fault_modes([pole], outcome.capture_ns)
+        ]
         if (
-            outcome.abstain_reason == "no_evidence"
+            sum(upload_counts) >= EVIDENCE_FRAME_COUNT
             and history.is_expected((outcome.intersection, outcome.frame))
             and not history.is_frame_in_outage(outcome.capture_ns)
-            and not history.list_pole_fault_modes(outcome.intersection, outcome.capture_ns)
-            and all(has_recent_upload(traffic, pole, outcome) for pole in poles)
+            and all(upload_counts)
         ):
             elapsed_s = history.get_elapsed_s(outcome.capture_ns)
             detail = f"sector {traffic.sector} at {elapsed_s:.1f} s: {outcome}"

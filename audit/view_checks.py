@@ -12,7 +12,7 @@ EVIDENCE_EXPIRY_S = {"blind": 0.3, "noise": 0.3, "frozen": 0.9}
 
 
 def may_repeat_images(history: History, key: ResultKey) -> bool:
-    modes = history.list_pole_fault_modes(key[0], history.get_capture_ns(*key))
+    modes = history.list_pole_fault_modes(list_own_poles(key[0]), history.get_capture_ns(*key))
     return history.has_slow_sensors or "frozen" in modes
 
 

@@ -299,6 +299,14 @@ def test_no_evidence_is_accepted_if_the_uploads_are_from_blind_poles():
     assert "abstain for no_evidence despite uploads" not in recording.find_violated_checks()
 
 
+@pytest.mark.parametrize("mode", ["blind", "misaligned", "stale"])
+def test_no_evidence_is_reported_although_one_pole_is_faulty(mode):
+    recording = Recording()
+    recording.abstain_despite_uploads(4)
+    recording.degrade_poles(mode, [0])
+    assert "abstain for no_evidence despite uploads" in recording.find_violated_checks()
+
+
 def test_slow_sensors_may_have_an_older_view_while_they_upload():
     recording = Recording()
     recording.age_slow_view(899)

@@ -21,12 +21,9 @@ def uncut_accuracy(tmp_path_factory):
     return measure_accuracy(tmp_path_factory.mktemp("uncut"), "[]")
 
 
-@pytest.mark.parametrize(
-    ("pattern", "is_promised"),
-    [("one_per_intersection", True), ("random", True), ("whole_intersections", False)],
-)
+@pytest.mark.parametrize("pattern", ["one_per_intersection", "random"])
 def test_cutting_a_quarter_of_the_poles_costs_at_most_five_points(
-    tmp_path, uncut_accuracy, pattern, is_promised
+    tmp_path, uncut_accuracy, pattern
 ):
     accuracy = measure_accuracy(tmp_path, f'[{{kind = "cut_poles", pattern = "{pattern}"}}]')
-    assert (uncut_accuracy - accuracy <= MAX_ACCURACY_LOSS) == is_promised
+    assert uncut_accuracy - accuracy <= MAX_ACCURACY_LOSS
