@@ -71,7 +71,7 @@ def test_objectness_decides_a_stationary_candidate_of_one_camera(
 def test_pedestrian_of_one_weak_camera_is_published_at_once_with_a_rising_score():
     scene, scores = Scene([Actor(2 + 2j, class_index=PEDESTRIAN)]), []
     for scene.step in range(150):
-        scores.append(fuse_camera_frame(scene, objectness=0.5).scores.max(initial=0))
+        scores.append(fuse_camera_frame(scene, objectness=0.2).scores.max(initial=0))
     assert min(scores[3:]) > 0
     assert scores[10] < 0.5 < scores[-1]
 
@@ -86,6 +86,19 @@ def test_weak_objectness_decides_a_pedestrian_after_20_s_and_a_takeover(objectne
     scene.fusion.seed_slots(FIRST_FRAME + scene.step, objects)
     for scene.step in range(200, 300):
         assert (fuse_camera_frame(scene, objectness).scores > 0.5).sum() == expected_count
+
+
+@pytest.mark.parametrize("pole_count", [1, 2])
+def test_feature_tokens_that_stay_likelier_real_than_false_confirm_a_waiting_person(pole_count):
+    scene = Scene([Actor(2 + 2j, class_index=PEDESTRIAN)])
+    for scene.step in range(600):
+        pole_rows, indices, measurements = scene.measure_actors(range(pole_count))
+        objectness = 0.2 - BUNDLE.object_log_odds
+        measurements.objectness_log_ratio[:] = measurements.objectness_evidence[:] = objectness
+        batch = FIRST_FRAME + scene.step, pole_rows, indices, measurements
+        objects = scene.fusion.fuse_frame(*batch).objects
+        if scene.step >= (260 if pole_count == 1 else 40):
+            assert (objects.scores > 0.5).sum() == 1
 
 
 def test_crowd_larger_than_the_neighbour_list_is_tracked_without_duplicates():

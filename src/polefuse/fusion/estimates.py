@@ -35,9 +35,11 @@ from polefuse.fusion.slots import (
     STATE_SIZE,
     VX,
     VY,
+    Record,
     X,
     Y,
 )
+from polefuse.fusion.unanimity import enforce_existence, enforce_label
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows
@@ -58,9 +60,10 @@ from polefuse.simd.vectors import Vector, select_lanes
 PRECISE_BASE_LOG_ODDS: Final = 3.0
 MAX_LOG_SIGMA_RATIO: Final = 3.0
 # The network cannot move a state by more than this many of the filter's standard deviations, nor
-# a class logit by more than this. It therefore cannot erase what was clearly measured.
+# a class logit by more than this. unanimity.py protects what all sensors agree on.
 MAX_CORRECTION_SIGMAS: Final = 2.5
 MAX_CLASS_CORRECTION: Final = 4.0
+_MAX_TURN_RAD: Final = 0.05  # of a heading that no sensor measures
 
 # Objectness evidence averages 0 over all tokens, most of which are real. With this offset it is
 # about a log-likelihood ratio.
@@ -81,18 +84,23 @@ _SILENCE_WEIGHT: Final = 0.2
 _MISS_WEIGHT: Final = 0.08
 _MIN_COASTING_EXISTENCE: Final = 0.85
 _SURVIVAL_PROBABILITY: Final = 0.995  # per frame
-# Whatever the network says, an object is withdrawn after this many expected detections fail.
+# Whatever the network says, an unreported object is withdrawn after this many expected misses.
 _MAX_MISSED_DETECTIONS: Final = 36.0
 
 
 @internal_kernel
-def _estimate_class(estimate: Block, baseline: Block, output: Block) -> Vector:
+def _estimate_class(
+    slot: Block, sums: Block, baseline: Block, output: Block, parameters: Record
+) -> Vector:
     """Return the probability of the most probable class."""
+    estimate = slot.estimate
     probabilities, best, largest_logit, total = estimate.class_probabilities, 0, -math.inf, 0.0
     for index in range(CLASS_COUNT):
         probabilities[index] = baseline.class_logits[index] + saturate_value(
             output.class_logits[index], MAX_CLASS_CORRECTION
         )
+    enforce_label(probabilities, slot, sums, parameters)
+    for index in range(CLASS_COUNT):
         best = select_lanes(probabilities[index] > largest_logit, index, best)
         largest_logit = max(largest_logit, probabilities[index])
     for index in range(CLASS_COUNT):
@@ -127,9 +135,19 @@ def _estimate_motion(slot: Block, baseline: Block, output: Block) -> None:
     estimate.vx_m_s, estimate.vy_m_s = state[VX] + x, state[VY] + y
 
     turn_rad, estimate.heading_sigma_rad = _correct_error(baseline, output, HEADING_ERROR)
+    # A heading that is derived from motion has a wide deviation at rest, which no token corrects.
+    turn_rad = clip_magnitude(turn_rad, select_lanes(slot.has_heading > 0, math.pi, _MAX_TURN_RAD))
     turn_rad += math.pi * (slot.direction_evidence < 0)
     estimate.heading_rad = wrap_angle(state[HEADING] + turn_rad)
     estimate.cosine, estimate.sine = compute_direction(estimate.heading_rad)
+
+
+@internal_kernel
+def _compute_duplicate_penalty(context: Block) -> Vector:
+    """Return the log-odds against a slot that may follow the object of a stronger one."""
+    # Two slots that one pole sees at the same time are not duplicates.
+    proximity = context.stronger_proximity * (context.shared_pole_count == 0) + context.body_overlap
+    return _PROXIMITY_WEIGHT * proximity
 
 
 @internal_kernel
@@ -150,9 +168,7 @@ def _compute_camera_floors(slot: Block, features: Block) -> tuple[Vector, Vector
     evidence_sum = evidence.objectness + _OBJECTNESS_OFFSET * evidence.camera_weight
     # A seeded slot's evidence is unknown, so the previous owner's confirmation replaces it.
     margin = _CONFIRMATION_EVIDENCE * (slot.seed_score < _CONFIRMED_SCORE)
-    # Two slots that one pole sees at the same time are not duplicates.
-    proximity = context.stronger_proximity * (context.shared_pole_count == 0) + context.body_overlap
-    penalty = _PROXIMITY_WEIGHT * proximity + _SILENCE_WEIGHT * features.silence**2
+    penalty = _compute_duplicate_penalty(context) + _SILENCE_WEIGHT * features.silence**2
     penalty += _MISS_WEIGHT * slot.missed_detections
     penalty = select_lanes(weight > _MIN_FLOOR_WEIGHT, penalty, math.inf)
     return (
@@ -203,11 +219,13 @@ def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_
     estimate, output = slot.estimate, allocate_records(OUTPUT_DTYPE)
     apply_slot_network(networks, view_columns(features), memory, view_columns(output))
     _estimate_motion(slot, baseline, output)
-    class_probability = _estimate_class(estimate, baseline, output)
+    class_probability = _estimate_class(slot, sums, baseline, output, parameters)
     existence_floor, score_floor = _compute_camera_floors(slot, features)
     log_odds = max(baseline.existence_log_odds + output.existence_log_odds, existence_floor)
     log_odds = max(log_odds, _compute_coasting_floor(slot, frame))
     log_odds = min(log_odds, (_MAX_MISSED_DETECTIONS - slot.missed_detections) / 2)
+    penalty = _compute_duplicate_penalty(features.context)
+    log_odds = enforce_existence(log_odds, penalty, slot, sums, features, parameters)
     estimate.existence = compute_probability(log_odds)
     precise = compute_probability(PRECISE_BASE_LOG_ODDS + output.precise_log_odds)
     estimate_size(slot)

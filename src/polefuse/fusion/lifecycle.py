@@ -104,6 +104,7 @@ def create_slot(
     slot.estimate_frame = slot.heading_frame = counters.frame
     slot.state[X] = slot.birth_xy_m[0] = slot.estimate.x_m = x_m
     slot.state[Y] = slot.birth_xy_m[1] = slot.estimate.y_m = y_m
+    slot.trailing_xy_m[0], slot.trailing_xy_m[1] = x_m, y_m
     slot.intersection_row, slot.centre_distance_m = row, distance_m
     slot.object_id = counters.next_object_id  # modulo 2 ** 32
     counters.next_object_id += 1

@@ -42,6 +42,7 @@ from polefuse.fusion.slots import (
     Record,
     SlotTable,
     X,
+    Y,
     count_frames,
 )
 from polefuse.jit import internal_kernel
@@ -67,6 +68,9 @@ _MAX_DIRECTION_EVIDENCE: Final = (3.0, 0.5)
 # Per frame and m/s. Objects mostly move forwards, but one camera's headings outweigh this.
 _FORWARD_EVIDENCE: Final = 0.02
 _MAX_FORWARD_SPEED_M_S: Final = 2.0
+# Without measured headings, a slower vehicle faces away from a point that trails it by this far.
+TRAILING_DISTANCE_M: Final = 3.0
+_MIN_COURSE_SPEED_M_S: Final = 3.0
 
 _INITIAL_PROBABILITIES: Final = np.array([0.35, 0.35, 0.2, 0.07, 0.03])
 _INITIAL_ACCELERATION_VARIANCES: Final = np.array([0.01, 0.05, 6.0, 2.0, 10.0])
@@ -284,16 +288,37 @@ def _prepare_headings(slot: Block, modes: Block) -> None:
 
 
 @internal_kernel
+def _derive_heading(slot: Block) -> tuple[Mask, Vector]:
+    """Return whether the slot's motion shows its heading, and that heading.
+
+    At a stop, a vehicle's velocity is the filter's overshoot or noise. Neither pulls the trailing
+    point sideways, so the vehicle keeps the direction in which it arrived.
+    """
+    state, covariance, trailing_m = slot.state, slot.covariance, slot.trailing_xy_m
+    squared_speed = state[VX] ** 2 + state[VY] ** 2
+    velocity_variance = covariance[ENTRY[VX, VX]] + covariance[ENTRY[VY, VY]]
+    is_moving = squared_speed > STOPPING_VARIANCE + 2 * velocity_variance
+    x_m, y_m = state[X] - trailing_m[0], state[Y] - trailing_m[1]
+    share = max(0.0, 1 - TRAILING_DISTANCE_M / math.sqrt(x_m * x_m + y_m * y_m + 1e-6))
+    trailing_m[0] += share * x_m
+    trailing_m[1] += share * y_m
+    has_axle = (slot.travel_m > TRAILING_DISTANCE_M) | (slot.seed_score > 0)
+    has_axle &= slot.estimate.class_index != PEDESTRIAN
+    is_slow = has_axle & ~(is_moving & (squared_speed > _MIN_COURSE_SPEED_M_S**2))
+    x, y = select_lanes(is_slow, x_m, state[VX]), select_lanes(is_slow, y_m, state[VY])
+    return has_axle & (share > 0) | ~has_axle & is_moving, compute_angle(x, y)
+
+
+@internal_kernel
 def _update_direction(slot: Block, sums: Block, frame: int) -> None:
     """Decide which way the object faces. Without measured headings, it faces where it moves."""
-    state, covariance = slot.state, slot.covariance
+    state = slot.state
     slot.heading_frame = select_lanes(sums.heading_count > 0, frame, slot.heading_frame)
     is_recent = count_frames(slot.heading_frame, slot.update_frame) <= _MAX_HEADING_AGE_FRAMES
     has_heading = is_recent & (slot.heading_variance <= MAX_USABLE_HEADING_VARIANCE)
-    velocity_variance = covariance[ENTRY[VX, VX]] + covariance[ENTRY[VY, VY]]
-    is_moving = state[VX] ** 2 + state[VY] ** 2 > STOPPING_VARIANCE + 2 * velocity_variance
-    is_derived = ~has_heading & is_moving
-    state[HEADING] = select_lanes(is_derived, compute_angle(state[VX], state[VY]), state[HEADING])
+    is_derived, derived_rad = _derive_heading(slot)
+    is_derived &= ~has_heading
+    state[HEADING] = select_lanes(is_derived, derived_rad, state[HEADING])
     slot.heading_variance = select_lanes(
         has_heading, slot.heading_variance, UNKNOWN_HEADING_VARIANCE
     )
@@ -301,7 +326,7 @@ def _update_direction(slot: Block, sums: Block, frame: int) -> None:
     cosine, sine = compute_direction(state[HEADING])
     speed = rotate_vector(state[VX], state[VY], cosine, -sine)[0]
     evidence = slot.direction_evidence + sums.direction_evidence
-    is_seen = slot.update_frame == frame
+    is_seen = has_heading & (slot.update_frame == frame)
     evidence += is_seen * _FORWARD_EVIDENCE * clip_magnitude(speed, _MAX_FORWARD_SPEED_M_S)
     limit = _interpolate(*_MAX_DIRECTION_EVIDENCE, slot.estimate.class_probabilities[PEDESTRIAN])
     slot.direction_evidence = select_lanes(is_derived, 0.0, clip_magnitude(evidence, limit))

@@ -28,6 +28,8 @@ _DUPLICATE_RADIUS_M: Final = 3.0
 _MAX_DUPLICATE_BODY_DISTANCE: Final = 1.2
 _MIN_DUPLICATE_PROBABILITY: Final = 0.08
 _MIN_DUPLICATE_EVIDENCE: Final = -40.0
+# With more evidence of being a duplicate, a slot's tokens report the stronger slot's object.
+_MAX_DISTINCT_EVIDENCE: Final = 2.0
 _PARALLEL_SINE: Final = 0.25
 
 
@@ -153,4 +155,5 @@ def relate_slot(context: Record, table: SlotTable, grid: SlotGrid, index: int) -
         context.shared_pole_count = _count_shared_poles(table, index, nearest_index) / 2
     if primary_index != index and slot.is_active:
         _check_duplicate(table, index, primary_index)
+        table.sums[index].is_reported *= slot.duplicate_evidence < _MAX_DISTINCT_EVIDENCE
         context.duplicate_evidence = compress_value(slot.duplicate_evidence) / 4

@@ -15,6 +15,7 @@ from polefuse.fusion.slots import RecordArray
 FORMAT_VERSION: Final = 2
 
 Positive = Annotated[float, msgspec.Meta(gt=0, le=1e6)]
+LogOdds = Annotated[float, msgspec.Meta(ge=-20, le=20)]
 Fraction = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 # One value per motion mode: rest, steady, accelerating, turning, free.
 PositivePerMode = tuple[Positive, Positive, Positive, Positive, Positive]
@@ -91,6 +92,15 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     speed_mismatch_ratio: Positive = 0.01
     class_mismatch_ratio: Positive = 0.02
 
+    # The log-odds of a real object for a token whose objectness is 0. It defaults to the bundle's.
+    object_log_odds: LogOdds = 0.0
+    # Added to each token's objectness, which the networks read as a log-likelihood ratio.
+    objectness_offset: LogOdds = 0.0
+    # The votes that confirm a slot of one pole against the network, and that fix its class. A
+    # sensor casts 0.6 votes a second, or more with a high objectness. See unanimity.py.
+    confirmation_votes: Positive = 15.0
+    label_votes: Positive = 4.0
+
     # A slot is a duplicate of its neighbour once poles have seen only one of the two this many
     # times. Each time that a pole sees both cancels shared_view_weight of them.
     duplicate_view_count: Positive = 20.0
@@ -158,6 +168,16 @@ def _read_shipped_parameters() -> Mapping[str, Any]:
     return read_parameters(SHIPPED_DIRECTORY / "compact", "fusion")
 
 
+def _derive_filter_defaults(bundle: ModelBundle) -> dict[str, float]:
+    defaults = {"object_log_odds": bundle.object_log_odds}
+    if bundle.sensor_parameters:
+        # A detector has already decided what is an object and of which class, so a score over 0.5
+        # is evidence for the object, and a few images suffice.
+        defaults["objectness_offset"] = bundle.object_log_odds
+        defaults |= {"confirmation_votes": 1.15, "label_votes": 0.9}
+    return defaults
+
+
 def select_fusion_parameters(bundle: ModelBundle) -> Mapping[str, Any]:
     """Return the shipped fusion parameters, overridden key by key by those of bundle.
 
@@ -172,4 +192,5 @@ def select_fusion_parameters(bundle: ModelBundle) -> Mapping[str, Any]:
         raise InputError(
             f"the bundle's fusion.json has format_version {version!r}, expected {FORMAT_VERSION}"
         )
-    return _merge_sections(_read_shipped_parameters(), overrides)
+    defaults = {"filter": _derive_filter_defaults(bundle)}
+    return _merge_sections(_merge_sections(_read_shipped_parameters(), defaults), overrides)

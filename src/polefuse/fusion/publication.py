@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
+from polefuse.fusion.unanimity import MIN_CONFIRMED_SCORE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
 from polefuse.simd.arrays import load_vector, store_vector
@@ -18,6 +19,8 @@ from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 PUBLISHED_RADIUS_M: Final = 41.0
 MIN_OBJECT_SCORE: Final = 0.03
 MIN_HAZARD_SCORE: Final = 0.01
+# This share of a confirmed object's own score is added to its floor, which keeps their order.
+_RANKING_SHARE: Final = 0.1
 _NO_ROW: Final = -1
 
 
@@ -75,7 +78,9 @@ def _fill_objects(
             slot = slots[slot_indices[row]]
             estimate = slot.estimate
             objects.object_ids[row] = slot.object_id
-            objects.scores[row] = _discount_score(estimate, parameters.published_score_distance_m)
+            score = _discount_score(estimate, parameters.published_score_distance_m)
+            floor = slot.is_confirmed * (MIN_CONFIRMED_SCORE + _RANKING_SHARE * score)
+            objects.scores[row] = max(score, floor)
             objects.class_indices[row] = estimate.class_index
             objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[0, intersection_row]
             objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[1, intersection_row]

@@ -10,9 +10,10 @@ from polefuse.codec.measurements import XY
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot
-from polefuse.fusion.motion import initialize_modes, project_variance
+from polefuse.fusion.motion import TRAILING_DISTANCE_M, initialize_modes, project_variance
 from polefuse.fusion.sizes import seed_size
 from polefuse.fusion.slots import ENTRY, HEADING, MODE_COUNT, VX, VY, Record, SlotTable, X, Y
+from polefuse.fusion.unanimity import seed_votes
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import ObjectTable
 
@@ -39,6 +40,8 @@ def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: fl
     slot.heading_variance = variance + (1 - score) ** 2
     slot.state[HEADING], slot.direction_evidence = heading_rad, score
     slot.cosine, slot.sine = math.cos(heading_rad), math.sin(heading_rad)
+    slot.trailing_xy_m[0] -= TRAILING_DISTANCE_M * slot.cosine
+    slot.trailing_xy_m[1] -= TRAILING_DISTANCE_M * slot.sine
 
 
 @internal_kernel
@@ -80,6 +83,7 @@ def seed_objects(
             score = np.float64(objects.scores[row]).item()
             heading_rad = np.float64(objects.heading_rad[row]).item()
             _seed_evidence(slot, objects.class_indices[row], score, heading_rad)
+            seed_votes(slot, objects.class_indices[row], score, table.parameters[0])
             seed_size(slot, objects.size_m[row, 0], objects.size_m[row, 1])
             _seed_estimate(slot)
             initialize_modes(table, slot_index, _SPEED_SCALES)

@@ -180,13 +180,16 @@ SUM_DTYPE: Final = np.dtype(
         *((name, np.float32, 2) for name in ("size_precisions", "weighted_log_sizes")),
         ("heading_count", np.float32),
         ("step_excess", np.float32),  # how much more than expected the sensor's error changed
-        ("padding", np.float32, 8),
+        # See unanimity.py. is_reported is not a sum: it is set just before the estimate.
+        *((name, np.float32) for name in ("existence_votes", "is_reported")),
+        ("class_votes", np.float32, CLASS_COUNT),
+        ("padding", np.float32),
     ]
 )
 SUM_WIDTH: Final = SUM_DTYPE.itemsize // 4
 assert SUM_WIDTH % LANE_COUNT == 0
 
-# Six cache lines.
+# Seven cache lines.
 SLOT_DTYPE: Final = np.dtype(
     [
         ("is_active", np.bool_),
@@ -225,10 +228,15 @@ SLOT_DTYPE: Final = np.dtype(
         ("duplicate_evidence", np.float32),
         # Expected detections by cameras that are known to face the slot and have never seen it.
         ("contradictions", np.float32),
-        ("padding", np.int32, 4),
+        # See unanimity.py.
+        *((name, np.float32) for name in ("existence_votes", "label_votes")),
+        *((name, np.int32) for name in ("is_confirmed", "label_index")),
+        # A point that the slot pulls behind it, like a rear axle. See motion.py.
+        ("trailing_xy_m", np.float32, 2),
+        ("padding", np.int32, 14),
     ]
 )
-assert SLOT_DTYPE.itemsize == 6 * 64
+assert SLOT_DTYPE.itemsize == 7 * 64
 
 # What the filter alone concludes. The slot network's outputs are corrections to it.
 BASELINE_DTYPE: Final = np.dtype(

@@ -45,6 +45,7 @@ from polefuse.fusion.slots import (
     X,
 )
 from polefuse.fusion.tokens import CAMERA_MASK, MAX_VARIANCE, RADAR_MASK
+from polefuse.fusion.unanimity import add_votes
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows
@@ -240,12 +241,13 @@ def _add_evidence(
         features.token_classes[index] = evidence.classes[index] / 4
     is_camera, is_radar = token.modality_mask == CAMERA_MASK, token.modality_mask == RADAR_MASK
     is_dual = ~(is_camera | is_radar)
-    evidence.objectness = novelty * token.objectness_evidence
+    objectness = token.objectness_evidence + parameters.objectness_offset
+    evidence.objectness = novelty * objectness
     evidence.objectness_prior = novelty * (token.objectness - token.objectness_evidence)
     evidence.camera_weight, features.camera_count = novelty * is_camera, is_camera / 2
     evidence.radar_weight, features.radar_count = novelty * is_radar, is_radar / 2
     evidence.dual_weight, features.dual_count = novelty * is_dual, is_dual / 2
-    features.objectness = clip_magnitude(token.objectness_evidence, 3.0) / 4
+    features.objectness = clip_magnitude(objectness, 3.0) / 4
     features.novelty, features.ambiguity = novelty, 2 * (1 - token.probability)
     features.new_link_count = track.modality_mask == 0
 
@@ -258,6 +260,7 @@ def measure_block(
     track_age_s = get_track_age(track, token, frame)
     interval_s = track_age_s - token.age_s
     _add_evidence(sums, track, token, interval_s, parameters)
+    add_votes(sums, token, parameters)
     # Over a longer gap, the change of the motion would hide that of the error.
     correlation = compute_exp(-interval_s / parameters.motion_correlation_s)
     correlation *= track_age_s <= MAX_RATE_DURATION_S + 0.02

@@ -1,8 +1,11 @@
 """Tests a search's best hypothesis on later tokens, and adopts it if it keeps its lead.
 
 A search always finds a few coincidences, so only objects that have moved add further evidence.
+The queues of two approaches can coincide without end, so a correction must also match moving
+objects, and resolve a contradiction: objects that one pole lacks where it is known to see.
 """
 
+import math
 from typing import Final
 
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
@@ -26,6 +29,8 @@ _ADOPTION_LEAD: Final = 10.0
 _MAX_SURVEY_LOG_ODDS: Final = 5.5
 _LOG_ODDS_PER_SEARCH: Final = 0.5  # against a correction, for each search that its pole has caused
 _MIN_GAIN: Final = 3.5
+_MIN_MOTION_LEAD: Final = 3.0
+_MIN_RESOLVED_SHARE: Final = 0.15
 _REJECTION_LEAD: Final = -12.0
 _MAX_AGE_FRAMES: Final = 150
 # The objects in view count once in total: partly in the search, and the rest in the next updates.
@@ -46,8 +51,19 @@ def propose_candidate(search: Record, group: Record, frame: int) -> None:
         group.candidate_gain = search.best_gain
         group.candidate_mask, group.candidate_frame = search.best_mask, frame
         group.candidate_lead, group.candidate_weight = lead, _INITIAL_WEIGHT
+        group.candidate_motion_lead = 0.0
+        group.candidate_support = group.candidate_resolved_support = 0.0
         copy_errors(group.candidate.errors, search.best_errors, -1)
         reset_estimate(group.candidate, group)
+
+
+@internal_kernel
+def _is_justified(group: Record, min_motion_lead: float) -> bool:
+    """Return whether the candidate returns to the survey, or has the evidence to leave it."""
+    if not find_corrected_members(group, group.candidate.errors) & group.candidate_mask:
+        return True
+    is_resolving = group.candidate_resolved_support > _MIN_RESOLVED_SHARE * group.candidate_support
+    return bool(is_resolving and group.candidate_motion_lead >= min_motion_lead)
 
 
 @kernel
@@ -56,7 +72,8 @@ def evaluate_candidate(
 ) -> None:
     """Add the scene's evidence to the candidate's lead, and refine or reject the candidate.
 
-    The scene must hold the rows and current_scores of group.current, and is overwritten.
+    The scene must hold the rows, current_scores and dissent_masks of group.current, and is
+    overwritten.
     """
     candidate, mask = group.candidate, group.candidate_mask
     all_mask = (1 << group.member_count) - 1
@@ -64,12 +81,16 @@ def evaluate_candidate(
     project_sightings(scene, group, sightings, candidate.errors, mask)
     match_sightings(scene, group, all_mask)
     for row in range(scene.starts[group.member_count]):
-        scene.speeds_m_s[row] = measure_speed(scene, row)
+        scene.speeds_m_s[row], scene.is_resolved[row] = measure_speed(scene, row), False
     # The tokens of an excluded pole have no slot, and so no velocity of their own.
     for pair in range(scene.pair_count):
         for side in range(2 * (scene.pair_ratios[pair] > 1)):
             row, other = scene.pair_rows[pair, side], scene.pair_rows[pair, 1 - side]
             scene.speeds_m_s[row] = max(scene.speeds_m_s[row], measure_speed(scene, other))
+            dissent = scene.dissent_masks[row] >> scene.members[other]
+            scene.is_resolved[row] |= (
+                dissent | scene.dissent_masks[other] >> scene.members[row]
+            ) & 1
     initial_weight = _UPDATE_SHARE * group.candidate_weight
     total_gain, new_count, row_count = 0.0, 0, 0
     for row in range(scene.starts[group.member_count]):
@@ -78,15 +99,20 @@ def evaluate_candidate(
             novelty = measure_novelty(scene.speeds_m_s[row], elapsed_s)
             frame = get_sighting(scene, group, sightings, row).frame
             is_new = frame > max(group.compared_frame, group.candidate_frame)
-            weight = novelty * (frame > group.candidate_frame) + initial_weight * is_new
-            group.candidate_lead += gain * weight
+            novelty *= frame > group.candidate_frame
+            lead = gain * (novelty + initial_weight * is_new)
+            group.candidate_lead += lead
+            group.candidate_motion_lead += gain * novelty
+            group.candidate_support += max(lead, 0.0)
+            group.candidate_resolved_support += max(lead, 0.0) * scene.is_resolved[row]
             total_gain, new_count, row_count = total_gain + gain, new_count + is_new, row_count + 1
     group.candidate_gain = total_gain
     group.candidate_weight -= initial_weight * new_count / max(row_count, 1)
     refine_estimate(scene, group, sightings, candidate, trusted_mask | mask, mask, elapsed_s)
     is_expired = scene.frame - group.candidate_frame > _MAX_AGE_FRAMES
     is_losing = group.candidate_lead < (0.0 if total_gain <= 0 else _REJECTION_LEAD)
-    if is_expired or is_losing:
+    is_baseless = group.candidate_lead > _ADOPTION_LEAD and not _is_justified(group, -math.inf)
+    if is_expired or is_losing or is_baseless:
         group.candidate_mask = 0
 
 
@@ -104,7 +130,9 @@ def is_candidate_verified(sector: Record, group: Record, monitors: RecordArray) 
             earlier_log_odds = _LOG_ODDS_PER_SEARCH * monitors[row].search_count
             log_odds = min(log_odds, earlier_log_odds + monitors[row].unmatched_excess)
     log_odds = max(log_odds, compute_fault_log_odds(sector.pose_fault_count))
-    return bool(group.candidate_lead + log_odds > _ADOPTION_LEAD)
+    return group.candidate_lead + log_odds > _ADOPTION_LEAD and _is_justified(
+        group, _MIN_MOTION_LEAD
+    )
 
 
 @internal_kernel

@@ -3,7 +3,8 @@
 Pairs of poles show only that they disagree. This shows which of them has moved and how, and it
 needs neither complete uploads nor objects in common. The earlier sightings are the pole's
 landmarks. They are renewed while the recent sightings match them, and are otherwise held, so that
-a motion can be fitted to several small uploads together.
+a motion can be fitted to several small uploads together. A view also changes when its traffic moves
+unobserved, so neither a gap in the uploads nor a shift along one carriageway counts as a motion.
 """
 
 import cmath
@@ -23,6 +24,7 @@ from polefuse.fusion.calibration.priors import Errors
 from polefuse.fusion.calibration.registration import (
     fit_motion,
     load_landmarks,
+    may_be_traffic,
     score_motion,
 )
 from polefuse.fusion.calibration.search import copy_errors
@@ -41,6 +43,7 @@ _MAX_REFUTATION: Final = 5.0
 _MEMORY_S: Final = 40.0
 _MIN_PERIOD_FRAMES: Final = 3
 _MAX_LANDMARK_AGE_FRAMES: Final = 20
+_MAX_GAP_FRAMES: Final = 15  # between two uploads whose sightings are compared
 # Landmarks are held below this score per sighting, for at most this many comparisons.
 _HOLD_SCORE: Final = 1.0
 _MAX_HOLD_COUNT: Final = 3
@@ -104,10 +107,13 @@ def _record_movement(monitor: Record, evidence: float) -> None:
 def _correct_motion(state: CalibrationState, group: Record, member: int, score: float) -> bool:
     """Fit a motion to the loaded landmarks, which have score without one. Return if it applies."""
     bridge, monitor = state.bridge[0], state.monitors[group.pole_rows[member]]
-    _record_movement(monitor, -score)
     motion = fit_motion(state.scene[0], bridge, state.landmarks, max(score, 0.0))
     evidence = motion.score - max(score, 0.0) - _FIT_COST
-    if evidence + _MAX_CONFIRMATION <= MOVED_EVIDENCE:
+    is_plausible = evidence + _MAX_CONFIRMATION > MOVED_EVIDENCE
+    if is_plausible and may_be_traffic(state.scene[0], bridge, state.landmarks, motion):
+        return False
+    _record_movement(monitor, -score)
+    if not is_plausible:
         return False
     errors, moved = group.current.errors, bridge.current.errors
     copy_errors(moved, errors, -1)
@@ -126,6 +132,13 @@ def _correct_motion(state: CalibrationState, group: Record, member: int, score: 
     group.candidate_mask = 0
     group.anchor_evidence[:] = 0.0
     return True
+
+
+@internal_kernel
+def expire_landmarks(monitor: Record, frame: int) -> None:
+    """Discard the landmarks if the pole's upload of frame ends a gap. Call before it is added."""
+    if frame - monitor.upload_frame > _MAX_GAP_FRAMES:
+        monitor.landmark_count, monitor.landmark_score = 0, 0.0
 
 
 @kernel

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
-from polefuse.fusion.slots import Record
+from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel
 
 _PRIOR_COUNT: Final = 0.5
@@ -20,6 +20,7 @@ _PRIOR_COUNT: Final = 0.5
 _MISS_WEIGHT: Final = 0.05
 # Each count decays by this fraction per observation in its bin, so an empty road changes nothing.
 _DECAY: Final = 0.002
+_RANGE_MARGIN_M: Final = 2.0  # beyond a bin's furthest sighting
 
 
 def _list_bin_directions() -> NDArray[np.complex128]:
@@ -38,6 +39,22 @@ def add_detection(monitor: Record, direction: complex) -> None:
     index = find_bearing_bin(direction.real, direction.imag)
     monitor.seen_counts[index] += 1 - _DECAY * monitor.seen_counts[index]
     monitor.missed_counts[index] *= 1 - 10 * _DECAY * (monitor.missed_counts[index] > 1e-3)
+
+
+@internal_kernel
+def extend_view(monitor: Record, sightings: RecordArray) -> None:
+    """Record that the pole sees as far as its sightings, with any sensor."""
+    for sighting in sightings[: monitor.sighting_count]:
+        index = find_bearing_bin(sighting.direction.real, sighting.direction.imag)
+        range_m = sighting.range_m + _RANGE_MARGIN_M
+        monitor.seen_ranges_m[index] = max(monitor.seen_ranges_m[index], range_m)
+
+
+@internal_kernel
+def is_in_view(monitor: Record, offset_m: complex) -> bool:
+    """Return whether the pole has seen an object at offset_m, or further in that direction."""
+    range_m = monitor.seen_ranges_m[find_bearing_bin(offset_m.real, offset_m.imag)]
+    return bool(offset_m.real**2 + offset_m.imag**2 < range_m**2)
 
 
 @internal_kernel

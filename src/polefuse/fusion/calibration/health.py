@@ -9,7 +9,7 @@ import cmath
 from typing import Final
 
 from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE, expire_movement
-from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility
+from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility, is_in_view
 from polefuse.fusion.calibration.matching import (
     get_origin,
     get_position,
@@ -35,8 +35,11 @@ _INCONSISTENT_EVIDENCE: Final = 7.0
 _DISPLACED_M: Final = 6.0
 _DISPLACED_EVIDENCE: Final = 4.0
 _RECOVERED_EVIDENCE: Final = 1.0
-# A pole without any camera token is expected to see at least this far around the centre.
+# A pole without any token is expected to see this far around the centre, if it faces that way.
 _CENTRE_RADIUS_M: Final = 13.0
+_FACING_COSINE: Final = 0.7
+# A pole is expected to match at most this many sightings for each in another's known view.
+_MAX_SHARED_RATIO: Final = 4
 # A pole becomes suspect below this share of the sector's rates.
 _TOLERATED_SHARE: Final = 0.75
 INITIAL_MATCH_RATE: Final = 0.85
@@ -51,14 +54,35 @@ _MOVED_RATE: Final = 3.0  # suspicion per second of a pole that has moved and is
 
 
 @internal_kernel
-def _count_matched_rows(scene: Record, sector: Record, member: int, rate_gain: float) -> int:
-    """Return how many of member's sightings another pole has too."""
-    count = 0
+def _find_witnesses(scene: Record, group: Record, monitors: RecordArray) -> None:
+    """Set each row's witness_masks and dissent_masks."""
+    row_count, errors = scene.starts[group.member_count], group.current.errors
+    scene.witness_masks[:row_count] = 0
+    scene.dissent_masks[:row_count] = 0
+    for member in range(group.member_count):
+        monitor, origin_m = monitors[group.pole_rows[member]], get_origin(group, errors, member)
+        rotation = cmath.rect(1.0, -errors[member, HEADING])
+        for row in range(row_count):
+            if scene.ratio_sums[row, member] > _EVEN_RATIO:
+                scene.witness_masks[row] |= 1 << member
+            elif scene.members[row] != member:
+                offset_m = (get_position(scene, row) - origin_m) * rotation
+                scene.dissent_masks[row] |= is_in_view(monitor, offset_m) << member
+
+
+@internal_kernel
+def _count_matched_rows(
+    scene: Record, sector: Record, member: int, rate_gain: float
+) -> tuple[int, int]:
+    """Return how many of member's sightings another pole has too, and how many it could have."""
+    count = shared_count = 0
     for row in range(scene.starts[member], scene.starts[member + 1]):
         is_matched = scene.witness_masks[row] != 0
         count += is_matched
+        shared_count += is_matched or scene.dissent_masks[row] != 0
         sector.match_rate += rate_gain * (is_matched - sector.match_rate)
-    return count
+    row_count = scene.starts[member + 1] - scene.starts[member]
+    return count, min(row_count, _MAX_SHARED_RATIO * shared_count)
 
 
 @internal_kernel
@@ -103,9 +127,9 @@ def _count_misses(
             continue
         index = find_bearing_bin(offset_m.real, offset_m.imag)
         is_expected = compute_visibility(monitor, index) > 0.6
-        is_expected |= (
-            is_empty and abs(get_position(scene, row) - group.centre_m) < _CENTRE_RADIUS_M
-        )
+        if is_empty and abs(get_position(scene, row) - group.centre_m) < _CENTRE_RADIUS_M:
+            ahead_m = (offset_m * monitor.axis.conjugate()).real
+            is_expected |= ahead_m > _FACING_COSINE * abs(offset_m) or is_in_view(monitor, offset_m)
         if is_expected:
             miss_count += 1 - match
             # A latency displaces only the fast objects.
@@ -150,10 +174,7 @@ def check_members(
     elapsed_s: float,
 ) -> None:
     """Update the monitor of each member that has uploaded since group.compared_frame."""
-    for row in range(scene.starts[group.member_count]):
-        scene.witness_masks[row] = 0
-        for member in range(group.member_count):
-            scene.witness_masks[row] |= (scene.ratio_sums[row, member] > _EVEN_RATIO) << member
+    _find_witnesses(scene, group, monitors)
     full_count = _FULL_EXPOSURE_ROWS
     for member in range(group.member_count):
         full_count = max(full_count, scene.starts[member + 1] - scene.starts[member])
@@ -163,7 +184,7 @@ def check_members(
             continue
         row_count = scene.starts[member + 1] - scene.starts[member]
         rate_gain = _RATE_GAIN * (not monitor.is_excluded)
-        matched_row_count = _count_matched_rows(scene, sector, member, rate_gain)
+        matched_row_count, shared_count = _count_matched_rows(scene, sector, member, rate_gain)
         # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
         exposure = 1.0 if monitor.is_complete else (row_count - matched_row_count) / full_count
         match_count, miss_count, excess = _count_misses(
@@ -175,7 +196,7 @@ def check_members(
         _update_consistency(monitor, match_count, miss_count, abs(offset_m), elapsed_s)
         excess = monitor.missed_excess + elapsed_s * excess
         monitor.missed_excess = min(max(0.0, excess), _MAX_EXCESS)
-        tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, _MIN_MATCH_RATE) * row_count
+        tolerated_count = _TOLERATED_SHARE * max(sector.match_rate, _MIN_MATCH_RATE) * shared_count
         excess = elapsed_s * (tolerated_count - matched_row_count)
         monitor.unmatched_excess = min(max(0.0, monitor.unmatched_excess + excess), _MAX_EXCESS)
         if not monitor.is_inconsistent and abs(offset_m) < _SURVEY_TOLERANCE_M:

@@ -31,6 +31,8 @@ _STEPS: Final = (
 )
 _STEP_SCALES: Final = (1.0, 1.0, 0.5, 0.5, 0.25)
 _MIN_STEP_GAIN: Final = 0.3
+_MATCH_RATIO: Final = 2.0
+_CARRIAGEWAY_WIDTH_M: Final = 15.0  # four lanes, and the errors of their sightings
 
 
 class Motion(NamedTuple):
@@ -107,3 +109,19 @@ def fit_motion(scene: Record, group: Record, landmarks: RecordArray, min_score: 
                 motion = score_motion(scene, group, landmarks, 0j, turn_rad)
                 best, count = motion if motion.score > best.score else best, count + 1
     return _refine_motion(scene, group, landmarks, best) if best.score > min_score else best
+
+
+@kernel
+def may_be_traffic(scene: Record, group: Record, landmarks: RecordArray, motion: Motion) -> bool:
+    """Return whether the sightings that motion matches may have moved along one carriageway."""
+    score_motion(scene, group, landmarks, motion.shift_m, motion.turn_rad)
+    travel_m = 0j
+    for row, sighting in enumerate(landmarks[-1, : scene.starts[1]]):
+        if scene.ratio_sums[row, _EARLIER] > _MATCH_RATIO:
+            travel_m += get_position(scene, row) - sighting.range_m * sighting.direction
+    rotation, left_m, right_m = cmath.rect(1.0, -cmath.phase(travel_m)), -math.inf, math.inf
+    for row in range(scene.starts[1]):
+        if scene.ratio_sums[row, _EARLIER] > _MATCH_RATIO:
+            across_m = (get_position(scene, row) * rotation).imag
+            left_m, right_m = max(left_m, across_m), min(right_m, across_m)
+    return travel_m != 0 and left_m - right_m < _CARRIAGEWAY_WIDTH_M

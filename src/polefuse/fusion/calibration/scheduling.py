@@ -14,8 +14,8 @@ from polefuse.fusion.calibration.candidates import (
     is_candidate_verified,
     propose_candidate,
 )
-from polefuse.fusion.calibration.continuity import track_motion
-from polefuse.fusion.calibration.field_of_view import publish_visibilities
+from polefuse.fusion.calibration.continuity import expire_landmarks, track_motion
+from polefuse.fusion.calibration.field_of_view import extend_view, publish_visibilities
 from polefuse.fusion.calibration.health import (
     check_members,
     clear_evidence,
@@ -311,7 +311,9 @@ def calibrate_frame(
             first_frame = frame if is_complete else frame - MAX_SIGHTING_AGE_FRAMES
             remove_sightings(monitor, sightings, own_tokens, first_frame)
             range_m = _RANGE_MARGIN_M + abs(complex(pole.x_m, pole.y_m) - group.centre_m)
+            expire_landmarks(monitor, frame)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
+            extend_view(monitor, sightings)
             if track_motion(state, group, member, frame):
                 state.sector[0].pose_fault_count += 1
                 group.resume_frame, group.alert_end_frame = 0, frame + _ALERT_FRAMES

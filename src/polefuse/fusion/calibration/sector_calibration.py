@@ -97,6 +97,7 @@ class SectorCalibration:
             bridge=np.zeros(1, GROUP_DTYPE),
             search=np.zeros(1, SEARCH_DTYPE),
         )
+        self._state.monitors["axis"] = np.exp(1j * layout.pole_heading_rad)
         self._state.sector["search_credit"] = MAX_SEARCH_CREDIT
         self._state.sector["match_rate"] = INITIAL_MATCH_RATE
         self._state.sector["detection_rate"] = INITIAL_DETECTION_RATE

@@ -52,6 +52,8 @@ MONITOR_DTYPE: Final = np.dtype(
         *((name, np.float32) for name in ("log_variance", "variance_information")),
         # By bearing, in the axes that the survey implies. See field_of_view.py.
         *((name, np.float32, BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
+        ("seen_ranges_m", np.float32, BEARING_BIN_COUNT),  # of the furthest sighting
+        ("axis", np.complex64),  # the surveyed heading, of unit length
         # See health.py.
         ("miss_evidence", np.float32, BEARING_BIN_COUNT),
         *((name, np.float32) for name in ("unmatched_excess", "missed_excess", "search_count")),
@@ -98,6 +100,10 @@ GROUP_DTYPE: Final = np.dtype(
         ("candidate_lead", np.float64),  # its log-odds against current
         ("candidate_gain", np.float64),  # its log-likelihood ratio on the newest sightings alone
         ("candidate_weight", np.float64),  # how much the objects in view may still count
+        # The part of the lead that moving objects gave.
+        ("candidate_motion_lead", np.float64),
+        # All that matches have added to the lead, and the part that resolves a contradiction.
+        *((name, np.float64) for name in ("candidate_support", "candidate_resolved_support")),
         ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
         # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
@@ -148,6 +154,8 @@ SCENE_DTYPE: Final = np.dtype(
         ("current_scores", np.float64, MAX_SCENE_ROWS),  # score_row under group.current
         ("speeds_m_s", np.float64, MAX_SCENE_ROWS),
         ("witness_masks", np.int64, MAX_SCENE_ROWS),  # the members that have a match for the row
+        ("dissent_masks", np.int64, MAX_SCENE_ROWS),  # those that see its position, but have none
+        ("is_resolved", np.int64, MAX_SCENE_ROWS),  # the candidate turns a dissent into a match
         ("lag_gains", np.float32, MAX_MEMBERS**2 * LANE_COUNT),  # [late, punctual member, lag]
         ("jacobian", np.complex128, 2 * ERROR_COUNT),
         # The normal equations. The next column is their right side, and the next row is scratch.

@@ -1,0 +1,120 @@
+"""What sensors keep reporting about a slot, which neither the network nor a prior may overrule.
+
+The slot network knows only the scores, noise and traffic of its fitting data. Each token therefore
+also votes on whether its object is real and on its class, and lasting votes bound the estimate.
+"""
+
+import math
+from typing import Final
+
+from polefuse.constants import CLASS_COUNT
+from polefuse.fusion.geometry import clip_magnitude
+from polefuse.fusion.links import get_link
+from polefuse.fusion.slots import Record, SlotTable, count_frames
+from polefuse.jit import internal_kernel
+from polefuse.simd.blocks import Block
+from polefuse.simd.vectors import Vector, select_lanes
+
+# The least published score of a confirmed slot. Consumers apply a threshold of 0.5.
+MIN_CONFIRMED_SCORE: Final = 0.52
+# A token that is more probably real than false votes with its log-odds, within this range.
+_POSITIVE_VOTE_RANGE: Final = (1.0, 3.0)
+_QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
+# One sensor that doubts an object does not cancel another that reports it.
+_MAX_NEGATIVE_VOTE: Final = 0.75
+_MAX_SURPLUS: Final = 3.0  # of votes, beyond those that confirm a slot or its class
+# These votes confirm a slot that several poles see, or that the network is this certain of.
+_CORROBORATED_VOTES: Final = 4.0
+_CERTAIN_LOG_ODDS: Final = 2.0
+# A slot that lacks at most one vote is not treated as clutter. See deferral.CLUTTER_EXISTENCE.
+_TENTATIVE_LOG_ODDS: Final = -4.0
+_MAX_FLOOR_LOG_ODDS: Final = 3.0
+# A pole reports a slot until it has missed it in this many images, or is silent for these frames.
+_MAX_MISSED_IMAGES: Final = 2.5
+_MAX_SILENT_FRAMES: Final = 10
+_SEEDED_FRAMES: Final = 5  # a seeded slot waits this long for its first token
+_MIN_LABEL_LEAD: Final = 0.5  # of a token's likeliest class over the next, as a log-likelihood
+_DISSENT_WEIGHT: Final = 5.0  # of a vote for another class
+_LABEL_LOG_ODDS: Final = 3.0  # of a unanimous class against each other class
+
+
+@internal_kernel
+def add_votes(sums: Block, token: Block, parameters: Record) -> None:
+    """Write the token's votes, weighted by its worth in independent tokens."""
+    log_odds, novelty = token.objectness + parameters.object_log_odds, sums.features.novelty
+    positive = min(max(log_odds, _POSITIVE_VOTE_RANGE[0]), _POSITIVE_VOTE_RANGE[1])
+    negative = max(log_odds, -_MAX_NEGATIVE_VOTE)
+    sums.existence_votes = novelty * select_lanes(
+        log_odds > -_QUANTIZATION_MARGIN, positive, negative
+    )
+    largest = second = -math.inf
+    for index in range(CLASS_COUNT):
+        second = max(second, min(largest, token.class_evidence[index]))
+        largest = max(largest, token.class_evidence[index])
+    for index in range(CLASS_COUNT):
+        sums.class_votes[index] = novelty * (token.class_evidence[index] > second + _MIN_LABEL_LEAD)
+
+
+@internal_kernel
+def is_reported(table: SlotTable, slot_index: int) -> bool:
+    """Return whether one of the poles that have seen the slot still does."""
+    slot, frame = table.slots[slot_index], table.counters[0].frame
+    has_report = slot.link_count == 0 and count_frames(slot.birth_frame, frame) <= _SEEDED_FRAMES
+    for link_index in range(slot.link_count):
+        link = get_link(table.links, slot_index, link_index)
+        is_recent = count_frames(link.alive_frame, frame) <= _MAX_SILENT_FRAMES
+        has_report |= is_recent and link.missed_frames < _MAX_MISSED_IMAGES
+    return bool(has_report)
+
+
+@internal_kernel
+def seed_votes(slot: Record, class_index: int, score: float, parameters: Record) -> None:
+    """Keep a published object confirmed, and count its class as one vote."""
+    slot.existence_votes = (score >= 0.5) * (parameters.confirmation_votes + 1)
+    slot.label_index, slot.label_votes = class_index, score >= 0.5
+
+
+@internal_kernel
+def enforce_label(logits: Block, slot: Block, sums: Block, parameters: Record) -> None:
+    """Count the class votes in sums, and make a class that has almost all of them the likeliest."""
+    total = own = best = 0.0
+    best_index = slot.label_index
+    for index in range(CLASS_COUNT):
+        votes = sums.class_votes[index]
+        total, own = total + votes, own + votes * (slot.label_index == index)
+        best_index, best = select_lanes(votes > best, index, best_index), max(best, votes)
+    votes = slot.label_votes + own - _DISSENT_WEIGHT * (total - own)
+    slot.label_index = select_lanes(votes > 0, slot.label_index, best_index)
+    votes = select_lanes(votes > 0, votes, max(0.0, best - _DISSENT_WEIGHT * (total - best)))
+    slot.label_votes = min(votes, parameters.label_votes + _MAX_SURPLUS)
+    rival = -math.inf
+    for index in range(CLASS_COUNT):
+        rival = max(rival, select_lanes(slot.label_index == index, -math.inf, logits[index]))
+    floor = select_lanes(votes >= parameters.label_votes, rival + _LABEL_LOG_ODDS, -math.inf)
+    for index in range(CLASS_COUNT):
+        raised = max(logits[index], floor)
+        logits[index] = select_lanes(slot.label_index == index, raised, logits[index])
+
+
+@internal_kernel
+def enforce_existence(
+    log_odds: Vector, penalty: Vector, slot: Block, sums: Block, features: Block, parameters: Record
+) -> Vector:
+    """Count the existence votes in sums, set is_confirmed, and return log_odds with their floor.
+
+    penalty lowers that floor, which hazards depend on, but not the floor on the published score.
+    """
+    required, pole_count = parameters.confirmation_votes, 2 * features.context.recent_pole_count
+    votes = max(0.0, slot.existence_votes + sums.existence_votes)
+    is_corroborated = ((pole_count > 1) | (log_odds > _CERTAIN_LOG_ODDS)) & (votes < required)
+    is_corroborated &= (votes >= _CORROBORATED_VOTES) & (sums.existence_votes > 0)
+    votes = select_lanes(is_corroborated, required + 1, votes)
+    slot.existence_votes = min(votes, required + _MAX_SURPLUS)
+    is_confirmed = (votes >= required) & (sums.is_reported > 0)
+    slot.is_confirmed = is_confirmed
+    mean_log_odds = features.mean_objectness - parameters.objectness_offset
+    floor = pole_count + clip_magnitude(mean_log_odds + parameters.object_log_odds - 1, 1.0)
+    floor = min(floor + 0.5, _MAX_FLOOR_LOG_ODDS) - penalty
+    floor = select_lanes(is_confirmed, max(floor, _TENTATIVE_LOG_ODDS), _TENTATIVE_LOG_ODDS)
+    is_bounded = (votes > required - 1) & (sums.is_reported > 0)
+    return max(log_odds, select_lanes(is_bounded, floor, -math.inf))
