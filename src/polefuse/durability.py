@@ -31,3 +31,18 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
     directory.mkdir(mode, parents=True, exist_ok=True)
     for path in missing_paths:
         sync_directory(path.parent)
+
+
+def publish_file(source: Path, target: Path) -> None:
+    """Move source durably to target in the same file system, or raise FileExistsError."""
+    with source.open("rb") as file:
+        sync_file(file.fileno())
+    try:
+        target.hardlink_to(source)
+    except FileExistsError:
+        raise
+    except OSError:  # FAT and some network file systems have no hard links.
+        target.touch(exist_ok=False)
+        source.replace(target)
+    source.unlink(missing_ok=True)
+    sync_directory(target.parent)

@@ -6,6 +6,8 @@ import subprocess
 import sys
 import time
 from contextlib import AsyncExitStack, aclosing
+from types import SimpleNamespace
+from unittest import mock
 
 import pyarrow.parquet as pq
 import pytest
@@ -13,7 +15,7 @@ from aiohttp import test_utils, web
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from polefuse.cli.client_options import parse_frame
+from polefuse.cli.client_options import parse_frame, resolve_intersection
 from polefuse.client import Client, Gap, RequestError, Result, ServiceUnavailableError, Unavailable
 from polefuse.client.event_stream import iterate_result_events
 from polefuse.errors import InputError
@@ -39,9 +41,13 @@ class ScriptedReplica:
     def __init__(self, frames, urls):
         self.frames, self.urls = frames, urls
         self.application = web.Application()
+        self.application.router.add_get("/v1/site", self.refuse_limited_token)
         self.application.router.add_get("/v1/intersections/0", self.get_route)
         self.application.router.add_get("/v1/intersections/0/results", self.stream_results)
         self.application.router.add_get("/v1/intersections/0/results/{frame}", self.get_result)
+
+    async def refuse_limited_token(self, request):
+        return web.json_response({"error": "this token reads only intersections 0"}, status=403)
 
     async def get_route(self, request):
         if request.headers["Authorization"] != "Bearer secret":
@@ -221,6 +227,37 @@ def test_export_formats_hold_the_same_results_and_a_failure_leaves_no_file(tmp_p
     assert lines == [render_line(frame) for frame in (1, 2, 3)]
     assert pq.read_table(tmp_path / "a.parquet").to_pylist() == [json.loads(line) for line in lines]
     assert sorted(path.name for path in tmp_path.iterdir()) == ["a.jsonl", "a.parquet"]
+
+
+def test_export_keeps_a_file_that_appears_while_it_runs(tmp_path, monkeypatch):
+    stream_results = ScriptedReplica.stream_results
+
+    async def create_file(replica, request):
+        (tmp_path / "a.jsonl").write_text("other")
+        return await stream_results(replica, request)
+
+    async def run_command(client, urls):
+        command = f"-m polefuse export 0 a.jsonl --from 1 --to 3 --url {urls[0]}".split()
+        return await asyncio.to_thread(subprocess.call, [sys.executable, *command], cwd=tmp_path)
+
+    monkeypatch.setenv("POLEFUSE_TOKEN", "secret")
+    monkeypatch.setattr(ScriptedReplica, "stream_results", create_file)
+    assert run_against_replicas([range(5)], run_command) == 2
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["other"]
+
+
+def test_numeric_name_is_not_taken_for_an_id():
+    names = ["4711", "2", "Mesa"]
+    intersections = [SimpleNamespace(id=key, name=name) for key, name in enumerate(names)]
+    client = mock.AsyncMock()
+    client.get_topology.return_value.sectors = [SimpleNamespace(intersections=intersections)]
+    for text, expected in {"4711": 0, "1": 1, "id:2": 2, "Mesa": 2, "9": 9}.items():
+        assert asyncio.run(resolve_intersection(client, text)) == expected
+    with pytest.raises(InputError, match="matches 2 intersections"):
+        asyncio.run(resolve_intersection(client, "2"))
+    client.get_topology.side_effect = RequestError(403, "limited", {0: "4711", 2: "Mesa"})
+    for text, expected in {"4711": 0, "Mesa": 2, "2": 2}.items():
+        assert asyncio.run(resolve_intersection(client, text)) == expected
 
 
 @settings(derandomize=True, deadline=None)

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from aiohttp import test_utils
 
-from polefuse.client import Client, Gap, RequestError, Result
+from polefuse.client import Client, Gap, RequestError, Result, Unavailable
 from polefuse.client.event_stream import iterate_result_events
 from polefuse.config.access import hash_token
 from polefuse.config.topology import ReplicaUrl, SectorRoute
@@ -46,6 +46,7 @@ class ReplicaServer:
             for name, ids in SCOPES.items()
         ]
         authorizer.set_access_list(SimpleNamespace(tokens=tokens), [])
+        self.authorizer = authorizer
         self.results = ResultEndpoints(self.drivers, throttle)
         node, bundles = mock.AsyncMock(NodeEndpoints), mock.AsyncMock()
         self.server = test_utils.TestServer(
@@ -135,6 +136,52 @@ def test_moved_or_removed_intersection_does_not_disturb_the_others(monkeypatch):
     asyncio.run(change_site())
 
 
+def test_removed_intersection_that_is_still_streamed_does_not_block_a_new_subscription():
+    async def change_site():
+        async with connect_client("unlimited") as (replica, _, subscribe):
+            await wait_for_events([subscribe(0), subscribe(1)], 2)
+            replica.set_intersections(0, [0, 2], removed_ids=[1])
+            replica.drivers[0].intersection_ids = [0, 1, 2]  # while the change waits for a node
+            await wait_for_events([subscribe(2)], 2)
+
+    asyncio.run(change_site())
+
+
+def test_removal_is_reported_to_an_open_subscription_and_refuses_a_new_one():
+    async def change_site():
+        async with (
+            connect_client("unlimited") as (replica, client, _),
+            aclosing(client.subscribe(1)) as events,
+        ):
+            await anext(event async for event in events if isinstance(event, Result))
+            replica.set_intersections(0, [0, 2], removed_ids=[1])
+            with pytest.raises(RequestError, match=r"was removed \(HTTP 410"):
+                async for _ in client.subscribe(1):
+                    pass
+            async for event in events:
+                if isinstance(event, Unavailable) and event.is_removed:
+                    return event.last_error
+
+    assert "was removed" in asyncio.run(change_site())
+
+
+def test_slow_consumer_gets_a_result_after_each_gap():
+    async def consume_slowly():
+        async with (
+            connect_client("unlimited") as (_, client, _),
+            aclosing(client.subscribe(0)) as stream,
+        ):
+            events = []
+            while sum(isinstance(event, Gap) for event in events[:-1]) < 3:
+                events.append(await anext(stream))
+                await asyncio.sleep(0.15)
+            return events
+
+    for event, following in itertools.pairwise(asyncio.run(consume_slowly())):
+        if isinstance(event, Gap):
+            assert isinstance(following, Result) and following.frame == event.last_frame + 1
+
+
 @pytest.mark.parametrize(
     ("token", "path", "expected"),
     [
@@ -167,6 +214,7 @@ def test_sector_stream_has_only_the_intersections_of_its_token(token, path, expe
     [
         ("unlimited", PACKED_STREAM_TYPES, OUTCOME_STREAM_TYPE),
         ("unlimited", ROW_STREAM_TYPE, ROW_STREAM_TYPE),
+        ("unlimited", f"{ROW_STREAM_TYPE};q=0.9", ROW_STREAM_TYPE),
         ("limited", PACKED_STREAM_TYPES, ROW_STREAM_TYPE),
         ("limited", OUTCOME_STREAM_TYPE, "HTTP 406"),
     ],

@@ -129,3 +129,21 @@ def test_only_recent_published_frames_are_kept_for_rereads():
         feed.publish_outcome(frame, b"%d" % frame)
     outcomes = {frame: item for frame in range(-1, 700) if (item := feed.get_recent_outcome(frame))}
     assert outcomes == {100: b"100", 305: b"305", 320: b"320"}
+
+
+def test_departure_examines_only_the_subscribers_that_it_promotes():
+    class CountingSubscriber(LiveSubscriber):
+        def __hash__(self):
+            lookups.append(self)
+            return id(self)
+
+    feed, lookups = LiveFeed(), []
+    subscribers = [CountingSubscriber(RecordingTransport(), None, False, False) for _ in range(500)]
+    for subscriber in subscribers:
+        feed.add_subscriber(subscriber, (4, 5), None)
+    lookups.clear()
+    feed.remove_subscriber(subscribers[0])
+    assert set(map(id, lookups)) == {
+        id(subscribers[0]),
+        id(subscribers[PROTECTED_SUBSCRIBER_COUNT]),
+    }

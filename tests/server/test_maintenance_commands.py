@@ -52,6 +52,8 @@ def test_limited_token_reads_only_its_intersections(cluster):
         "/v1/status": 403,
     }
     assert {path: cluster.fetch(url, path, headers)[0] for path in expected} == expected
+    refusal = json.loads(cluster.fetch(url, "/v1/site", headers)[1])
+    assert refusal["intersection_names"] == {"1": "Crossing 1"}
 
 
 def test_result_commands_accept_intersection_names(cluster, tmp_path):

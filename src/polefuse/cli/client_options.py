@@ -6,15 +6,16 @@ import re
 import signal
 from collections.abc import Awaitable, Callable
 from datetime import datetime
+from http import HTTPStatus
 from pathlib import Path
 from typing import Annotated, TypeVar
 
 import typer
 import uvloop
 
-from polefuse.client import Client, ServiceUnavailableError
+from polefuse.client import Client, RequestError, ServiceUnavailableError
 from polefuse.config.files import parse_token, read_file
-from polefuse.config.site import find_by_name_or_id
+from polefuse.config.site import Intersection, find_by_name_or_id
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.errors import InputError
@@ -59,11 +60,19 @@ def parse_frame(text: str) -> int:
 
 
 async def resolve_intersection(client: Client, name_or_id: str) -> int:
-    """Return name_or_id if it is a number, and else the ID of the intersection of that name."""
-    if re.fullmatch(r"[0-9]{1,18}", name_or_id):
-        return int(name_or_id)
-    sectors = (await client.get_topology()).sectors
-    intersections = (item for sector in sectors for item in sector.intersections)
+    """Return the ID of the one intersection that has name_or_id as its name or its ID."""
+    number = re.fullmatch(r"(?:id:)?([0-9]{1,18})", name_or_id)
+    try:
+        sectors = (await client.get_topology()).sectors
+        names = {item.id: item.name for sector in sectors for item in sector.intersections}
+    except RequestError as error:
+        if error.http_status != HTTPStatus.FORBIDDEN:
+            raise
+        names = dict(error.intersection_names)
+    # A removed intersection is not listed, and its results stay readable by ID.
+    if number and name_or_id not in names.values():
+        return int(number[1])
+    intersections = (Intersection(key, name, 0.0, 0.0, ()) for key, name in names.items())
     return find_by_name_or_id("intersection", intersections, name_or_id).id
 
 

@@ -21,6 +21,7 @@ from polefuse.cli.client_options import (
 )
 from polefuse.client import Client, Gap, RequestError
 from polefuse.client.export import WRITERS_BY_SUFFIX
+from polefuse.durability import publish_file
 from polefuse.errors import InputError
 
 
@@ -75,7 +76,9 @@ def run_command(
             row_count = run_with_client(
                 site_directory, urls, token_file, lambda client: export_results(client, path)
             )
-            path.rename(output_path)
+            publish_file(path, output_path)
+    except FileExistsError:
+        raise InputError(f"{output_path} already exists") from None
     except OSError as error:
         raise InputError(f"cannot write {output_path}: {error.strerror}") from None
     print(f"wrote {row_count:,} results to {output_path}")

@@ -21,6 +21,7 @@ from polefuse.cli.client_options import (
     run_with_client,
 )
 from polefuse.client import Client, Gap, Result, Unavailable
+from polefuse.errors import InputError
 
 
 async def _print_events(
@@ -37,6 +38,8 @@ async def _print_events(
                     return
             elif isinstance(event, Gap):
                 print(f"skipped frames {event.first_frame} to {event.last_frame}", file=sys.stderr)
+            elif event.is_removed:
+                raise InputError(event.last_error)
             elif event.last_error not in printed_errors:
                 printed_errors.add(event.last_error)
                 cause = event.last_error or "the service is unavailable: no replica delivers"

@@ -17,6 +17,7 @@ from polefuse.cli.client_options import (
     TokenFileOption,
     UrlsOption,
     parse_frame,
+    resolve_intersection,
     run_with_client,
 )
 from polefuse.client import Client, ServiceUnavailableError
@@ -81,7 +82,7 @@ async def _list_notable_frames(
 
 def run_command(
     intersection: Annotated[
-        int | None, typer.Argument(min=0, help="Intersection ID. Default: the whole site.")
+        str | None, typer.Argument(help="ID or name of an intersection. Default: the whole site.")
     ] = None,
     frame: Annotated[str | None, typer.Argument(help=FRAME_HELP)] = None,
     min_latency_ms: Annotated[
@@ -100,10 +101,11 @@ def run_command(
     frames = [] if frame is None else [parse_frame(frame)]
 
     async def fetch_explanations(client: Client) -> list[FrameExplanation]:
+        key = None if intersection is None else await resolve_intersection(client, intersection)
         sectors = [
             sector
             for sector in (await client.get_topology()).sectors
-            if intersection in (None, *(item.id for item in sector.intersections))
+            if key in (None, *(item.id for item in sector.intersections))
         ]
         if not sectors and intersection is not None:
             raise InputError(f"unknown intersection {intersection}")

@@ -1,31 +1,20 @@
 """The subscriber's view of a site."""
 
-import asyncio
 import functools
-import itertools
-import time
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from pathlib import Path
-from typing import Final, Self
+from typing import Self
 
 import msgspec
 
-from polefuse.client.connection import TRANSIENT_ERRORS, Connection, ServiceUnavailableError
-from polefuse.client.event_stream import (
-    BINARY_FORMAT,
-    EVENT_FORMAT,
-    GAP_EVENT,
-    RESULT_EVENT,
-    iterate_events,
-    load_packed_format,
-)
+from polefuse.client.connection import Connection
+from polefuse.client.event_stream import BINARY_FORMAT, EVENT_FORMAT, load_packed_format
+from polefuse.client.replay import Replay
 from polefuse.client.shared_streams import SharedStreams
 from polefuse.client.subscription import Gap, Subscription, Unavailable
 from polefuse.config.topology import Topology
 from polefuse.results.schema import Result, parse_result
-
-_REPLAY_RETRY_INTERVAL_S: Final = 0.1
 
 
 class Client:
@@ -82,7 +71,8 @@ class Client:
 
         Gap precedes a result that does not follow the previous one. Unavailable is yielded every
         350 ms while nothing arrives; the subscription resumes by itself. Subscriptions to
-        intersections of one sector share their connections.
+        intersections of one sector share their connections. Raises RequestError if the token is
+        refused, or if the intersection is unknown or already removed.
 
         Without binary, the same results arrive as Server-Sent Events, at five times the size. Use
         that behind a proxy that buffers other media types.
@@ -105,35 +95,12 @@ class Client:
         timeout_s: float = 10.0,
     ) -> AsyncGenerator[bytes | Gap, None]:
         """Like replay_results, but yield the bytes that were delivered."""
-        path = f"/v1/intersections/{intersection}/results"
-        if last_frame is not None:
-            path += f"?until={last_frame}"
-        next_frame, progress_s = first_frame, time.monotonic()
-        for attempt in itertools.count():
-            failure = "the stream ended"
-            try:
-                urls = await self.connection.find_replicas(intersection)
-                headers = {"Last-Event-ID": str(next_frame - 1)}
-                async with self.connection.open_stream(
-                    urls[attempt % len(urls)] + path, headers
-                ) as content:
-                    async for event_type, event_id, data in iterate_events(content):
-                        if event_type in (RESULT_EVENT, GAP_EVENT):
-                            is_gap = event_type == GAP_EVENT
-                            yield msgspec.json.decode(data, type=Gap) if is_gap else data
-                            next_frame, progress_s = int(event_id) + 1, time.monotonic()
-                if last_frame is not None and next_frame <= last_frame:
-                    # Raises RequestError if the range ends before the intersection's service began.
-                    await self.get_result_json(intersection, next_frame)
-            except TRANSIENT_ERRORS as error:
-                failure = str(error)
-            if last_frame is not None and next_frame > last_frame:
-                return
-            if time.monotonic() - progress_s > timeout_s:
-                raise ServiceUnavailableError(
-                    f"no replica delivered frame {next_frame} within {timeout_s:g} s: {failure}"
-                )
-            await asyncio.sleep(_REPLAY_RETRY_INTERVAL_S)
+        replay = Replay(
+            self.connection, intersection, first_frame, last_frame, timeout_s, self.get_result_json
+        )
+        async with aclosing(replay.iterate_results()) as events:
+            async for event in events:
+                yield event
 
     async def replay_results(
         self,

@@ -39,9 +39,13 @@ _FINAL_STATUSES: Final = (
 class RequestError(InputError):
     """The service refused a request: 401 wrong token, 404 unknown, 410 expired."""
 
-    def __init__(self, http_status: int, message: str) -> None:
+    def __init__(
+        self, http_status: int, message: str, intersection_names: Mapping[int, str] | None = None
+    ) -> None:
         super().__init__(f"{message} (HTTP {http_status})")
         self.http_status = http_status
+        # By ID, those of a limited token that was refused the topology.
+        self.intersection_names = intersection_names or {}
 
 
 class ServiceUnavailableError(ConnectionError):
@@ -50,18 +54,19 @@ class ServiceUnavailableError(ConnectionError):
 
 class _ErrorBody(msgspec.Struct):
     error: str
+    intersection_names: dict[int, str] = {}
 
 
 async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
     if response.status == HTTPStatus.OK:
         return
     try:
-        message = msgspec.json.decode(await response.read(), type=_ErrorBody).error
+        body = msgspec.json.decode(await response.read(), type=_ErrorBody)
     except msgspec.DecodeError:
         raise ServiceUnavailableError(f"HTTP {response.status}, not from a polefuse node") from None
     if response.status in _FINAL_STATUSES:
-        raise RequestError(response.status, message)
-    raise ServiceUnavailableError(f"{message} (HTTP {response.status})")
+        raise RequestError(response.status, body.error, body.intersection_names)
+    raise ServiceUnavailableError(f"{body.error} (HTTP {response.status})")
 
 
 def _require_encryption(url: str) -> None:

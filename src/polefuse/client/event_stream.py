@@ -20,7 +20,9 @@ from polefuse.results.schema import Result, parse_result
 
 RESULT_EVENT: Final = b"message"
 GAP_EVENT: Final = b"gap"
+COMMENT_EVENT: Final = b":"
 
+Event = tuple[bytes, bytes, bytes]  # type, ID and data
 RecordIterator = Callable[[AsyncIterable[bytes]], AsyncIterator[bytes]]
 
 
@@ -33,8 +35,8 @@ class StreamFormat(NamedTuple):
     parse_result: Callable[[bytes], Result]
 
 
-async def iterate_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tuple[bytes, bytes, bytes]]:
-    """Yield the type, the ID and the data of each complete Server-Sent Event."""
+async def iterate_events(lines: AsyncIterable[bytes]) -> AsyncIterator[Event]:
+    """Yield each complete Server-Sent Event, and each lone comment as a COMMENT_EVENT."""
     fields: dict[bytes, bytes] = {}
     async for line in lines:
         if line := line.rstrip(b"\r\n"):
@@ -45,6 +47,8 @@ async def iterate_events(lines: AsyncIterable[bytes]) -> AsyncIterator[tuple[byt
             continue
         if b"data" in fields:
             yield fields.get(b"event") or RESULT_EVENT, fields.get(b"id", b""), fields[b"data"]
+        elif b"" in fields:
+            yield COMMENT_EVENT, b"", fields[b""]
         fields.clear()
 
 

@@ -5,6 +5,7 @@ import contextlib
 import random
 import time
 from collections.abc import Callable
+from http import HTTPStatus
 from typing import Final
 
 import msgspec
@@ -46,6 +47,7 @@ class Unavailable(msgspec.Struct, frozen=True):
 
     silence_s: float
     last_error: str = ""  # of a request since the last outcome
+    is_removed: bool = False  # The intersection has left the site, so no outcome will follow.
 
 
 class Subscription:
@@ -68,8 +70,10 @@ class Subscription:
         self._shared_streams: SharedStreams | None = None
         self._pending: dict[int, Result] = {}
         self._next_frame: int | None = None
+        self._result_after_gap: Result | None = None  # Newer frames must not displace it.
         self._last_outcome_s = time.monotonic()
         self._last_error = ""
+        self._is_removed = False
         self._changed = asyncio.Event()
         self._streams: dict[str, asyncio.Task[None]] = {}
         self._replica_urls: list[str] = []  # in priority order
@@ -81,25 +85,31 @@ class Subscription:
         tasks = [self._supervisor, *self._streams.values()]
         for task in tasks:
             task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-        await self._switch_streams(None)
+        try:
+            await asyncio.gather(*tasks, return_exceptions=True)
+        finally:  # The caller may be cancelled again.
+            await self._switch_streams(None)
 
     async def receive_event(self) -> Result | Gap | Unavailable:
         """Return the next event, after _SILENCE_TIMEOUT_S at the latest."""
+        if (result := self._result_after_gap) is not None:
+            self._result_after_gap = None
+            return result
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_SILENCE_TIMEOUT_S):
                 while not self._pending:
                     await self._wait_for_change()
         if not self._pending:
-            return Unavailable(time.monotonic() - self._last_outcome_s, self._last_error)
+            silence_s = time.monotonic() - self._last_outcome_s
+            return Unavailable(silence_s, self._last_error, self._is_removed)
         if self._next_frame is not None and self._next_frame not in self._pending:
             await self._wait_for_next_frame()
         frame, expected_frame = min(self._pending), self._next_frame
+        result, self._next_frame = self._pending.pop(frame), frame + 1
         if expected_frame is not None and frame > expected_frame:
-            self._next_frame = frame
+            self._result_after_gap = result
             return Gap(expected_frame, frame - 1)
-        self._next_frame = frame + 1
-        return self._pending.pop(frame)
+        return result
 
     async def _wait_for_next_frame(self) -> None:
         """Give the other replicas until its deadline to deliver a frame that one has skipped."""
@@ -117,7 +127,7 @@ class Subscription:
 
     async def _maintain_streams(self) -> None:
         """Keep one stream per selected replica. A stream also ends when its replica moves."""
-        while True:
+        while not self._is_removed:
             ended_streams = [stream for stream in self._streams.values() if stream.done()]
             if ended_streams or not self._streams:
                 await asyncio.gather(*ended_streams)
@@ -147,10 +157,15 @@ class Subscription:
             if all(stream.done() for stream in self._streams.values()):
                 raise
             return
-        streams = self._get_shared_streams(route.sector, self._format)
-        if route.is_removed:  # A replica would refuse the whole shared stream.
-            streams = SharedStreams(self._connection, route.sector, self._format)
-        await self._switch_streams(streams)
+        if route.is_removed:
+            error = RequestError(HTTPStatus.GONE, f"intersection {self._intersection} was removed")
+            if self._shared_streams is None:
+                raise error
+            # An exception would end a program that also follows other intersections.
+            self._is_removed, self._last_error = True, str(error)
+            await self._switch_streams(None)
+            return
+        await self._switch_streams(self._get_shared_streams(route.sector, self._format))
         self._streams = {url: stream for url, stream in self._streams.items() if not stream.done()}
         self._replica_urls = [replica.url for replica in route.replicas]
 

@@ -17,6 +17,8 @@ from numpy.typing import NDArray
 
 from polefuse.codec.migration import FORMAT_1_DEFAULTS, migrate_format_1
 from polefuse.codec.tables import CodecTables, TablesReference, create_reference
+from polefuse.config.files import replace_file
+from polefuse.durability import create_directory
 from polefuse.errors import InputError
 
 FORMAT_VERSION: Final = 2
@@ -102,11 +104,9 @@ def _unflatten_tensors(value_type: Any, name: str, tensors: Mapping[str, NDArray
 
 
 def _write_file(path: Path, content: bytes) -> None:
-    temporary_path = path.with_name(f"{path.name}.tmp")
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
-        temporary_path.write_bytes(content)
-        temporary_path.replace(path)
+        create_directory(path.parent)
+        replace_file(path, content)
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from error
 

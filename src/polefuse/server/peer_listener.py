@@ -10,6 +10,8 @@ from typing import Final
 # The byte before the TLS handshake of a history connection. A handshake itself starts with 0x16.
 HISTORY_PREAMBLE: Final = b"H"
 _HANDSHAKE_TIMEOUT_S: Final = 5.0
+# Connections that have shown no certificate yet. Each takes two descriptors.
+_MAX_PENDING_COUNT: Final = 64
 
 
 class PeerListener(asyncio.Protocol):
@@ -25,17 +27,22 @@ class PeerListener(asyncio.Protocol):
         self._tls = tls
         self._pass_history = pass_history
         self._loop = asyncio.get_running_loop()
-        self._tasks: set[asyncio.Task[None]] = set()
+        self._tasks: dict[asyncio.Task[None], None] = {}  # oldest first
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         # The transport would consume the bytes of the handshake, so it is closed before it reads.
-        task = self._loop.create_task(self._route_socket(transport.get_extra_info("socket").dup()))
+        accepted = transport.get_extra_info("socket").dup()
         transport.close()
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        task = self._loop.create_task(self._route_socket(accepted))
+        self._tasks[task] = None
+        task.add_done_callback(lambda _: self._tasks.pop(task, None))
+        task.add_done_callback(lambda _: accepted.close())  # also if it never starts
+        if len(self._tasks) > _MAX_PENDING_COUNT:
+            del self._tasks[oldest := next(iter(self._tasks))]
+            oldest.cancel()
 
     async def _route_socket(self, accepted: socket.socket) -> None:
-        with accepted, contextlib.suppress(OSError):
+        with contextlib.suppress(OSError):
             accepted.setblocking(False)
             readable = asyncio.Event()
             self._loop.add_reader(accepted.fileno(), readable.set)

@@ -26,6 +26,7 @@ class WorkerConfiguration(NamedTuple):
     credentials: Credentials
     checksum: str  # empty while the node has only an edited site file, and runs no sector
     routes: dict[int, SectorRoute]  # by intersection ID, for the whole site
+    scoped_names: dict[int, str]  # by ID, of the intersections that a limited token lists
     documents: tuple[SharedDocument, ...]
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
 
@@ -50,6 +51,9 @@ def build_worker_configurations(
         route = SectorRoute(sector.id, sector.phase_ms, sector.replicas)
         routes.update((intersection.id, route) for intersection in sector.intersections)
         routes |= dict.fromkeys(removed_ids[sector.id], replace(route, is_removed=True))
+    scoped_ids = {key for token in configuration.access.tokens for key in token.intersections}
+    intersections = (item for sector in site.sectors for item in sector.intersections)
+    names = {item.id: item.name for item in intersections if item.id in scoped_ids}
     documents = tuple(
         create_document(msgspec.json.encode(item)) for item in (configuration, topology)
     )
@@ -61,7 +65,9 @@ def build_worker_configurations(
         access = _select_poles(
             configuration.access, {pole.id for item in sectors for pole in item.poles}
         )
-        return WorkerConfiguration(own_site, access, credentials, checksum, routes, documents)
+        return WorkerConfiguration(
+            own_site, access, credentials, checksum, routes, names, documents
+        )
 
     return [select_sectors(Replica(node.id, worker)) for worker in range(node.workers)]
 

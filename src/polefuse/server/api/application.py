@@ -7,7 +7,7 @@ from typing import Final
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from polefuse.server.api.authorization import PEER_ROLE, SECTOR_STREAM_PATH, Authorizer
+from polefuse.server.api.authorization import PEER_ROLE, SECTOR_STREAM_PATH, SITE_PATH, Authorizer
 from polefuse.server.api.bundle_endpoints import BundleEndpoints
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.responses import ApiError
@@ -30,6 +30,8 @@ async def _handle_errors(request: web.Request, handler: Handler) -> web.StreamRe
     if request.method == "OPTIONS":
         return web.Response(status=HTTPStatus.NO_CONTENT, headers=_PREFLIGHT_HEADERS)
     try:
+        if request.headers.get("Content-Encoding", "identity").lower() != "identity":
+            raise ApiError(HTTPStatus.BAD_REQUEST, "a request must have no Content-Encoding")
         return await handler(request)
     except ApiError as error:
         return error.build_response()
@@ -39,7 +41,7 @@ async def _handle_errors(request: web.Request, handler: Handler) -> web.StreamRe
             response.headers["Allow"] = error.headers["Allow"]
         return response
     except web.RequestPayloadError:
-        message = "the request body does not match its Content-Encoding or Content-Length"
+        message = "the request body does not match its Transfer-Encoding or Content-Length"
         return ApiError(HTTPStatus.BAD_REQUEST, message).build_response()
     except ConnectionError:
         # The client disconnected during a streamed response, so this one is never sent.
@@ -64,8 +66,7 @@ def build_application(
 
     @web.middleware
     async def admit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if "frame" not in request.match_info:  # A reread waits for the throttle of reads instead.
-            await throttle.acquire_slice()
+        await (results.throttle if "frame" in request.match_info else throttle).acquire_slice()
         return await _handle_errors(request, handler)
 
     application = web.Application(middlewares=[admit_request], client_max_size=_MAX_REQUEST_BYTES)
@@ -80,7 +81,7 @@ def build_application(
         SECTOR_STREAM_PATH: results.stream_sector_results,
         "/v1/sectors/{sector}/history": results.get_sector_history,
         "/v1/sectors/{sector}/trace": results.get_trace,
-        "/v1/site": node.get_site,
+        SITE_PATH: node.get_site,
         "/v1/status": node.get_status,
         "/metrics": node.get_metrics,
     }

@@ -11,20 +11,23 @@ from aiohttp.typedefs import Handler
 from polefuse.config.access import AccessList, hash_token
 from polefuse.config.configuration import KEY_PROOF_HEADER, derive_key_proof
 from polefuse.config.node_proofs import NODE_PROOF_HEADER
+from polefuse.server.api.call_pacer import CallPacer
+from polefuse.server.api.connections import CONNECTION_KEY
 from polefuse.server.api.responses import ApiError
 
 PEER_ROLE: Final = "peer"
 # The intersection IDs to which the request's token is limited; empty if it is not.
 SCOPE_KEY: Final = web.RequestKey[set[str]]("scope")
-# The handler of this route calls require_scope itself.
+# The handlers of these routes call require_scope themselves.
 SECTOR_STREAM_PATH: Final = "/v1/sectors/{sector}/results"
+SITE_PATH: Final = "/v1/site"
 
 
-def require_scope(scope: set[str], intersections: Collection[str | None]) -> None:
+def require_scope(scope: set[str], intersections: Collection[str | None], **fields: object) -> None:
     """Refuse a limited token unless the request names some intersections, all of them in scope."""
     if scope and not (intersections and scope.issuperset(intersections)):
         message = f"this token reads only intersections {', '.join(sorted(scope)):.200}"
-        raise ApiError(HTTPStatus.FORBIDDEN, message)
+        raise ApiError(HTTPStatus.FORBIDDEN, message, **fields)
 
 
 class Authorizer:
@@ -36,6 +39,7 @@ class Authorizer:
         self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
         self._roles: dict[str, str] = {}
         self._open_requests: dict[asyncio.Transport | None, str] = {}
+        self._disconnections = CallPacer()
 
     def set_access_list(
         self, access: AccessList, node_tokens: Iterable[str], is_current: bool = True
@@ -55,7 +59,8 @@ class Authorizer:
         }
         for transport, digest in list(self._open_requests.items()):
             if transport is not None and not (is_current and digest in self._roles):
-                transport.abort()
+                del self._open_requests[transport]
+                self._disconnections.add_call(transport.abort)
 
     def require_role(
         self,
@@ -80,10 +85,12 @@ class Authorizer:
             if role not in roles:
                 raise ApiError(HTTPStatus.FORBIDDEN, f"a {role} token may not use this endpoint")
             scope, resource = self._scopes.get(digest, set()), request.match_info.route.resource
-            if resource is not None and resource.canonical == SECTOR_STREAM_PATH:
+            if resource is not None and resource.canonical in (SECTOR_STREAM_PATH, SITE_PATH):
                 request[SCOPE_KEY] = scope
             else:
                 require_scope(scope, [request.match_info.get("intersection")])
+            if connection := request.get(CONNECTION_KEY):
+                connection.admit_request(role)
             transport = request.transport
             self._open_requests[transport] = digest
             try:

@@ -1,26 +1,56 @@
 """Acceptance of HTTP connections at a rate that leaves time for frames."""
 
 import asyncio
-import contextlib
+import functools
+import resource
 import select
 import socket
 import ssl
-from typing import Final
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+from typing import Final, cast
 
 from aiohttp import web
 
+from polefuse.server.api.connections import CONNECTION_KEY, ApiConnection, ConnectionPool
+from polefuse.server.api.responses import ApiError
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.logs import log_warning
 
 _BACKLOG: Final = 4096
 _KEEPALIVE_TIMEOUT_S: Final = 300.0
 _ACCEPT_RETRY_INTERVAL_S: Final = 0.1
+# How long a client that is still sending a refused request has to read the answer.
+_LINGERING_TIME_S: Final = 2.0
 
 
 def _is_closed_by_client(connection: socket.socket) -> bool:
     poller = select.poll()
     poller.register(connection, select.POLLRDHUP)
     return bool(poller.poll(0))
+
+
+async def _handle_request(
+    handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], request: web.BaseRequest
+) -> web.StreamResponse:
+    """Call handler, and tell the request's connection when that starts and ends."""
+    transport = request.transport
+    if transport is None or transport.is_closing():
+        return web.Response(status=HTTPStatus.REQUEST_TIMEOUT)
+    # aiohttp would refuse this before any middleware, and so outside the throttle.
+    if request.headers.get("Expect", "100-continue").lower() != "100-continue":
+        error = ApiError(HTTPStatus.EXPECTATION_FAILED, "Expect must be 100-continue")
+        (refusal := error.build_response()).force_close()
+        return refusal
+    connection = request[CONNECTION_KEY] = cast(ApiConnection, transport.get_protocol())
+    connection.start_request()
+    try:
+        response = await handler(request)
+    finally:
+        is_reusable = connection.finish_request()
+    if not is_reusable:
+        response.force_close()
+    return response
 
 
 async def serve_application(
@@ -36,13 +66,20 @@ async def serve_application(
         access_log=None,
         handler_cancellation=True,
         keepalive_timeout=_KEEPALIVE_TIMEOUT_S,
+        auto_decompress=False,
+        lingering_time=_LINGERING_TIME_S,
     )
     await runner.setup()
+    server = runner.server
+    assert server is not None
+    server.request_handler = functools.partial(_handle_request, server.request_handler)
+    pool = ConnectionPool(resource.getrlimit(resource.RLIMIT_NOFILE)[0])
 
-    async def start_connection(connection: socket.socket) -> None:
-        assert runner.server is not None
-        with contextlib.suppress(OSError):
-            await loop.connect_accepted_socket(runner.server, connection, ssl=tls)
+    async def start_connection(connection: socket.socket, protocol: ApiConnection) -> None:
+        try:
+            await loop.connect_accepted_socket(lambda: protocol, connection, ssl=tls)
+        except OSError:
+            pool.remove_connection(protocol)
 
     # With the first message already received, a handshake runs within its slice of throttle.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
@@ -60,4 +97,7 @@ async def serve_application(
                 # Handshakes for clients that timed out would keep a long backlog from draining.
                 connection.close()
                 continue
-            handshakes.create_task(start_connection(connection))
+            protocol = ApiConnection(pool, server())
+            handshake = handshakes.create_task(start_connection(connection, protocol))
+            protocol.abort_connection = handshake.cancel
+            pool.add_connection(protocol)

@@ -2,11 +2,12 @@
 
 import asyncio
 import functools
-from collections import Counter
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from typing import Final
 
 from polefuse.results.rendering import render_results
+from polefuse.server.api.call_pacer import CallPacer
 from polefuse.server.api.live_subscriber import FrameMessages, LiveSubscriber
 
 # An intersection's first subscribers get every frame at once, whatever the load. Streams of one
@@ -33,6 +34,8 @@ class LiveFeed:
         self._protected: dict[LiveSubscriber, list[tuple[bool, int]]] = {}
         self._surplus: dict[LiveSubscriber, list[tuple[bool, int]]] = {}
         self._protected_counts = Counter[tuple[bool, int]]()
+        # The surplus subscribers with each of those keys, oldest first.
+        self._queues = defaultdict[tuple[bool, int], OrderedDict[LiveSubscriber, None]](OrderedDict)
         self._acquire_slice: Callable[[], Awaitable[None]]
         self._surplus_task: asyncio.Task[None] | None = None
         self._surplus_messages: FrameMessages | None = None  # that _surplus_task has yet to start
@@ -57,22 +60,30 @@ class LiveFeed:
         acquire_slice paces the writes to surplus subscribers.
         """
         self._acquire_slice = acquire_slice
-        self._surplus[subscriber] = [(len(intersections) == 1, key) for key in intersections]
-        self._try_protect(subscriber)
+        keys = self._surplus[subscriber] = [(len(intersections) == 1, key) for key in intersections]
+        for key in keys:
+            self._queues[key][subscriber] = None
+        self._fill_quotas(keys)
 
     def remove_subscriber(self, subscriber: LiveSubscriber) -> None:
         """Undo add_subscriber."""
-        self._surplus.pop(subscriber, None)
+        self._remove_surplus(subscriber)
         if keys := self._protected.pop(subscriber, None):
             self._protected_counts.subtract(keys)
-            for candidate in list(self._surplus):
-                self._try_protect(candidate)
+            self._fill_quotas(keys)
 
-    def _try_protect(self, subscriber: LiveSubscriber) -> None:
-        keys = self._surplus[subscriber]
-        if any(self._protected_counts[key] < PROTECTED_SUBSCRIBER_COUNT for key in keys):
-            self._protected[subscriber] = self._surplus.pop(subscriber)
-            self._protected_counts.update(keys)
+    def _remove_surplus(self, subscriber: LiveSubscriber) -> list[tuple[bool, int]]:
+        keys = self._surplus.pop(subscriber, [])
+        for key in keys:
+            del self._queues[key][subscriber]
+        return keys
+
+    def _fill_quotas(self, keys: list[tuple[bool, int]]) -> None:
+        for key in keys:
+            while self._queues[key] and self._protected_counts[key] < PROTECTED_SUBSCRIBER_COUNT:
+                subscriber = next(iter(self._queues[key]))
+                self._protected[subscriber] = self._remove_surplus(subscriber)
+                self._protected_counts.update(self._protected[subscriber])
 
     def publish_outcome(self, frame: int, outcome: bytes, has_more: bool = False) -> None:
         """Send the decided outcome of frame, unless a later frame has been published.
@@ -139,5 +150,6 @@ class LiveFeed:
         """Disconnect all subscribers, because the sector has left this worker."""
         self.is_closed = True
         self._wake_replays()
+        pacer = CallPacer()
         for subscriber in [*self._protected, *self._surplus]:
-            subscriber.transport.abort()
+            pacer.add_call(subscriber.transport.abort)

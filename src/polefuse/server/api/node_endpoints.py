@@ -7,6 +7,7 @@ import msgspec
 from aiohttp import web
 
 from polefuse.config.node_proofs import NODE_PROOF_HEADER
+from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.metrics import METRICS_CONTENT_TYPE, format_metrics
 from polefuse.server.api.openapi import Health, Revisions, build_openapi
 from polefuse.server.api.responses import ApiError, build_json_response
@@ -92,7 +93,10 @@ class NodeEndpoints:
         return await self._send_document(request, _OPENAPI_JSON)
 
     async def get_site(self, request: web.Request) -> web.StreamResponse:
-        """Answer with the site's topology."""
+        """Answer with the site's topology. A limited token learns only its intersections' names."""
+        scope, names = request[SCOPE_KEY], self.configuration.scoped_names
+        own_names = {key: names[int(key)] for key in scope if int(key) in names}
+        require_scope(scope, [], intersection_names=own_names)
         return await self._send_versioned_document(request, self.configuration.topology_json)
 
     async def get_configuration(self, request: web.Request) -> web.StreamResponse:

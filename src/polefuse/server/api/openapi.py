@@ -21,6 +21,7 @@ class Error(msgspec.Struct):
     error: str
     replicas: list[ReplicaUrl] | None = None
     sectors: list[int] | None = None
+    intersection_names: dict[int, str] | None = None  # of a limited token, from /v1/site
 
 
 class Health(msgspec.Struct):

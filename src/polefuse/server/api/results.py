@@ -1,8 +1,10 @@
 """The endpoints that stream and reread results."""
 
 import asyncio
+import functools
 import itertools
 import socket
+import struct
 from collections.abc import Mapping
 from http import HTTPStatus
 from typing import Final
@@ -14,11 +16,12 @@ from polefuse.config.topology import SectorRoute
 from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
 from polefuse.replication.limits import MAX_FRAME
-from polefuse.results.rendering import format_result_event, render_result, render_results
+from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
-from polefuse.server.api.live_subscriber import LiveSubscriber, format_gap_event
+from polefuse.server.api.live_subscriber import LiveSubscriber
+from polefuse.server.api.replay import Replay
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.sector_driver import SectorDriver
@@ -34,9 +37,6 @@ _ROW_TO_OUTCOME_SIZE_RATIO: Final = 3
 _MAX_INTEGER_DIGITS: Final = 30
 _MAX_TRACE_COUNT: Final = 300
 _READ_BATCH_FRAMES: Final = 64
-_REPLAY_RETRY_INTERVAL_S: Final = 1.0
-# Keeps clients and proxies from timing out while a replay waits.
-_KEEPALIVE_COMMENT: Final = b":\n\n"
 READ_ERRORS: Final = {
     ReadStatus.NOT_YET: (HTTPStatus.NOT_FOUND, "is in the future"),
     ReadStatus.BEFORE_START: (HTTPStatus.NOT_FOUND, "is before the start of service"),
@@ -65,7 +65,7 @@ def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> Ap
 def _select_binary_type(accept: str, may_pack: bool) -> str | None:
     """Return the media type of a live stream, or None for Server-Sent Events."""
     offered = [OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE] if may_pack else [ROW_STREAM_TYPE]
-    accepted = [text.strip() for text in accept.split(",")]
+    accepted = [text.partition(";")[0].strip() for text in accept.split(",")]
     media_type = next(filter(accepted.__contains__, offered), None)
     if media_type is None and accept.startswith("application/vnd.polefuse."):
         message = f"Accept is {accept:.200}, but this node sends {' or '.join(offered)}"
@@ -73,12 +73,36 @@ def _select_binary_type(accept: str, may_pack: bool) -> str | None:
     return media_type
 
 
+def _set_reset_on_close(request: web.Request, is_enabled: bool) -> None:
+    """HTTP/1.0 has no final chunk, so only a reset tells its clients of a truncated response."""
+    transport = request.transport
+    if request.version < HttpVersion11 and transport is not None and not transport.is_closing():
+        linger = struct.pack("ii", is_enabled, 0)
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+
+
+async def _start_response(request: web.Request, response: web.StreamResponse) -> None:
+    """Send the headers. Until _end_response, any end of the connection reads as an error."""
+    _set_reset_on_close(request, True)
+    await response.prepare(request)
+
+
+def _end_response(request: web.Request, is_complete: bool) -> None:
+    """Undo _start_response if is_complete, and otherwise close without the final chunk."""
+    if is_complete:
+        _set_reset_on_close(request, False)
+    elif request.version < HttpVersion11 and request.transport is not None:
+        request.transport.abort()
+    else:
+        request.protocol.force_close()
+
+
 class ResultEndpoints:
     """Serves the sectors in drivers, by sector ID. routes is by intersection ID."""
 
     def __init__(self, drivers: Mapping[int, SectorDriver], throttle: BackgroundThrottle) -> None:
         self._drivers = drivers
-        self._throttle = throttle
+        self.throttle = throttle
         self.routes: Mapping[int, SectorRoute] = {}
         self.assigned_sectors: set[int] = set()
 
@@ -113,7 +137,7 @@ class ResultEndpoints:
         return build_json_response(self._find_route(request)[1])
 
     async def get_result(self, request: web.Request) -> web.Response:
-        """Answer with one saved result."""
+        """Answer with one saved result. The caller has acquired a slice of throttle."""
         intersection, route = self._find_route(request)
         frame = _parse_integer("frame", request.match_info["frame"])
         driver = self._find_driver(route)
@@ -122,19 +146,22 @@ class ResultEndpoints:
             if answer.status != ReadStatus.FOUND:
                 raise _build_read_error(answer.status, frame, answer.stop_frame)
             outcome = answer.outcomes[0]
-        await self._throttle.acquire_slice()
+            await self.throttle.acquire_slice()
         if (result := render_result(outcome, frame, intersection)) is None:
+            if route.is_removed:
+                message = f"intersection {intersection} was removed, and frame {frame} lacks it"
+                raise ApiError(HTTPStatus.NOT_FOUND, message)
             raise _build_read_error(ReadStatus.BEFORE_START, frame)
         return build_json_response(result)
 
     async def _read_outcomes(self, driver: SectorDriver, frame: int, last_frame: int) -> ReadAnswer:
         """Read a batch from frame. If frame is lost, stop_frame is the first one that is not."""
-        await self._throttle.acquire_slice()
+        await self.throttle.acquire_slice()
         answer = await driver.read_outcomes(frame, min(_READ_BATCH_FRAMES, last_frame - frame + 1))
         following = answer
         while following.status is ReadStatus.LOST:
             answer = answer._replace(stop_frame=following.stop_frame)
-            await self._throttle.acquire_slice()
+            await self.throttle.acquire_slice()
             following = await driver.read_outcomes(answer.stop_frame, 1)
         return answer
 
@@ -186,12 +213,11 @@ class ResultEndpoints:
             if answer.status != ReadStatus.FOUND:
                 if not response.prepared:
                     raise _build_read_error(answer.status, frame, answer.stop_frame)
-                # Without the final chunk, the client cannot take the response for a complete one.
-                request.protocol.force_close()
                 break
-            await response.prepare(request)
+            if not response.prepared:
+                await _start_response(request, response)
             for outcome in answer.outcomes:
-                await self._throttle.acquire_slice()
+                await self.throttle.acquire_slice()
                 if is_binary:
                     await response.write(format_outcome_record(frame, outcome))
                 elif intersection is None:
@@ -201,6 +227,7 @@ class ResultEndpoints:
                 elif result := render_result(outcome, frame, intersection):
                     await response.write(result + b"\n")
                 frame += 1
+        _end_response(request, frame > last_frame)
         return response
 
     async def stream_results(self, request: web.Request) -> web.StreamResponse:
@@ -230,6 +257,9 @@ class ResultEndpoints:
             ids = sorted({_parse_integer("intersections", text) for text in texts})
         require_scope(scope, list(map(str, ids)))
         driver = self._find_sector_driver(request)
+        # A subscriber learns of a removal later than its other intersections need their results.
+        removed_ids = {key for key in ids if key in self.routes and self.routes[key].is_removed}
+        ids = [key for key in ids if key not in removed_ids] or ids
         for key in itertools.filterfalse(is_served, ids):
             raise ApiError(HTTPStatus.NOT_FOUND, f"sector {sector} has no intersection {key}")
         is_smaller = not ids or len(ids) * _ROW_TO_OUTCOME_SIZE_RATIO >= len(
@@ -264,7 +294,7 @@ class ResultEndpoints:
         subscriber = LiveSubscriber(
             transport, ids, is_chunked, bool(media_type), media_type == OUTCOME_STREAM_TYPE
         )
-        driver.feed.add_subscriber(subscriber, current_ids, self._throttle.acquire_slice)
+        driver.feed.add_subscriber(subscriber, current_ids, self.throttle.acquire_slice)
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.
             await asyncio.Event().wait()
@@ -279,48 +309,18 @@ class ResultEndpoints:
         if frame > last_frame:
             # A Server-Sent Events client reconnects after every stream that had status 200.
             return web.Response(status=HTTPStatus.NO_CONTENT)
-        if (await self._read_outcomes(driver, frame, frame)).status is ReadStatus.EXPIRED:
-            raise _build_read_error(ReadStatus.EXPIRED, frame)
+        replay = Replay(
+            driver,
+            intersection,
+            frame,
+            last_frame,
+            functools.partial(self._read_outcomes, driver),
+            self.throttle.acquire_slice,
+            lambda: intersection not in self.routes or self.routes[intersection].is_removed,
+        )
+        if (await replay.read_next_batch(frame)).status is ReadStatus.EXPIRED:
+            raise _build_read_error(ReadStatus.EXPIRED, replay.frame)
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
-        await response.prepare(request)
-        feed = driver.feed
-        while frame <= last_frame and not feed.is_closed:
-            if frame == feed.newest_frame + 1:
-                await feed.wait_for_publication()
-            elif (results := feed.get_recent_results(frame)) is not None:
-                if result := results.get(intersection):
-                    await response.write(format_result_event(frame, result))
-                frame += 1
-            else:
-                answer = await self._read_outcomes(driver, frame, last_frame)
-                if answer.status is ReadStatus.EXPIRED:
-                    break
-                if answer.status is ReadStatus.LOST:
-                    # With the ID, a client that reconnects continues after the gap.
-                    end = min(answer.stop_frame - 1, last_frame)
-                    await response.write(b"id: %d\n%b" % (end, format_gap_event(frame, end)))
-                if answer.status in (ReadStatus.BEFORE_START, ReadStatus.LOST):
-                    frame = answer.stop_frame
-                    continue
-                await self._replay_answer(response, driver, intersection, answer)
-                frame += len(answer.outcomes)
+        await _start_response(request, response)
+        _end_response(request, await replay.send_events(response))
         return response
-
-    async def _replay_answer(
-        self,
-        response: web.StreamResponse,
-        driver: SectorDriver,
-        intersection: int,
-        answer: ReadAnswer,
-    ) -> None:
-        """Send the outcomes of answer or, if it has none, wait until a retry is useful."""
-        for frame, outcome in enumerate(answer.outcomes, answer.first_frame):
-            await self._throttle.acquire_slice()
-            if result := render_result(outcome, frame, intersection):
-                await response.write(format_result_event(frame, result))
-        if not answer.outcomes:
-            try:
-                async with asyncio.timeout(_REPLAY_RETRY_INTERVAL_S):
-                    await driver.feed.wait_for_publication()
-            except TimeoutError:
-                await response.write(_KEEPALIVE_COMMENT)

@@ -1,0 +1,223 @@
+"""Replays and histories between the client and the real endpoints of three replicas."""
+
+import asyncio
+import socket
+import time
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+
+from polefuse.client import Client, RequestError, ServiceUnavailableError
+from polefuse.config.topology import ReplicaUrl, SectorRoute
+from polefuse.replication.interface import ReadAnswer, ReadStatus
+from polefuse.results.rendering import render_results
+from polefuse.server.api.live_feed import LiveFeed
+from tests.client.test_shared_streams import ReplicaServer, build_outcome
+
+FIRST_FRAME = 100
+RESULTS = "/v1/intersections/1/results"
+
+
+class ScriptedDriver:
+    """Holds the frames up to newest_frame. Intersection 1 exists in service_frames."""
+
+    def __init__(self, newest_frame):
+        self.feed, self.expiry_frame, self.read_delay_s = LiveFeed(), 0, 0
+        self.service_frames = range(10**9)
+        self.publish_frame(newest_frame)
+
+    def build_outcome(self, frame):
+        return build_outcome([0, 1] if frame in self.service_frames else [0])
+
+    def publish_frame(self, frame):
+        self.feed.publish_outcome(frame, self.build_outcome(frame))
+
+    def get_replication_status(self):
+        return SimpleNamespace(first_retained_frame=self.expiry_frame)
+
+    async def read_outcomes(self, frame, count):
+        await asyncio.sleep(self.read_delay_s)
+        if frame < FIRST_FRAME:
+            return ReadAnswer(0, frame, ReadStatus.BEFORE_START, [], FIRST_FRAME)
+        if frame < self.expiry_frame:
+            return ReadAnswer(0, frame, ReadStatus.EXPIRED, [])
+        frames = range(frame, min(frame + count, self.feed.newest_frame + 1))
+        status = ReadStatus.FOUND if frames else ReadStatus.UNKNOWN
+        return ReadAnswer(0, frame, status, list(map(self.build_outcome, frames)))
+
+
+@asynccontextmanager
+async def open_site(newest_frames, is_removed=False):
+    render_results(build_outcome([0]), 0)  # compiles the kernels before any timeout runs
+    async with AsyncExitStack() as stack:
+        replicas = [ReplicaServer() for _ in newest_frames]
+        for replica, frame in zip(replicas, newest_frames, strict=True):
+            replica.driver = replica.drivers[0] = ScriptedDriver(frame)
+            await stack.enter_async_context(replica.server)
+        urls = [ReplicaUrl(node, replica.url) for node, replica in enumerate(replicas)]
+        for replica in replicas:
+            replica.results.routes[1] = SectorRoute(0, 0, urls, is_removed)
+        client = await stack.enter_async_context(Client([item.url for item in urls], "unlimited"))
+        async with asyncio.timeout(40):
+            yield replicas, client
+
+
+async def replay_frames(client, first_frame, last_frame=None, **options):
+    events = client.replay_results(1, first_frame, last_frame, **options)
+    return [result.frame async for result in events]
+
+
+@pytest.mark.parametrize("first_frame", [105, 111, 115])
+def test_replay_leaves_a_replica_that_lacks_the_frames(first_frame):
+    async def replay():
+        async with open_site([110, 120, 120]) as (_, client):
+            return await replay_frames(client, first_frame, 120, timeout_s=30)
+
+    assert asyncio.run(replay()) == list(range(first_frame, 121))
+
+
+def test_replay_fails_if_no_replica_has_the_frames():
+    async def replay():
+        async with open_site([110, 110]) as (_, client):
+            with pytest.raises(ServiceUnavailableError, match="frame 115 within 1 s"):
+                await replay_frames(client, 115, 120, timeout_s=1)
+
+    asyncio.run(replay())
+
+
+def test_time_in_the_consumer_is_no_timeout(monkeypatch):
+    async def replay():
+        async with open_site([110]) as (_, client):
+            events = client.replay_results(1, 101, 103, timeout_s=0.1)
+            return [await asyncio.sleep(1.2, result.frame) async for result in events]
+
+    monkeypatch.setattr("polefuse.client.replay.READ_TIMEOUT_S", 1.0)
+    assert asyncio.run(replay()) == [101, 102, 103]
+
+
+def test_replay_waits_for_a_future_frame_beyond_its_timeout():
+    async def replay():
+        async with open_site([110]) as ([replica], client):
+            task = asyncio.create_task(replay_frames(client, 160, 160, timeout_s=2))
+            for frame in range(111, 161):
+                await asyncio.sleep(0.1)
+                replica.driver.publish_frame(frame)
+            return await task
+
+    assert asyncio.run(replay()) == [160]
+
+
+def test_replay_from_long_before_an_added_intersection_arrives():
+    async def replay():
+        async with open_site([1000]) as ([replica], client):
+            replica.driver.service_frames, replica.driver.read_delay_s = range(999, 2000), 0.3
+            return await replay_frames(client, 101, 1000, timeout_s=2)
+
+    assert asyncio.run(replay()) == [999, 1000]
+
+
+@pytest.mark.parametrize("last_event_id", [110, 500])
+def test_waiting_replay_sends_comments_without_any_publication(last_event_id):
+    async def read_line():
+        async with open_site([110]) as ([replica], client):
+            headers = {"Last-Event-ID": str(last_event_id)}
+            async with client.connection.open_stream(replica.url + RESULTS, headers) as content:
+                return await content.readline()
+
+    assert asyncio.run(read_line()) == b": 110\n"
+
+
+def test_refusal_is_final_only_if_no_replica_accepts():
+    async def replay():
+        async with open_site([110, 110, 110]) as (replicas, client):
+            replicas[0].authorizer.set_access_list(SimpleNamespace(tokens=[]), [])
+            del replicas[1].results.routes[1]
+            assert await replay_frames(client, 109, 110) == [109, 110]
+            replicas[2].driver.expiry_frame = 110
+            with pytest.raises(RequestError):
+                await replay_frames(client, 105, 110)
+
+    asyncio.run(replay())
+
+
+def test_replay_from_before_the_start_begins_with_the_oldest_unexpired_frame():
+    async def replay():
+        async with open_site([110]) as ([replica], client):
+            replica.driver.expiry_frame = 107
+            assert await replay_frames(client, 0, 110) == [107, 108, 109, 110]
+            for first_frame, last_frame in ((0, 106), (103, 110)):
+                with pytest.raises(RequestError, match="expired"):
+                    await replay_frames(client, first_frame, last_frame)
+
+    asyncio.run(replay())
+
+
+@pytest.mark.parametrize("first_frame", [104, 108])
+def test_replay_of_a_removed_intersection_ends(first_frame):
+    async def replay():
+        async with open_site([105], is_removed=True) as ([replica], client):
+            replica.driver.service_frames = range(106)
+            replica.driver.publish_frame(110)
+            with pytest.raises(RequestError, match="removed"):
+                async with aclosing(client.replay_results(1, first_frame)) as events:
+                    async for result in events:
+                        frames.append(result.frame)
+
+    frames = []
+    asyncio.run(replay())
+    assert frames == list(range(first_frame, 106))
+
+
+def test_replay_that_is_overtaken_by_expiry_lacks_its_final_chunk():
+    async def read_replay():
+        async with open_site([1000]) as ([replica], client):
+            replica.driver.read_delay_s, headers = 0.2, {"Last-Event-ID": "100"}
+            async with client.connection.open_stream(replica.url + RESULTS, headers) as content:
+                replica.driver.expiry_frame = 900
+                with pytest.raises(aiohttp.ClientPayloadError):
+                    await content.read()
+
+    asyncio.run(read_replay())
+
+
+@pytest.mark.parametrize(("last_frame", "is_reset"), [(110, False), (200, True)])
+def test_truncated_history_over_http_1_0_ends_with_a_reset(last_frame, is_reset):
+    def read_history(port):
+        path = f"/v1/intersections/1/history?first_frame=101&last_frame={last_frame}"
+        with socket.create_connection(("127.0.0.1", port), timeout=30) as connection:
+            connection.sendall(
+                f"GET {path} HTTP/1.0\r\nAuthorization: Bearer unlimited\r\n\r\n".encode()
+            )
+            try:
+                while connection.recv(1 << 16):
+                    time.sleep(0.01)
+            except ConnectionResetError:
+                return True
+        return False
+
+    async def serve_history():
+        async with open_site([110]) as ([replica], _):
+            return await asyncio.to_thread(read_history, replica.server.port)
+
+    assert asyncio.run(serve_history()) == is_reset
+
+
+def test_replay_that_has_caught_up_waits_for_the_throttle():
+    async def read_replay():
+        async with open_site([110]) as ([replica], client):
+            is_open = asyncio.Event()
+            replica.results.throttle.acquire_slice = is_open.wait
+            is_open.set()
+            headers = {"Last-Event-ID": "109"}
+            async with client.connection.open_stream(replica.url + RESULTS, headers) as content:
+                await content.readuntil(b"\n\n")
+                is_open.clear()
+                replica.driver.publish_frame(111)
+                await asyncio.sleep(0.2)
+                assert b"id: 111" not in content.read_nowait()
+                is_open.set()
+                await content.readuntil(b"id: 111")
+
+    asyncio.run(read_replay())
