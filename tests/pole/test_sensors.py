@@ -49,6 +49,26 @@ def test_sensors_with_different_ages_share_a_tight_grant(budget_mbit_s):
     assert not list_overruns(cluster)
 
 
+@pytest.mark.parametrize("scene", [CARS, list_pedestrians])
+@pytest.mark.parametrize("delays_s", [(0, 0), (0, 0.2), (0.3, 0.1, 0.1)])
+def test_road_user_that_several_cameras_of_a_pole_see_is_one_object(scene, delays_s):
+    cameras = [Detector(scene, str(index), delay_s=item) for index, item in enumerate(delays_s)]
+    slowest = max(cameras, key=lambda camera: camera.delay_s)
+    reference = DetectorCluster([[slowest]]).count_errors(scene, 100)
+    max_error_share = (reference["missed"] + reference["false"]) / reference["road_users"] + 0.01
+    assert_correct(DetectorCluster([cameras]).count_errors(scene, 100), max_error_share)
+
+
+def test_neighbours_that_two_cameras_both_see_stay_two_objects():
+    def list_couple(time_s):
+        [user, *_] = list_pedestrians(time_s)
+        return [user, user._replace(position_m=user.position_m + 1.2)]
+
+    cluster = DetectorCluster([[Detector(list_couple, name) for name in "ab"]])
+    outcomes = cluster.run_frames(50)
+    assert all((outcome.objects.scores >= 0.5).sum() == 2 for outcome in outcomes)
+
+
 def test_synchronized_images_that_arrive_in_different_frames_are_both_sent():
     camera = Detector(list_pedestrians, rate_hz=5, delay_s=0.12)
     cluster = DetectorCluster([[camera, EMPTY_RADAR._replace(rate_hz=5)]] * 4)

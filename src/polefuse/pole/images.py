@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.overlap import find_duplicates
 from polefuse.pole.tracker import LIKELY_SALIENCE, NO_ROW, TrackedView
 from polefuse.wire.view_code import (
     MAX_EVIDENCE_AGE_NS,
@@ -116,12 +117,16 @@ def take_view(pole_view: PoleView, frame_ns: int) -> tuple[int, TrackedView | No
 def _select_images(
     view: TrackedView, states: list[ViewState], lag_steps: Mapping[int, int]
 ) -> TrackedView:
-    """Return view with the tokens of the sensors in lag_steps only."""
+    """Return view with the tokens of the sensors in lag_steps only, and without duplicates."""
     tokens, sources = view.tokens.copy(), view.sources.copy()
     sensors, is_used = sources["sensor"], tokens["source_row"] != NO_ROW
     token_states = np.array(states)[sensors]
     sources["is_held"] = (sources["is_held"] | is_used) & (token_states == ViewState.NO_NEW_IMAGE)
     sources["lag_steps"] = np.array([lag_steps.get(key, 0) for key in range(len(states))])[sensors]
     is_withheld = token_states != ViewState.NEW_IMAGE
+    tokens["source_row"][is_withheld] = NO_ROW
+    is_duplicate = find_duplicates(tokens, sources)
+    sources["is_held"] |= is_duplicate
+    is_withheld |= is_duplicate
     tokens["source_row"][is_withheld], tokens["salience"][is_withheld] = NO_ROW, 0
     return view._replace(tokens=tokens, sources=sources)

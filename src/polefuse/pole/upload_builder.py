@@ -13,6 +13,7 @@ from polefuse.constants import TOKENS_PER_POLE
 from polefuse.jit import kernel
 from polefuse.planner.hints import skips_frame
 from polefuse.pole.encoder import EncodedFrame
+from polefuse.pole.overlap import find_duplicates
 from polefuse.pole.selection import TokenSelector
 from polefuse.pole.tracker import TrackedView
 from polefuse.pole.views import ViewMonitor
@@ -119,5 +120,7 @@ def compile_pole_kernels(bundle: ModelBundle) -> None:
     grant, monitor = parse_grant(body), ViewMonitor(bundle)
     skips_frame(grant.hint, 0)
     monitor.add_output(encoded, 0)
+    assert monitor.newest.view is not None
+    find_duplicates(monitor.newest.view.tokens, monitor.newest.view.sources)
     for view in (monitor.newest.view, None):
         UploadBuilder(bundle).build_bodies(0, view, grant)
