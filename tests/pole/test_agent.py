@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.constants import MILLISECOND_NS, PLAN_HORIZON_FRAMES, SECOND_NS
+from polefuse.pole.agent import PoleAgent
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
@@ -172,3 +173,20 @@ def test_corrupted_downlink_datagrams_are_counted_and_do_not_displace_grants():
         DropReason.MALFORMED,
         DropReason.UNAUTHENTICATED,
     }
+
+
+def test_pole_whose_key_two_agents_use_is_ignored_and_named():
+    cluster = start_cluster()
+    # The address of pole 3 runs the key file of pole 0.
+    cluster.agents[3] = PoleAgent(
+        cluster.build_pole_file(0), cluster.bundle, 999, cluster.read_clocks(3)
+    )
+    cluster.run_frames(50)
+    outcomes = cluster.run_frames(200)
+    assert 0 not in list_fused_poles(outcomes)
+    assert all(item.is_incomplete[0] and not item.abstain_reasons[0] for item in outcomes)
+    assert "two agents" in cluster.get_status().list_pole_faults()["blind"][0]
+    cluster.boot_pole(3)
+    outcomes = cluster.run_frames(200)[-10:]
+    assert list_fused_poles(outcomes) == set(range(8)) and not outcomes[-1].is_incomplete[0]
+    assert not cluster.get_status().blind_poles

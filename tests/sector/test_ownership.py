@@ -3,9 +3,11 @@ import pytest
 
 from polefuse.config.site import Replica
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
+from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
+from tests.pole.detectors import Detector, DetectorCluster, list_pedestrians
 from tests.sector.cluster import (
     RADIO_DELAY_NS,
     inspect_traffic,
@@ -52,6 +54,80 @@ def test_restarted_primary_receives_uploads_and_owns_the_sector_again(routing, r
     assert_fresh_results(cluster, cluster.run_frames(80))
     assert cluster.owner_node == primary
     assert cluster.get_status().receivers == cluster.settings.members[:receiver_count]
+
+
+@pytest.mark.parametrize("routing", ["pair", "spread"])
+@pytest.mark.parametrize("offset_frames", [0.1, 0.9])
+def test_primary_that_learns_no_decision_publishes_no_false_abstain(offset_frames, routing):
+    cluster = start_cluster(routing=routing)
+    cluster.run_frames(offset_frames)
+    owner = cluster.owner_node
+    cluster.cut_links = {(node, owner) for node in cluster.replicas}
+    lost_frame = cluster.frame + 2 + round(offset_frames)
+    cluster.filter_uplink = lambda item: (
+        None if item.pole < 4 and cluster.frame == lost_frame else RADIO_DELAY_NS
+    )
+    outcomes = cluster.run_frames(6)
+    cluster.cut_links = set()
+    outcomes += cluster.run_frames(10)
+    assert not any(item.abstain_reasons.any() for item in outcomes)
+    assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+
+
+def test_standby_continues_the_evidence_of_slow_cameras_whose_uploads_are_lost():
+    cluster = DetectorCluster(
+        [[Detector(list_pedestrians, rate_hz=2, phase_s=0.08, delay_s=0)]] * 2
+    )
+    cluster.run_frames(0.9)
+    while cluster.run_frames(1)[-1].evidence_age_ms[0] < 200:
+        pass
+    del cluster.replicas[cluster.owner_node]
+    cluster.filter_uplink = lambda _: None
+    reasons = [outcome.abstain_reasons[0] for outcome in cluster.run_frames(5)]
+    assert not any(reasons[:2]) and all(reasons[2:])
+
+
+def test_primary_that_cannot_receive_does_not_deny_fused_evidence():
+    for offset_frames in (0.1, 0.3, 0.5, 0.7, 0.9):
+        cluster = start_cluster(routing="spread")
+        cluster.run_frames(offset_frames)
+        owner, first_frame = cluster.owner_node, cluster.frame
+        cluster.cut_links = {(node, owner) for node in cluster.replicas}
+        cluster.filter_uplink = lambda item, cluster=cluster, frame=first_frame + 2: (
+            None if item.pole < 4 and cluster.frame == frame else RADIO_DELAY_NS
+        )
+        outcomes = cluster.run_frames(8)
+        for index, outcome in enumerate(outcomes[2:]):
+            if list_fused_poles(outcomes[index : index + 2]) & {0, 1, 2, 3}:
+                assert outcome.abstain_reasons[0] != AbstainReason.NO_EVIDENCE
+
+
+def test_failover_does_not_shorten_the_evidence_of_slow_sensors():
+    for frame_count in (21.9, 22.9, 23.9):
+        cluster = start_cluster()
+        cluster.filter_view = lambda _, view, cluster=cluster: None if cluster.frame % 5 else view
+        cluster.run_frames(frame_count)
+        last_upload_frame = cluster.frame
+        cluster.filter_uplink = lambda item: None if item.pole < 4 else RADIO_DELAY_NS
+        del cluster.replicas[cluster.owner_node]
+        cluster.run_frames(6)
+        assert not unpack_outcome(cluster.outcomes[last_upload_frame + 2]).abstain_reasons[0]
+
+
+def test_abstaining_intersection_with_a_slow_link_is_awaited_after_a_takeover():
+    cluster = start_cluster(spare_count=8)
+    cluster.change_sector(intersections=cluster.all_intersections)
+    for pole in range(8, 40):
+        cluster.boot_pole(pole)
+    cluster.filter_uplink = lambda item: RADIO_DELAY_NS + 50 * MILLISECOND_NS * (item.pole < 4)
+    cluster.run_frames(120)
+    del cluster.replicas[cluster.owner_node]
+    cluster.run_frames(5)
+    delay_uplink = cluster.filter_uplink
+    cluster.filter_uplink = lambda item: None if item.pole < 4 else RADIO_DELAY_NS
+    cluster.run_frames(4)
+    cluster.filter_uplink = delay_uplink
+    assert not any(outcome.abstain_reasons.any() for outcome in cluster.run_frames(30)[6:])
 
 
 def test_pair_routing_uses_all_replicas_while_most_poles_skip_frames():

@@ -112,15 +112,22 @@ def is_nearly_complete(
     """
     expected_count = arrived_count = 0
     is_awaited = np.zeros(len(evidence_ages), np.bool_)
+    is_expected = np.zeros(len(evidence_ages), np.bool_)
     for pole, link in enumerate(links):
         if uploads[pole]["value"] > 0:
             is_awaited[link["intersection_row"]] = True
             expected_count += not link["is_silent"]
+            is_punctual = uploads[pole]["send_offset_ns"] + link["min_delay_ns"] < LATEST_BATCH_NS
+            is_expected[link["intersection_row"]] |= is_punctual and not link["is_silent"]
     for pole, link in enumerate(links):
         if has_arrived[pole]:
             is_awaited[link["intersection_row"]] = False
             arrived_count += 1
     for row, age in enumerate(evidence_ages):
-        if is_awaited[row] and (age == EVIDENCE_WINDOW_FRAMES or not arrived_count):
+        # One that abstains already is awaited only while a pole of it can be expected.
+        is_due = (
+            age >= EVIDENCE_WINDOW_FRAMES if is_expected[row] else age == EVIDENCE_WINDOW_FRAMES
+        )
+        if is_awaited[row] and (is_due or not arrived_count):
             return False
     return arrived_count >= COMPLETE_FRACTION * arrival_probability * expected_count

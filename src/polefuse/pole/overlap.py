@@ -70,4 +70,4 @@ def find_duplicates(tokens: Records, sources: Records) -> NDArray[np.bool_]:
             sensor_masks[kept] |= sensor_masks[other]
             for index in range(count):
                 groups[index] = kept if groups[index] == other else groups[index]
-    return groups != np.arange(count)
+    return np.not_equal(groups, np.arange(count))

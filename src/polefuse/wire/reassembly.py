@@ -10,6 +10,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.constants import LATEST_CLOSE_NS
 from polefuse.jit import inline_kernel, kernel
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
@@ -22,6 +23,7 @@ from polefuse.wire.upload import (
     read_upload_header,
     read_view_code,
 )
+from polefuse.wire.view_code import ViewState, decode_view_code
 
 _ENTRY_FIELDS: Final = {
     "offset_ns": "q",  # from capture to arrival
@@ -31,6 +33,7 @@ _ENTRY_FIELDS: Final = {
 ENTRY_HEADER: Final = struct.Struct(f"<{UPLOAD_HEADER_BYTES}s" + "".join(_ENTRY_FIELDS.values()))
 _ENTRY: Final = np.dtype([(name, f"<{code}") for name, code in _ENTRY_FIELDS.items()])
 _ENTRY_BYTES: Final = ENTRY_HEADER.size
+_REPEAT_STATES: Final = int(ViewState.PARTLY_BLIND), int(ViewState.NO_NEW_IMAGE)
 # The masks have one bit per ordinal.
 _POLE_STATE: Final = np.dtype(
     [
@@ -117,6 +120,18 @@ def _count_entries(log: NDArray[np.uint8], pole_count: int) -> int:
             break
         count += 1
     return count
+
+
+@kernel
+def find_repeating_poles(log: NDArray[np.uint8], pole_count: int) -> NDArray[np.bool_]:
+    """Return, per pole, whether log has its punctual report that it has no new image."""
+    is_repeating, position = np.zeros(pole_count, np.bool_), 0
+    for _ in range(_count_entries(log, pole_count)):
+        entry, (row, _, _) = _read_entry(log, position), read_upload_header(log, position)
+        state, _, _ = decode_view_code(read_view_code(log, position))
+        is_repeating[row] |= state in _REPEAT_STATES and entry["offset_ns"] < LATEST_CLOSE_NS
+        position += _ENTRY_BYTES + entry["length"]
+    return is_repeating
 
 
 @kernel

@@ -69,10 +69,13 @@ class CloseTimer:
         share = min(source_count / len(collection.plan.receivers), 1.0)
         delay_ns = max([POLL_INTERVAL_NS // 2, *self._delays_ns.values()])
         latest_ns = self._last_batch_ns + delay_ns
-        if self._has_standby and not (nodes or source_count):
-            # It may be unable to receive, and its empty proposal must not precede a takeover.
+        needs_decision = pipeline.needs_decision(collection, self.plan)
+        if self._has_standby and not nodes and (needs_decision or not source_count):
+            # It may be unable to receive, and its abstains must not precede a takeover.
             latest_ns = collection.capture_ns + 2 * FRAME_PERIOD_NS
-        if time_ns >= latest_ns or pipeline.is_nearly_complete(collection, self.plan, share):
+        if time_ns >= latest_ns:
+            return True
+        if not needs_decision and pipeline.is_nearly_complete(collection, self.plan, share):
             return True
         self._poll_ns = min(time_ns + POLL_INTERVAL_NS, latest_ns)
         batch_ns = min(time_ns + delay_ns, self._last_batch_ns)

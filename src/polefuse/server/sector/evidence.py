@@ -12,6 +12,7 @@ from polefuse.planner.probes import LIVE_PERIOD_FRAMES
 from polefuse.planner.value import Records
 from polefuse.results.tables import UNKNOWN_EVIDENCE_AGE_MS
 from polefuse.server.sector.outcomes import FRAME_PERIOD_MS, DecidedOutcomes
+from polefuse.wire.reassembly import find_repeating_poles
 from polefuse.wire.upload_batch import UploadBatch
 from polefuse.wire.view_code import (
     FAULT_REPORT_PERIOD,
@@ -41,6 +42,7 @@ _BLINDNESS_CAUSES: Final = {
 _REPORT: Final = np.dtype(
     [
         ("frame", "i8"),
+        ("repeat_frame", "i8"),  # the newest decided one in which it had no new image
         ("state", "u1"),
         ("is_truncated", "?"),
         ("fault_upload_count", "i2"),  # the rest of _FAULT_UPLOAD_COUNT
@@ -105,6 +107,8 @@ def _collect_evidence(
                 was_incomplete[row] and frame - foreign_frame < _REPORT_TIMEOUT_FRAMES
             ) or (is_failed and frame - report.frame < _REPORT_TIMEOUT_FRAMES)
         evidence.is_truncated[row] |= pole_weights[pole] == 0
+        has_repeated = report.repeat_frame > max(report.frame, frame - EVIDENCE_WINDOW_FRAMES)
+        evidence.is_missing[row] &= not (has_repeated and pole_weights[pole] > 0)
         if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
             continue
         if frame - report.frame < _TRUNCATION_FRAMES:
@@ -121,10 +125,12 @@ class ViewReports:
 
     Attributes:
         ages_s: [pole], the age of its newest image in the newest frame; 0 if that frame has none.
+        is_duplicate: [pole], two agents use its key, and nothing shows which is on the pole.
     """
 
     def __init__(self, layout: SectorLayout, outcomes: DecidedOutcomes) -> None:
         self.ages_s = np.zeros(layout.pole_count, np.float32)
+        self.is_duplicate = np.zeros(layout.pole_count, np.bool_)
         self._layout, self._outcomes = layout, outcomes
         self._reports = np.zeros(layout.pole_count, _REPORT)
         self._foreign_frame = 0
@@ -136,10 +142,36 @@ class ViewReports:
             self._reports, frame, uploads.has_body, uploads.view_codes, uploads.is_partly_blind
         )
 
+    def set_duplicate_poles(self, pole_ids: list[int]) -> None:
+        """Set is_duplicate for pole_ids, and clear it for the other poles."""
+        self.is_duplicate[:] = np.isin(self._layout.pole_ids, pole_ids) if pole_ids else False
+
     def inherit_flags(self) -> None:
         """Keep is_incomplete of the newest decided result until its poles have reported here."""
         self._foreign_frame = self._outcomes.result_frame
         self._was_incomplete = self._outcomes.find_incomplete_results(self._layout.intersection_ids)
+
+    def record_repeats(self, frame: int, log: bytearray) -> None:
+        """Read which poles had no new image in a frame that another replica has decided.
+
+        Its outcome lists only uploads with tokens.
+        """
+        is_repeat = find_repeating_poles(np.frombuffer(log, np.uint8).copy(), len(self._reports))
+        reports = self._reports["repeat_frame"]
+        reports[is_repeat] = np.maximum(reports[is_repeat], frame)
+
+    def has_undecided_evidence(self, frame: int, is_heard: NDArray[np.bool_]) -> bool:
+        """Return whether an intersection without an upload in frame rests on undecided frames."""
+        layout, outcomes, reports = self._layout, self._outcomes, self._reports
+        oldest_frame = max(outcomes.newest_frame, frame - EVIDENCE_WINDOW_FRAMES) + 1
+        is_undecided = (reports["frame"] >= oldest_frame) & self.find_seeing_poles()
+        is_dependent = np.zeros(layout.intersection_count, np.bool_)
+        is_dependent[layout.pole_intersection_rows[is_undecided]] = True
+        is_dependent[layout.pole_intersection_rows[is_heard & self.find_seeing_poles()]] = False
+        if not is_dependent.any():
+            return False
+        ages_ms = outcomes.compute_evidence_ages_ms(frame, layout.intersection_ids[is_dependent])
+        return bool(((ages_ms >= _WINDOW_MS) | (ages_ms == UNKNOWN_EVIDENCE_AGE_MS)).any())
 
     def find_partly_blind_poles(self) -> NDArray[np.bool_]:
         """Return, per pole, whether some of its sensors can see and others cannot."""
@@ -159,7 +191,9 @@ class ViewReports:
             self.find_partly_blind_poles(), ViewState.PARTLY_BLIND, self._reports["state"]
         )
         states = zip(self._layout.pole_ids.tolist(), codes.tolist(), strict=True)
-        return {pole: cause for pole, state in states if (cause := _BLINDNESS_CAUSES.get(state))}
+        causes = {pole: cause for pole, state in states if (cause := _BLINDNESS_CAUSES.get(state))}
+        duplicate_ids = self._layout.pole_ids[self.is_duplicate].tolist()
+        return causes | dict.fromkeys(duplicate_ids, "two agents use its key, so both are ignored")
 
     def assess_evidence(self, frame: int, pole_weights: NDArray[np.float32]) -> Evidence:
         """Return the evidence of frame. Poles that cannot see or have no weight do not count.
@@ -172,7 +206,7 @@ class ViewReports:
             self._reports,
             (frame, outcomes.newest_frame, self._foreign_frame),
             self.ages_s,
-            pole_weights,
+            pole_weights * ~self.is_duplicate,
             layout.pole_intersection_rows,
             self._was_incomplete,
         )

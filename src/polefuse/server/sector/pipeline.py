@@ -94,6 +94,14 @@ class SectorPipeline:
             plan, collection.find_heard_poles(plan), share
         )
 
+    def needs_decision(self, collection: FrameCollection, plan: Plan) -> bool:
+        """Return whether an intersection would abstain only because an own proposal is open."""
+        if self._fused_frame is None or self._fused_frame <= self._outcomes.newest_frame:
+            return False
+        return self.views.has_undecided_evidence(
+            collection.frame, collection.find_heard_poles(plan)
+        )
+
     def fuse_frame(self, collection: FrameCollection, plan: Plan, reason: AbstainReason) -> bytes:
         """Return the frame's outcome. An intersection without evidence abstains with reason.
 
@@ -104,7 +112,7 @@ class SectorPipeline:
         self._observe_late_uploads()
         uploads, measurements = self._bundles.decode_uploads(
             self._take_uploads(collection, plan),
-            np.where(self.is_departed, _NO_BUNDLE_TAG, plan.bundle_tags),
+            np.where(self.is_departed | self.views.is_duplicate, _NO_BUNDLE_TAG, plan.bundle_tags),
         )
         self.views.record_uploads(frame, uploads)
         self.upload_frames[uploads.has_body] = frame

@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from polefuse.constants import PLAN_LEAD_FRAMES
+from polefuse.constants import EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Instant, ProposalRequest
 from polefuse.replication.limits import NEVER_NS
@@ -20,6 +20,7 @@ from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.plan_builder import PlanBuilder
 from polefuse.server.sector.relay import RelayMessage
+from polefuse.server.sector.sessions import SessionTable
 from polefuse.server.sector.settings import SectorSettings, decode_settings
 from polefuse.server.sector.shedding import (
     EARLIEST_PROPOSAL_OFFSET_NS,
@@ -43,6 +44,7 @@ class FrameProposer:
         bundles: SectorBundles,
         plans: PlanBuilder,
         ingest: Ingest,
+        sessions: SessionTable,
         counters: SectorCounters,
         load: WorkerLoad,
     ) -> None:
@@ -52,6 +54,7 @@ class FrameProposer:
         self.outcomes = DecidedOutcomes(self.get_settings)
         self._replica, self._bundles, self._load = replica, bundles, load
         self._plans, self._ingest, self._counters = plans, ingest, counters
+        self._sessions = sessions
         self._is_takeover: dict[int, bool] = {}  # by requested frame
         self._proposals: dict[int, tuple[bytes, bytes, Owner]] = {}  # by undecided frame
         self._close_timer: CloseTimer | None = None  # of the oldest requested frame
@@ -237,6 +240,10 @@ class FrameProposer:
             if is_skipping:
                 # With skipped frames in the evidence window, one missing upload is an abstain.
                 reason = AbstainReason.OVERLOAD
+            self._record_foreign_repeats(collection)
+            pipeline.views.set_duplicate_poles(
+                self._sessions.list_duplicate_poles(collection.frame)
+            )
             outcome = pipeline.fuse_frame(collection, grants, reason)
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
         else:
@@ -252,6 +259,16 @@ class FrameProposer:
             self._replica.compute_latest_close_offset_ns,
         )
         return outcome, encode_frame_plan(plan), next_owner
+
+    def _record_foreign_repeats(self, collection: FrameCollection) -> None:
+        """Count the token-less uploads that this replica received for another owner's frames."""
+        if not self.outcomes.is_result_foreign:
+            return
+        first_frame = collection.frame - EVIDENCE_WINDOW_FRAMES + 1
+        for frame in range(first_frame, min(collection.frame, self.outcomes.newest_frame + 1)):
+            earlier = self._ingest.collections.get(frame)
+            if earlier and earlier.pole_ids == collection.pole_ids:
+                self.pipeline.views.record_repeats(frame, earlier.log)
 
     def _create_pipeline(self, settings: SectorSettings) -> SectorPipeline:
         model = self._bundles.get_model(settings)

@@ -100,7 +100,7 @@ class SectorReplica:
         self._relay = Relay(identity.node)
         self._plans = plans = PlanBuilder(identity.node, sessions, ledger, load)
         self._proposer = FrameProposer(
-            self._replica, settings, self._bundles, plans, ingest, counters, load
+            self._replica, settings, self._bundles, plans, ingest, sessions, counters, load
         )
         self._early_abstains = EarlyAbstains(layout.phase_ns)
         self._effects: Effects | None = self._replica.take_effects()

@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.config.site import MAX_HELLO_PERIOD
 from polefuse.constants import PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
 from polefuse.server.logs import log_warning
 from polefuse.server.native_ciphers import NativeCipher, Operation
@@ -21,6 +22,8 @@ NO_BOOT_ID: Final = 0
 # Ages, in frames, at which a hello is current.
 _CURRENT_HELLO_AGES: Final = range(-1, 6)
 _PREVIOUS_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + _CURRENT_HELLO_AGES.stop
+# Three of the longest hello periods.
+_CONFLICT_FRAMES: Final = 3 * MAX_HELLO_PERIOD
 
 
 @dataclass(slots=True)
@@ -94,6 +97,7 @@ class SessionTable:
         self.addresses = bytearray()
         self.newest_boot_frame = 0
         self._accepted_tags: set[int] = set()
+        self._conflict_frames: dict[int, int] = {}  # by pole ID: when an earlier boot returned
         self._hello_poles: set[int] = set()
         self._roster: Roster | None = None
         self._upload_keys: tuple[Sequence[int], NDArray[np.void]] | None = None
@@ -149,6 +153,11 @@ class SessionTable:
         """Return the poles whose newest boot uses a key that is being replaced."""
         sessions = self.by_pole.items()
         return tuple(pole for pole, item in sessions if item.boot_secret != item.key.secret)
+
+    def list_duplicate_poles(self, frame: int) -> list[int]:
+        """Return the poles whose key two running agents have used shortly before frame."""
+        conflicts = self._conflict_frames.items()
+        return [pole for pole, last_frame in conflicts if frame - last_frame < _CONFLICT_FRAMES]
 
     def accept_hello(self, hello: Hello, address: Address, current_frame: int) -> DropReason | None:
         """Apply an authentic hello from address, or return why it has no effect."""
@@ -227,6 +236,8 @@ class SessionTable:
         if (boot.boot_id, boot.bundle_tag) == (session.boot_id, session.bundle_tag):
             return
         if boot.boot_id != session.boot_id:
+            if boot.boot_id == session.previous_boot_id:
+                self._conflict_frames[pole] = boot.boot_frame
             session.previous_boot_id, session.boot_id = session.boot_id, boot.boot_id
             cipher = NativeCipher(
                 session.key.derive_upload_key(boot.boot_id), Operation.DECRYPT_CCM

@@ -73,6 +73,7 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
         outcome = _add_object(pipeline.fuse_frame(collection, plan, AbstainReason.NONE))
         collection.log += pack_log_entry((1, 0, True, EMPTY_BODY))
         outcomes.add_outcome(frame, outcome, is_own=False)
+        pipeline.views.record_repeats(frame, collection.log)
         outcomes.list_intersections()
         render_results(outcome, frame)
         split_outcome(outcome, frame)
