@@ -9,6 +9,7 @@ from tests.config.sites import build_nodes, build_test_site
 from tests.known_issues.marks import mark_known_issue
 from tests.sector.cluster import start_cluster
 from tests.sector.shared_workers import SharedWorkers
+from tests.sector.test_ownership import run_overload
 from tests.sector.test_shedding import run_at_frame_share
 from tests.simulation.test_virtual_run import compute_report
 
@@ -74,6 +75,13 @@ def test_owner_that_dies_during_an_overload_is_replaced_on_time():
     del cluster.replicas[cluster.owner_node]
     run_at_frame_share(cluster, 0.5, 40)
     assert max(cluster.latencies_ns.values()) <= DEADLINE_NS
+
+
+@mark_known_issue("a frame after the first five is still late")
+def test_overload_of_175_ms_gives_abstains_on_time_after_the_onset():
+    cluster = start_cluster(bundle="dense")
+    run_overload(cluster, upload_lag_ms=30, frame_lag_ms=175)
+    assert max(list(cluster.latencies_ns.values())[5:]) < DEADLINE_NS
 
 
 # A cost factor of 1.65 saturates the three workers.

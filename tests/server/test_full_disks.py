@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from datetime import timedelta
 from types import SimpleNamespace
 
@@ -84,7 +85,7 @@ def test_runbook_remedy_works_when_all_disks_are_full(tmp_path, request):
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "none", disk], check=True)
     with Cluster(tmp_path, 1, 1) as cluster:
         url = cluster.get_urls()[0]
-        results = cluster.receive_results(url, 0, 80)
+        results = cluster.receive_results(url, 0, 180)
         old_frame = cluster.site.first_frame - 10_000
         for disk in disks:
             # Stands for older results, which the new retention period expires.
@@ -96,20 +97,28 @@ def test_runbook_remedy_works_when_all_disks_are_full(tmp_path, request):
             statuses = map(cluster.fetch_status, cluster.processes)
             return [status["sectors"][0]["state"]["replica"]["disk_error"] for status in statuses]
 
-        def reread_results():
+        def reread_results(frames):
             return {
                 frame: cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}")
-                for frame in results
+                for frame in frames
             }
 
         wait_until(lambda: all(list_disk_errors()))
-        assert reread_results() == results
+        assert reread_results(results) == results
+        replica = cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]
+        last_frame = replica["newest_decided_frame"]
+        newest_results = reread_results(range(last_frame - 14, last_frame - 9))
         assert "the disk is 100% full" in cluster.run_command("status", expected_status=1).stdout
         cluster.run_command("keys", "revoke-pole", "id:1")
-        cluster.directory.save_site(replace(cluster.site, retention_days=5 / 86_400))
+        cluster.directory.save_site(replace(cluster.site, retention_days=15 / 86_400))
         refusal = cluster.run_command("site", "apply", expected_status=2).stderr
         assert "permanently deletes" in refusal
+        start_s = time.monotonic()
         cluster.run_command("site", "apply", "--yes")
         wait_until(lambda: not any(list_disk_errors()))
         assert min(cluster.receive_results(url, 0, 3)) > max(results)
         assert cluster.fetch(url, f"/v1/intersections/0/results/{min(results)}")[0] == 410
+        for frame, expected in newest_results.items():
+            status, body = cluster.fetch(url, f"/v1/intersections/0/results/{frame}")
+            # Only served frames count, so these results expire 13 s after the service has resumed.
+            assert body == expected or (status == 410 and time.monotonic() - start_s > 13)

@@ -28,6 +28,7 @@ QUICK_IDENTIFIERS = [
     "epochs/without_implicit_vote_if_destroyed",
     "losses/without_uncertain_frames",
     "clocks/running_group",
+    "clocks/one_wrong_clock",
     "clocks/without_median_clock",
 ]
 

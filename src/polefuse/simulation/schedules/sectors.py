@@ -23,8 +23,8 @@ class Severity(Enum):
     """Which nodes a scenario's faults hit."""
 
     ONE_NODE = "one_node"  # all promises hold
-    ANY_NODES = "any_nodes"  # at most one disk loses data; results may be late
-    ACCIDENT = "accident"  # several disks or clocks at once; rereads may also fail
+    ANY_NODES = "any_nodes"  # at most one disk loses data; results are late only while two fail
+    ACCIDENT = "accident"  # several disks or clocks at once; results may stop and rereads fail
 
 
 def draw_node_fault(random: Random) -> Table:
@@ -58,6 +58,9 @@ def generate_scenario(seed: int) -> tuple[Table, Severity]:
     events += _draw_pole_faults(random) + _draw_node_faults(random, severity)
     for event in events:
         event.setdefault("at_s", round(random.uniform(0, _LAST_EVENT_S), 3))
+    if any(event["kind"] == "add_intersections" for event in events) and random.random() < 0.5:
+        change = random.choice(_list_other_changes(random, (budget_mbit_s, _BUDGETS_MBIT_S[-1])))
+        events.append(change | {"at_s": round(random.uniform(0, _LAST_EVENT_S), 3)})
     has_spare = any(event["kind"] == "replace_node" for event in events)
     document = {
         "seed": seed,
@@ -76,10 +79,8 @@ def find_violations(document: Table, severity: Severity) -> dict[str, str]:
     report = build_report(summarize_scenario(parse_scenario(document), process_count=1))
     violations: dict[str, str] = {}
     for item in report.violations:
-        is_exempt = (item.promise == "P1" and severity is not Severity.ONE_NODE) or (
-            item.description == NOT_REREAD_DESCRIPTION and severity is Severity.ACCIDENT
-        )
-        if not is_exempt:
+        needs_restore = item.promise == "P1" or item.description == NOT_REREAD_DESCRIPTION
+        if not (needs_restore and severity is Severity.ACCIDENT):
             violations.setdefault(item.promise, f"{item.description}: {item.first_occurrence}")
     return violations
 
@@ -88,14 +89,16 @@ def _draw_site_changes(random: Random) -> tuple[float, list[Table]]:
     """Return the initial budget, and the site events in any order."""
     lower, higher = sorted(random.sample(_BUDGETS_MBIT_S, 2))
     if random.randrange(5) == 0:
-        # Epochs take effect one at a time, and the report expects the new results within 5 s.
         return lower, [{"kind": "add_intersections", "count": 1}]
-    changes: list[Table] = [
-        {"kind": "set_budget", "budget_mbit_s": lower},
-        {"kind": "set_budget", "budget_mbit_s": higher},
+    changes = _list_other_changes(random, (lower, higher))
+    return random.choice((lower, higher, higher)), random.sample(changes, random.randrange(4))
+
+
+def _list_other_changes(random: Random, budgets_mbit_s: tuple[float, float]) -> list[Table]:
+    return [
+        *({"kind": "set_budget", "budget_mbit_s": budget} for budget in budgets_mbit_s),
         {"kind": "replace_node", "node": random.randrange(REPLICA_COUNT), "by": REPLICA_COUNT},
     ]
-    return random.choice((lower, higher, higher)), random.sample(changes, random.randrange(4))
 
 
 def _draw_pole_faults(random: Random) -> list[Table]:
