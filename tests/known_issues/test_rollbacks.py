@@ -40,13 +40,3 @@ def test_unmarked_snapshots_of_all_machines_revive_no_revoked_token(cluster):
     cluster.wait_until_ready()
     headers = {"Authorization": f"Bearer {token}"}
     assert cluster.fetch(cluster.get_urls()[0], "/v1/site", headers)[0] != 200
-
-
-@mark_known_issue("only a file in admin/ says that a sector has no history yet")
-def test_old_copy_of_the_site_directory_starts_no_second_history(cluster):
-    cluster.receive_results(cluster.get_urls()[0], 0, 3)
-    with restart_nodes(cluster):
-        for name in NAMES:
-            (cluster.path / name).rename(cluster.path / f"{name}-volume")
-    cluster.directory.mark_new_sectors([0])
-    cluster.run_command("site", "bootstrap", expected_status=1)

@@ -5,8 +5,8 @@ from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import SEGMENT_FRAMES
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import WriteHistory
-from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
-from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
+from polefuse.simulation.schedules.accidents import AccidentCluster
+from polefuse.simulation.schedules.checkers import index_first_deliveries
 from polefuse.simulation.schedules.compound_accidents import (
     PATTERNS,
     draw_destroyed_node,
@@ -16,7 +16,7 @@ from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedul
 from polefuse.simulation.schedules.trace import get_frame
 from tests.known_issues.marks import check_precondition, mark_known_issue
 from tests.replication.scripted_schedules import build_fault
-from tests.replication.test_recovery import build_cluster, corrupt_outcome, read_frame
+from tests.replication.test_recovery import build_cluster, read_frame
 from tests.replication.test_segment_copy import ENTRIES, RebuildCluster
 from tests.sector.cluster import start_cluster
 from tests.sector.test_snapshots import restart_nodes
@@ -39,31 +39,10 @@ def list_outcomes(cluster, start_s, stop_s):
     return outcomes
 
 
-@mark_known_issue("the recovery adopts the only remaining vote, which had lost to a takeover")
-def test_unmarked_snapshots_during_a_takeover_change_no_result():
-    crashes = tuple(build_fault(9, 1, FaultKind.CRASH, node) for node in NODES)
-    schedule = Schedule(1, (build_fault(6, 2, FaultKind.ISOLATE, 0), *crashes), (), False)
-    for offset_ms in range(0, 300, 20):
-        copy_times_ns = dict.fromkeys(NODES, (6000 + offset_ms) * SECOND_NS // 1000)
-        kinds = dict.fromkeys(NODES, AccidentKind.SNAPSHOT)
-        accident = Accident(schedule, kinds, crashes, (), copy_times_ns, False, is_traceless=True)
-        assert list(check_agreement(AccidentCluster(accident).run_schedule())) == []
-
-
-@mark_known_issue("the recovery adopts the only remaining vote, which had lost to a takeover")
-def test_corrupt_record_and_a_lost_disk_change_no_result():
-    cluster = build_cluster(
-        build_fault(3, 22, FaultKind.ISOLATE, 0),
-        build_fault(24, 1, FaultKind.CRASH, 2, disk=DiskState.EMPTY),
-        is_single_fault=False,
-    )
-    run_until(cluster, 24.5)
-    outcomes = list_outcomes(cluster, 3, 3.3)
-    for outcome in outcomes.values():
-        corrupt_outcome(cluster.disks[1], outcome)
-    run_until(cluster, 60)
-    for frame, outcome in outcomes.items():
-        assert read_frame(cluster, 0, frame).outcomes in ([], [outcome])
+@mark_known_issue("the poles' grants end within the tolerance of a true outage")
+def test_unmarked_snapshots_just_before_the_grants_end_change_no_result():
+    for seed in (71000007, 71000565):
+        assert AccidentCluster(generate_compound_accident(seed)).find_violations() == {}
 
 
 @mark_known_issue("a restore drops a value of which only one copy holds a vote")

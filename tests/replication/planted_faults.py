@@ -59,6 +59,7 @@ class PlantedFault(NamedTuple):
     checker: str
     schedule: Schedule | None = None
     detects_losses: bool = True  # False where that second safeguard would hide the fault
+    has_witnesses: bool = True  # False where they would make the wrong outcomes lost frames
 
     def get_schedule(self, seed):
         if self.schedule is None:
@@ -71,6 +72,7 @@ class PlantedFault(NamedTuple):
         if not self.detects_losses:
             monkeypatch.setattr(DiskLosses, "is_uncertain", lambda *_: False)
             monkeypatch.setattr(Fence, "cover_lost_frame", lambda *_: None)
+        if not (self.detects_losses and self.has_witnesses):
             disable_witnesses(monkeypatch)
         source = textwrap.dedent(inspect.getsource(self.function))
         assert source.count(self.old_text) == 1
@@ -111,6 +113,7 @@ PLANTED_FAULTS = {
         "self._learner.known",
         "check_agreement",
         POWER_FAILURE_AFTER_CHECKPOINT,
+        has_witnesses=False,
     ),
     "lowest ballot adopted": PlantedFault(
         proposer._select_values, "max(records", "min(records", "check_agreement", LOSSY_NETWORK
@@ -179,7 +182,7 @@ PLANTED_FAULTS = {
     ),
     "expiry by the wall clock": PlantedFault(
         Learner.advance_expiry,
-        "self.service.advance_expiry(expiry_frame, retention_frames)",
+        "self.service.advance_expiry(expiry_frame, retention_frames, self.known)",
         "self._timeline.get_frame_at(self._timeline.now.wall_ns) - retention_frames",
         "check_read_statuses",
         FAST_CLOCK,

@@ -39,7 +39,13 @@ PLANTED_FAULTS = {
     ),
     "the marker is ignored": (
         AccidentKind.SNAPSHOT,
-        PlantedFault(copy_detection.detect_copy, "return True", "pass", "check_agreement"),
+        PlantedFault(
+            copy_detection.detect_copy,
+            "return True",
+            "pass",
+            "check_agreement",
+            has_witnesses=False,
+        ),
     ),
     "volume snapshots are not recognized": (
         AccidentKind.SNAPSHOT,
@@ -62,7 +68,10 @@ PLANTED_FAULTS = {
     "frames are declared lost without a restore": (
         AccidentKind.FILE_COPY,
         PlantedFault(
-            DiskLosses.may_decide, "stop <= self._accepted_stop", "True", "check_read_statuses"
+            DiskLosses.may_decide,
+            "has_permit and stop <= self._accepted_stop",
+            "True",
+            "check_read_statuses",
         ),
     ),
     "file headers are ignored": (

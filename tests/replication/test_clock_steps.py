@@ -3,6 +3,7 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
+from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import Permit, ReadStatus
 from polefuse.replication.retention import ServiceRecord
 from polefuse.simulation.schedules.checkers import check_agreement
@@ -87,9 +88,12 @@ def test_restart_with_clocks_behind_the_history_waits_for_their_correction():
 
 
 def test_retention_skips_gaps_and_bounds_their_number():
-    assert ServiceRecord([0, 100, 5000, 5030]).advance_expiry(0, 50) == 79
+    known = FrameSet((0, 6000))
+    assert ServiceRecord([0, 100, 5000, 5030]).advance_expiry(0, 50, known) == 79
     record = ServiceRecord([0, 10, *range(5000, 6000)])
-    assert record.advance_expiry(0, 2000) == 0
+    known.remove_range(5001, 5002)
+    assert record.advance_expiry(0, 2000, known) == 0
+    assert 5001 not in record.frames
     assert len(record.frames.bounds) == 130
     assert 10 not in record.frames
 

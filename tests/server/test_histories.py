@@ -7,6 +7,8 @@ import shutil
 import pytest
 
 from polefuse.config.configuration import KEY_PROOF_HEADER
+from polefuse.server.admin.cluster_client import ClusterError
+from polefuse.server.admin.histories import bootstrap_site
 from tests.server.cluster import Cluster, read_events, wait_until
 
 pytestmark = pytest.mark.processes
@@ -77,11 +79,17 @@ def test_unmounted_volumes_start_no_second_history(cluster):
     wait_until(lambda: reread_statuses(cluster, results) == {200})
 
 
-def test_second_bootstrap_from_a_stale_site_directory_rewrites_no_result(cluster):
+def test_second_bootstrap_from_a_stale_site_directory_rewrites_no_result(cluster, monkeypatch):
     results = cluster.receive_results(cluster.get_urls()[0], 0, 3)
     with restart_nodes(cluster):
         for name in NAMES:
             shutil.rmtree(cluster.path / name)
+    cluster.directory.mark_new_sectors(range(2))
+    with pytest.raises(ClusterError, match="this machine has served the sector"):
+        bootstrap_site(cluster.directory, timeout_s=3)
+    assert reread_statuses(cluster, results) == {503}
+    with restart_nodes(cluster):  # New machines remember nothing.
+        monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
     cluster.directory.mark_new_sectors(range(2))
     cluster.run_command("site", "bootstrap")
     url, path = cluster.get_urls()[0], "/v1/intersections/0/results"

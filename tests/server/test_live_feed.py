@@ -1,8 +1,10 @@
 import asyncio
+import time
 
 import numpy as np
 import pytest
 
+from polefuse.constants import SECOND_NS
 from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_feed import PROTECTED_SUBSCRIBER_COUNT, LiveFeed
@@ -129,6 +131,16 @@ def test_only_recent_published_frames_are_kept_for_rereads():
         feed.publish_outcome(frame, b"%d" % frame)
     outcomes = {frame: item for frame in range(-1, 700) if (item := feed.get_recent_outcome(frame))}
     assert outcomes == {100: b"100", 305: b"305", 320: b"320"}
+
+
+def test_silent_feed_leaves_frames_that_may_have_expired_to_the_replica(monkeypatch):
+    feed = LiveFeed()
+    feed.set_retention(100)
+    feed.publish_outcome(5, b"5")
+    assert feed.get_recent_outcome(5) == b"5"
+    later_ns = time.monotonic_ns() + 10 * SECOND_NS
+    monkeypatch.setattr(time, "monotonic_ns", lambda: later_ns)
+    assert feed.get_recent_outcome(5) is None
 
 
 def test_departure_examines_only_the_subscribers_that_it_promotes():

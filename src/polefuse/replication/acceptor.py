@@ -123,7 +123,7 @@ class Acceptor:
                 if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
             ]
             weight = compute_vote_weight(start, self._fence.frame)
-            reply = Promise(message.ballot, start, weight, accepted, self._losses.record)
+            reply = Promise(message.ballot, start, weight, accepted, self._losses.reported_record)
             self._cast_vote((node,), vote, reply, is_deferrable=False)
 
     def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> None:
@@ -138,7 +138,7 @@ class Acceptor:
         if self._admit_vote(node, vote, message.revision):
             weight = compute_vote_weight(span.start, self._fence.frame)
             incarnation = self._membership.identity.incarnation
-            reply = Accepted(ballot, span.start, weight, incarnation, self._losses.record)
+            reply = Accepted(ballot, span.start, weight, incarnation, self._losses.reported_record)
             nodes = (
                 tuple({*message.learners, self._membership.node}) if message.learners else (node,)
             )

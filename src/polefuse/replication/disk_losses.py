@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Mapping
 from typing import Final
 
-from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES
+from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES, SECOND_NS
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.group_clock import MAX_STEP_NS
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
@@ -21,6 +21,8 @@ from polefuse.replication.vote_writer import VoteWriter
 
 # A frame this far ahead of the clock is beyond any step that a group follows.
 _FUTURE_MARGIN_FRAMES: Final = 2 * MAX_STEP_NS // FRAME_PERIOD_NS
+# A permit covers the losses that the administrator knew of, and no later damage.
+_PERMIT_LIFETIME_NS: Final = 30 * SECOND_NS
 
 
 class DiskLosses:
@@ -37,15 +39,28 @@ class DiskLosses:
     A parameter voted holds the records in the votes of a round, which replace those of heartbeats.
     """
 
-    def __init__(self, timeline: Timeline, membership: Membership, writer: VoteWriter) -> None:
+    def __init__(
+        self, timeline: Timeline, membership: Membership, writer: VoteWriter, damaged: FrameSet
+    ) -> None:
         self.record = NO_LOSSES
+        self._damaged = damaged
         self._timeline = timeline
         self._membership = membership
         self._writer = writer
         self._start_ns = timeline.now.monotonic_ns
-        self._accepted_stop = 0
+        self._accepted_stop = self._permit_expiry_ns = 0
         self._discarded_confirmations: set[tuple[int, int]] = set()
         self._announced_stop: int | None = None  # of this run's own confirmation
+
+    @property
+    def reported_record(self) -> LossRecord:
+        """The record for votes and heartbeats. A damaged frame's vote is lost with its outcome."""
+        if not self._damaged.bounds:
+            return self.record
+        lost = FrameSet(self.record.lost_bounds)
+        for start, stop in self._damaged.list_ranges():
+            lost.add_range(start, stop)
+        return LossRecord(lost.bounds, self.record.confirmations)
 
     @property
     def is_confirmed(self) -> bool:
@@ -151,6 +166,7 @@ class DiskLosses:
     def accept_losses(self) -> None:
         """Let this run decide the frames that are uncertain now, as lost."""
         self.confirm_disk(witness=None)
+        self._permit_expiry_ns = self._timeline.now.monotonic_ns + _PERMIT_LIFETIME_NS
         stops = [stop for stop, _ in self.record.confirmations]
         self._accepted_stop = max(
             [self._compute_vote_stop(self._timeline.now.monotonic_ns), *stops]
@@ -166,6 +182,11 @@ class DiskLosses:
                 return False
         return bool(members)
 
+    def has_lost_voter(self, frame: int, voted: Mapping[int, LossRecord]) -> bool:
+        """Return whether any voter of frame may have lost its vote on it."""
+        members = self._membership.epochs.get_members(frame)
+        return any(self._may_have_lost(node, frame, voted) for node in members)
+
     def may_decide(
         self, start: int, stop: int, voted: Mapping[int, LossRecord] = {}, may_restore: bool = True
     ) -> bool:
@@ -174,7 +195,10 @@ class DiskLosses:
         for edge in self.list_edges(voted) if stop > start + 1 else ():
             if start < edge < stop and self.is_uncertain(edge, voted) != is_uncertain:
                 return False
-        return not is_uncertain or (may_restore and stop <= self._accepted_stop)
+        if not is_uncertain:
+            return True
+        has_permit = self._timeline.now.monotonic_ns < self._permit_expiry_ns
+        return may_restore and has_permit and stop <= self._accepted_stop
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
         """Return how many of frames are uncertain."""
@@ -188,7 +212,10 @@ class DiskLosses:
 
     def list_edges(self, voted: Mapping[int, LossRecord] = {}) -> list[int]:
         """Return the frames at which is_uncertain or may_decide can change within an epoch."""
-        records = [self.record, *(peer.summary.losses for peer in self._membership.peers.values())]
+        records = [
+            self.reported_record,
+            *(peer.summary.losses for peer in self._membership.peers.values()),
+        ]
         edges = [edge for record in (*records, *voted.values()) for edge in record.lost_bounds]
         return [self._accepted_stop, *edges, *(stop for stop, _ in self.record.confirmations)]
 
@@ -210,6 +237,8 @@ class DiskLosses:
     def _may_have_lost(self, node: int, frame: int, voted: Mapping[int, LossRecord]) -> bool:
         membership, record = self._membership, self.record
         if node in membership.target.destroyed_nodes:
+            return True
+        if node == membership.node and frame in self._damaged:
             return True
         if node != membership.node:
             confirmed_frame = record.find_confirmed_frame(node) if record.confirmations else 0

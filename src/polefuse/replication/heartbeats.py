@@ -110,7 +110,7 @@ class Heartbeats:
             manifest_bounds=self._learner.durable_manifest.stored_bounds,
             expiry_frame=self._learner.expiry_frame,
             health=self._ownership.build_health(self._timeline.get_current_frame(), self.is_ready),
-            losses=self._losses.record,
+            losses=self._losses.reported_record,
             are_losses_durable=self._losses.is_durable,
             copy_share=self._worker_load.copy_share,
             held_back_ns=clock.get_held_back_ns(now),

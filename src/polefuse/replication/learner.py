@@ -282,7 +282,7 @@ class Learner:
             self.service.merge_bounds(summary.served_bounds)
         # Full disks cannot decide an epoch, so a lower retention applies without one.
         if retention_frames := self._find_retention(self._membership.is_target_shared):
-            expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames)
+            expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames, self.known)
         self.expiry_frame = expiry_frame
         self.stored.add_range(0, expiry_frame)
         self._adopt_stored_frames()

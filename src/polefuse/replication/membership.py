@@ -48,6 +48,7 @@ class Membership:
         self.target = target
         self.configuration_checksum = 0  # of target
         self.epochs = EpochList()
+        self.had_history = False  # The host record shows that this sector was started before.
         self.peers: Mapping[int, Peer] = {}
         self._message_times_ns: dict[int, int] = {}  # of each node's latest message
         self._timeline = timeline

@@ -267,8 +267,14 @@ class Proposer:
         for start, stop, value in _select_values(round_):
             if value is None and self._damaged.overlaps(start, stop):
                 continue  # The frames were decided, and no vote tells their value.
+            if value is not None and self._is_lone_value(round_, span := Span(start, stop, value)):
+                value = self._witnesses.choose_lone_value(span, round_.epoch, round_.accepted)
+                if value is None:
+                    is_waiting = True
+                    continue
             next_owner = None
-            if value is None and round_.stop - round_.start == 1:
+            is_single = value is None and round_.stop - round_.start == 1
+            if is_single and self._witnesses.has_process_witness(start, round_.epoch):
                 value = self.proposals.get(start)
                 if value is None and self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
                     self._outbox.effects.proposal_requests.append(ProposalRequest(start, True))
@@ -284,6 +290,19 @@ class Proposer:
             self._continue_round(round_, Span(start, stop, value))
         if is_waiting:  # A new round asks the witnesses again.
             round_.expiry_ns = self._timeline.now.monotonic_ns + RETRANSMIT_INTERVAL_NS
+
+    def _is_lone_value(self, round_: _Round, span: Span) -> bool:
+        """Return whether all members have promised, and their votes cannot have decided span."""
+        members = round_.epoch.configuration.members
+        if (
+            span.value.author is None
+            or not round_.weights.keys() >= {*members}
+            or self.losses.has_lost_voter(span.start, round_.losses)
+        ):
+            return False
+        records = [item for item in round_.accepted if item.span == span]
+        ballots = [ballot for item in records for ballot in {item.ballot, *item.unfenced_ballots}]
+        return max(map(ballots.count, ballots)) <= REPLICA_COUNT // 2
 
     def _announce_decision(self, round_: _Round, request: Accept) -> None:
         """Send the value to the replicas that cannot count the votes themselves."""

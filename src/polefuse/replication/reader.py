@@ -2,8 +2,9 @@
 
 import functools
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
@@ -32,6 +33,8 @@ class _Read:
     asked_nodes: list[int]
     deadline_ns: int = NEVER_NS
     failure_count: int = 0
+    seeks_loss_end: bool = False
+    lost_stops: dict[int, int] = field(default_factory=dict)  # by the node that has answered
 
 
 class Reader:
@@ -110,18 +113,19 @@ class Reader:
         read.asked_nodes.append(node)
         read.deadline_ns = self._timeline.now.monotonic_ns + READ_HEDGE_NS
         self.deadline_ns = min(self.deadline_ns, read.deadline_ns)
-        callback = functools.partial(self._receive_entries, read)
-        self._sources.fetch_entries(node, read.start, read.stop, callback)
+        callback = functools.partial(self._receive_entries, read, node)
+        stop = MAX_FRAME if read.seeks_loss_end else read.stop
+        self._sources.fetch_entries(node, read.start, stop, callback)
 
-    def _receive_entries(self, read: _Read, entries: list[HistoryEntry]) -> None:
+    def _receive_entries(self, read: _Read, node: int, entries: list[HistoryEntry]) -> None:
         if read not in self._reads:
             return
         if entries and entries[0].outcome == LOST_OUTCOME:
             *_, last = itertools.takewhile(lambda item: item.outcome == LOST_OUTCOME, entries)
-            if last.stop < read.stop:
-                self._answer_read(read, ReadStatus.LOST, [], last.stop)
+            if read.seeks_loss_end or last.stop < read.stop:
+                self._receive_loss(read, node, last.stop)
             else:  # One more read finds the end of a loss of any length.
-                read.stop, read.asked_nodes, read.failure_count = MAX_FRAME, [], 0
+                read.seeks_loss_end, read.asked_nodes, read.failure_count = True, [], 0
                 self._ask_node(read, self._membership.node)
         elif entries:
             outcomes = [
@@ -130,6 +134,19 @@ class Reader:
                 for _ in range(entry.start, min(entry.stop, read.stop))
             ]
             self._answer_read(read, ReadStatus.FOUND, outcomes)
+        else:
+            read.failure_count += 1
+            self._continue_read(read)
+
+    def _receive_loss(self, read: _Read, node: int, stop: int) -> None:
+        """A disk that returns after a restore holds results that the others have stored as lost."""
+        served = self._learner.service.frames
+        read.lost_stops[node] = stop
+        if read.start not in served:
+            later_edges = (edge for edge in served.bounds if edge > read.start)
+            self._answer_read(read, ReadStatus.LOST, [], min([stop, *later_edges]))
+        elif len(read.lost_stops) == REPLICA_COUNT:
+            self._answer_read(read, ReadStatus.LOST, [], min(read.lost_stops.values()))
         else:
             read.failure_count += 1
             self._continue_read(read)

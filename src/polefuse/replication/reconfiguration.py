@@ -58,6 +58,10 @@ class Reconfigurer:
 
     def apply_permit(self, permit: Permit) -> None:
         """Allow this run what permit states."""
+        if self._membership.had_history and not (
+            permit.accepts_loss or self._membership.epochs.items
+        ):
+            return  # The permit comes from an old copy of the site directory.
         if permit.history_id is not None:
             self._permitted_history_id = permit.history_id
             self._first_frame = max(self._site_first_frame, permit.first_frame)

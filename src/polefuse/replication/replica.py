@@ -91,8 +91,8 @@ class Replica:
         worker_load = worker_load or WorkerLoad()
         self._fence = fence = Fence(timeline, membership)
         self._writer = writer = VoteWriter(timeline, outbox)
-        self._losses = losses = DiskLosses(timeline, membership, writer)
         self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
+        self._losses = losses = DiskLosses(timeline, membership, writer, learner.damaged)
         self._witnesses = OutageWitnesses(timeline, membership, learner, pole_timeout_ns)
         self._acceptor = acceptor = Acceptor(
             timeline, membership, outbox, fence, learner, writer, losses
@@ -383,6 +383,7 @@ class Replica:
         )
         self._sources.corrupt_record_count += completion.corrupt_record_count
         self._witnesses.host_first_frame = completion.host_first_frame
+        self._membership.had_history = completion.had_history
         self._is_loaded = True
         self._write_checkpoint()
         self._reconfigurer.apply_permit(self._early_permit)

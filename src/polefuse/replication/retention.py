@@ -43,12 +43,17 @@ class ServiceRecord:
             retention_frames -= stop - start
         return 0
 
-    def advance_expiry(self, expiry_frame: int, retention_frames: int) -> int:
-        """Return expiry_frame, raised until at most retention_frames served frames follow it."""
+    def advance_expiry(self, expiry_frame: int, retention_frames: int, known: FrameSet) -> int:
+        """Return expiry_frame, raised until at most retention_frames served frames follow it.
+
+        Only a gap of known frames may come to count as served, since others need a witness.
+        """
         expiry_frame = max(expiry_frame, self.compute_expiry(retention_frames, self.stop_frame))
         self.frames.remove_range(0, expiry_frame)
         while len(self.frames.bounds) > 2 * (_MAX_GAP_COUNT + 1):
             pairs = itertools.pairwise(self.frames.list_ranges())
             gaps = [(start - stop, stop, start) for (_, stop), (start, _) in pairs]
+            if not (gaps := [gap for gap in gaps if known.covers(*gap[1:])]):
+                break
             self.frames.add_range(*min(gaps)[1:])
         return expiry_frame

@@ -117,6 +117,12 @@ class StatusBuilder:
     def _describe_wait(self, foreign_nodes: Set[int]) -> str:
         members = self._membership.epochs.get_members(MAX_FRAME) or self._membership.target.members
         silent_nodes = [node for node in members if not self._membership.is_reachable(node)]
+        if not self._membership.epochs.items and self._membership.had_history:
+            return (
+                "the data directory is empty, although this machine has served the sector; waiting "
+                f"for its volume, a replica with data (unreachable: {silent_nodes}), or `polefuse "
+                "site restore`"
+            )
         if not self._membership.epochs.items:
             return (
                 f"the data directory is empty; waiting for a replica with data (unreachable: "

@@ -190,6 +190,7 @@ class Storage:
             corrupt_record_count=damaged_file_count,
             is_copy=self._is_copy,
             host_first_frame=host.first_frame if is_followed and not self._is_copy else MAX_FRAME,
+            had_history=host.history_id != NO_HISTORY,
             host_confirmations=host.confirmations if is_followed else [],
         )
 

@@ -20,7 +20,7 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.messages import WitnessReport
 from polefuse.replication.storage_requests import AcceptRecord
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import LOST_OUTCOME, Epoch
+from polefuse.replication.values import LOST_OUTCOME, Epoch, Span, Value
 
 # Frames that nothing has confirmed as an outage after this time are decided as lost.
 WITNESS_TIMEOUT_NS: Final = 20 * SECOND_NS
@@ -74,6 +74,13 @@ class OutageWitnesses:
         boot_frame = max(timeline.get_frame_at(self._offset_ns), self.host_first_frame)
         return WitnessReport(start_frame, min(boot_frame, start_frame), self._ungranted_ranges)
 
+    def has_process_witness(self, frame: int, epoch: Epoch) -> bool:
+        """Return whether the members cannot have forgotten a result of frame in a restart."""
+        start_frames = [item.start_frame for item in self._list_reports(epoch)]
+        # Nothing precedes the first served frame: a snapshot from before it holds no history.
+        has_served = self._learner.service.frames.overlaps(0, frame + 1)
+        return frame >= _find_majority_frame(start_frames) or not has_served
+
     def choose_outcome(
         self, start: int, stop: int, epoch: Epoch, accepted: list[AcceptRecord]
     ) -> bytes | None:
@@ -81,26 +88,54 @@ class OutageWitnesses:
 
         accepted holds the votes that the same round has found on other frames.
         """
-        peers, configuration = self._membership.peers, epoch.configuration
-        reports = [self.build_report()]
-        reports += [peers[node].summary.witness for node in configuration.members if node in peers]
+        is_outage = self._confirm_outage(start, stop, epoch, accepted, has_vote=False)
+        if is_outage is None:
+            return None
+        return epoch.configuration.outage_outcome if is_outage else LOST_OUTCOME
+
+    def choose_lone_value(
+        self, span: Span, epoch: Epoch, accepted: list[AcceptRecord]
+    ) -> Value | None:
+        """Return the value of span, which has no majority among the votes of all members.
+
+        Only lost votes could have decided it. After a rollback of several machines, they may as
+        well have decided another, so it needs the witness that an outage after it would need.
+        """
+        is_outage = self._confirm_outage(span.start, span.stop, epoch, accepted, has_vote=True)
+        if is_outage is None:
+            return None
+        return span.value if is_outage else Value(LOST_OUTCOME)
+
+    def _confirm_outage(
+        self, start: int, stop: int, epoch: Epoch, accepted: list[AcceptRecord], has_vote: bool
+    ) -> bool | None:
+        """Return whether a witness rules out a rollback; None while one may still report."""
+        if self.has_process_witness(start, epoch):
+            return True
+        reports = self._list_reports(epoch)
         stop = min(stop, _find_majority_frame([item.start_frame for item in reports]))
-        # Nothing precedes the first served frame: a snapshot from before it holds no history.
-        if start >= stop or not self._learner.service.frames.overlaps(0, start):
-            return configuration.outage_outcome
         now_ns = self._timeline.now.monotonic_ns
         waited_ns = now_ns - self._wait_start_ns.setdefault(start, now_ns)
         served = FrameSet(self._learner.service.frames.bounds)
         for record in accepted:
             if record.span.value.author is not None:
                 served.add_range(record.span.start, record.span.stop)
-        is_outage = _evaluate_pole_reports(start, stop, served.bounds, reports)
+        is_outage = _evaluate_pole_reports(served.find_absent(start), stop, served.bounds, reports)
         if is_outage is None:
             is_outage = _find_majority_frame([item.boot_frame for item in reports]) <= start
+        # A member may remember that a frame without any vote was served.
+        is_outage &= has_vote or not self._learner.service.frames.overlaps(start, stop)
         if is_outage and waited_ns >= self._pole_timeout_ns:
-            return configuration.outage_outcome
+            return True
         # A later grant is no reason to hurry: another round may still find the frame of its plan.
-        return LOST_OUTCOME if waited_ns >= WITNESS_TIMEOUT_NS else None
+        return False if waited_ns >= WITNESS_TIMEOUT_NS else None
+
+    def _list_reports(self, epoch: Epoch) -> list[WitnessReport]:
+        peers, members = self._membership.peers, epoch.configuration.members
+        return [
+            self.build_report(),
+            *(peers[node].summary.witness for node in members if node in peers),
+        ]
 
     def _has_unknown_frames(self, granted_frame: int, frame: int) -> bool:
         """Return whether a past frame is unknown between the plan of granted_frame and frame."""

@@ -2,10 +2,12 @@
 
 import asyncio
 import functools
+import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from typing import Final
 
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.results.rendering import render_results
 from polefuse.server.api.call_pacer import CallPacer
 from polefuse.server.api.live_subscriber import FrameMessages, LiveSubscriber
@@ -42,6 +44,7 @@ class LiveFeed:
         # Frames and their outcomes, by frame modulo the length.
         self._recent_outcomes: list[tuple[int, bytes | None]] = [(-1, None)] * _RECENT_FRAME_COUNT
         self._recent_frame_count = _RECENT_FRAME_COUNT
+        self._published_ns = 0
         self._render_results = functools.lru_cache(_RENDERED_FRAME_COUNT)(render_results)
         self._published: asyncio.Event | None = None  # exists while a replay waits
 
@@ -94,6 +97,7 @@ class LiveFeed:
             return
         self.newest_frame = frame
         self._recent_outcomes[frame % _RECENT_FRAME_COUNT] = frame, outcome
+        self._published_ns = time.monotonic_ns()
         if self._published is not None:
             self._wake_replays()
         if not (self._protected or self._surplus):
@@ -128,9 +132,13 @@ class LiveFeed:
     def get_recent_outcome(self, frame: int) -> bytes | None:
         """Return the outcome of frame if it was published recently."""
         stored_frame, outcome = self._recent_outcomes[frame % _RECENT_FRAME_COUNT]
+        # The other replicas may be serving, and expiring frames, without this one.
+        silent_frame_count = (time.monotonic_ns() - self._published_ns) // FRAME_PERIOD_NS
         return (
             outcome
-            if stored_frame == frame > self.newest_frame - self._recent_frame_count
+            if stored_frame
+            == frame
+            > self.newest_frame + silent_frame_count - self._recent_frame_count
             else None
         )
 

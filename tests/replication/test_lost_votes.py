@@ -1,0 +1,108 @@
+"""A value that lost votes may have overruled is never served in place of the delivered one."""
+
+import pytest
+
+from polefuse.constants import SECOND_NS
+from polefuse.replication.interface import ReadStatus
+from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
+from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
+from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
+from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
+from polefuse.simulation.schedules.trace import get_frame
+from tests.replication.scripted_schedules import build_fault
+from tests.replication.test_clock_steps import (
+    build_restart,
+    install_backup,
+    restore_site,
+    take_backups,
+)
+from tests.replication.test_recovery import build_cluster, corrupt_outcome, read_frame
+
+NODES = (0, 1, 2)
+
+
+def run_until(cluster, time_s):
+    cluster.environment.run_until(round(time_s * SECOND_NS))
+
+
+def list_outcomes(cluster, start_s, stop_s):
+    """Return the delivered outcomes of the frames captured in [start_s, stop_s), by frame."""
+    deliveries = index_first_deliveries(cluster.environment.trace)
+    frames = range(get_frame(round(start_s * SECOND_NS)), get_frame(round(stop_s * SECOND_NS)))
+    outcomes = {
+        frame: deliveries[frame].decision.outcome for frame in frames if frame in deliveries
+    }
+    assert outcomes
+    return outcomes
+
+
+def test_unmarked_snapshots_during_a_takeover_change_no_result():
+    crashes = tuple(build_fault(9, 1, FaultKind.CRASH, node) for node in NODES)
+    schedule = Schedule(1, (build_fault(6, 2, FaultKind.ISOLATE, 0), *crashes), (), False)
+    for offset_ms in range(0, 300, 20):
+        copy_times_ns = dict.fromkeys(NODES, (6000 + offset_ms) * SECOND_NS // 1000)
+        kinds = dict.fromkeys(NODES, AccidentKind.SNAPSHOT)
+        accident = Accident(schedule, kinds, crashes, (), copy_times_ns, False, is_traceless=True)
+        assert list(check_agreement(AccidentCluster(accident).run_schedule())) == []
+
+
+def test_corrupt_record_and_a_lost_disk_change_no_result():
+    cluster = build_cluster(
+        build_fault(3, 22, FaultKind.ISOLATE, 0),
+        build_fault(24, 1, FaultKind.CRASH, 2, disk=DiskState.EMPTY),
+        is_single_fault=False,
+    )
+    run_until(cluster, 24.5)
+    outcomes = list_outcomes(cluster, 3, 3.3)
+    for outcome in outcomes.values():
+        corrupt_outcome(cluster.disks[1], outcome)
+    run_until(cluster, 60)
+    for frame, outcome in outcomes.items():
+        assert read_frame(cluster, 0, frame).outcomes in ([], [outcome])
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(71000169, id="a member remembers that the frame was served"),
+        pytest.param(71000877, id="all nodes are back while the frame is live"),
+    ],
+)
+def test_unmarked_snapshots_give_no_frame_another_outcome(seed):
+    assert check_seed(seed, ScheduleKind.COMPOUND)[0] == {}
+
+
+def test_earlier_restore_does_not_give_up_frames_that_become_unreadable_for_a_while():
+    cluster = build_cluster(*build_restart(12), is_single_fault=False)
+    for node, backup in enumerate(take_backups(cluster, 11.9)):
+        install_backup(cluster, 12.5, node, backup)
+    for index in range(10):
+        restore_site(cluster, 14 + index / 5)
+    run_until(cluster, 60)
+    [(frame, outcome)] = list_outcomes(cluster, 3, 3.1).items()
+    for node in NODES:
+        corrupt_outcome(cluster.disks[node], outcome)
+    for time_s in (61, 70):
+        run_until(cluster, time_s)
+        assert {read_frame(cluster, node, frame).status for node in NODES} == {ReadStatus.UNKNOWN}
+
+
+def test_results_of_a_disk_that_returns_after_a_restore_read_alike_on_all_replicas():
+    faults = *build_restart(15), build_fault(25, 1, FaultKind.CRASH, 0)
+    cluster = build_cluster(*faults, build_fault(45, 9, FaultKind.CRASH, 0), is_single_fault=False)
+    backups, originals = take_backups(cluster, 5), take_backups(cluster, 15.2)
+    original_times = cluster.disks[0].get_times("identity")
+    for node in NODES:
+        install_backup(cluster, 15.5, node, backups[node])
+    for index in range(10):
+        restore_site(cluster, 17 + index / 5)
+    run_until(cluster, 24)
+    [(frame, outcome)] = list_outcomes(cluster, 10, 10.1).items()
+    assert read_frame(cluster, 1, frame).status is ReadStatus.LOST
+    run_until(cluster, 25.5)
+    cluster.disks[0].roll_back_volume(originals[0])
+    cluster.disks[0].get_times = lambda _: original_times
+    run_until(cluster, 35)
+    assert [read_frame(cluster, node, frame).outcomes for node in NODES] == [[outcome]] * 3
+    run_until(cluster, 48)
+    assert read_frame(cluster, 1, frame).status is ReadStatus.UNKNOWN
