@@ -9,10 +9,11 @@ from polefuse.cli.server_addresses import parse_zone_links
 from polefuse.config import site_edits
 from polefuse.config.configuration import validate_change
 from polefuse.config.migration import plan_next_step
-from polefuse.config.site import Node, Replica
+from polefuse.config.site import Node, Replica, Sector
+from polefuse.config.site_builder import build_site
 from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
-from tests.config.sites import build_test_site
+from tests.config.sites import build_intersection, build_test_site
 from tests.config.test_placement import list_steps
 
 LINKS = parse_zone_links("a:b=10, a:c=60, b:c=60", list("abc"))
@@ -126,3 +127,14 @@ def test_interrupted_assignment_of_zones_continues():
     assert len(set(list_zones(interrupted, interrupted.sectors[0]))) == 2
     resumed = site_edits.separate_zones(interrupted, interrupted)
     assert sorted(list_zones(resumed, resumed.sectors[0])) == list("abc")
+
+
+@pytest.mark.parametrize("sizes", [(25, 25, 25, 25, 1), (100, 1, 1), (1,) * 90])
+def test_small_sector_starts_with_the_nearest_pair(sizes):
+    indices = itertools.count()
+    sectors = [
+        Sector(index, f"S{index}", tuple(map(build_intersection, itertools.islice(indices, size))))
+        for index, size in enumerate(sizes)
+    ]
+    site = build_site("Test", build_zoned_nodes("abc"), sectors, retention_days=1, zone_links=LINKS)
+    assert all(list_zones(site, sector)[2] == "c" for sector in site.sectors)

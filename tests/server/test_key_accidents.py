@@ -11,6 +11,7 @@ from polefuse.config.access import create_token
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.server.admin.administrator import Administrator
 from tests.server.cluster import Cluster, find_free_port, wait_until
+from tests.server.test_histories import restart_nodes
 
 pytestmark = pytest.mark.processes
 
@@ -133,6 +134,21 @@ def test_destroyed_node_gets_no_secret_while_it_is_being_replaced(cluster):
     cluster.start_node("n2")
     wait_until(lambda: fetch_token_statuses(cluster, "n2", cluster.token) == {503})
     assert fetch_token_statuses(cluster, "n2", token) == {401}
+
+
+def test_node_without_replicas_serves_no_token_before_a_restore(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        cluster.run_command(
+            "site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1
+        )
+        cluster.start_node("n3")
+        wait_until(lambda: fetch_token_statuses(cluster, "n3", cluster.token) == {200})
+        with restart_nodes(cluster, names := list(cluster.processes)):
+            for name in names:
+                (tmp_path / name / "restored").touch()
+        assert fetch_token_statuses(cluster, "n3", cluster.token) == {503}
+        cluster.run_command("site", "restore", "--yes")
+        wait_until(lambda: fetch_token_statuses(cluster, "n3", cluster.token) == {200})
 
 
 def test_restore_accepts_files_of_release_0_1_0_and_keeps_their_revocations(tmp_path):

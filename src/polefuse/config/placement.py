@@ -31,6 +31,9 @@ _INDEX_TOLERANCES: Final = (1.0, 0.001)
 _HELLO_SHARE: Final = 0.025
 # The cost of a group whose first two replicas are not its nearest pair, in squared sector loads.
 _DISTANCE_COST: Final = 100.0
+# Its minimum, in sector loads times the highest fusion load. A small sector's effect on the balance
+# is proportional to its load, and not to the square.
+_MIN_DISTANCE_COST: Final = 20.0
 # Round trips that differ by less are equally near.
 _ROUND_TRIP_TOLERANCE_MS: Final = 5.0
 # What one worker can fuse, in poles: a full-size sector in each phase.
@@ -120,7 +123,7 @@ class _GroupSearch:
     ) -> None:
         self._sectors, self._nodes = sectors, nodes
         self._round_trips_ms = {frozenset(link.zones): link.round_trip_ms for link in links}
-        self._rebalance = rebalance
+        self._rebalance, self._max_fusion_load = rebalance, max_fusion_load
         self._loads = WorkerLoads(list(nodes.values()), max_fusion_load, down_ids)
         self._groups = {sector.id: self._list_valid_replicas(sector) for sector in sectors}
 
@@ -177,7 +180,7 @@ class _GroupSearch:
             move_count = len(set(candidate) - set(sector.replicas))
             cost = loads.compute_group_cost(load, candidate) / load**2 + move_count * _MOVE_COST
             if self._round_trips_ms and not self._starts_with_nearest_pair(candidate):
-                cost += _DISTANCE_COST
+                cost += max(_DISTANCE_COST, _MIN_DISTANCE_COST * self._max_fusion_load / load)
             return round(cost, 6)
 
         candidates = itertools.chain.from_iterable(map(itertools.permutations, (group, *variants)))

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from typing import Final
 
@@ -14,7 +14,11 @@ from polefuse.config.node_proofs import NODE_PROOF_HEADER
 from polefuse.config.site import Node
 from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
-from polefuse.server.api.node_endpoints import ACCESS_REVISION_HEADER, format_configuration_tag
+from polefuse.server.api.node_endpoints import (
+    ACCESS_REVISION_HEADER,
+    SERVING_HEADER,
+    format_configuration_tag,
+)
 from polefuse.server.control import ChangeReply, RequestKind, SupervisorChannel
 from polefuse.server.credentials import Credentials
 from polefuse.server.logs import log_warning
@@ -126,15 +130,17 @@ class ConfigurationSynchronizer:
                 ssl=self._tls.peer_client,
             ) as response:
                 if not (problem := describe_incompatibility(response.headers)):
-                    self._record_revision(node, response.headers.get(ACCESS_REVISION_HEADER, ""))
+                    self._record_revision(node, response.headers)
                     return response.status, await response.read()
                 log_warning("peer_incompatible", peer=node.id, reason=problem)
         return HTTPStatus.SERVICE_UNAVAILABLE, b""
 
-    def _record_revision(self, node: Node, header: str) -> None:
-        identity, _, revision = header.partition("-")
+    def _record_revision(self, node: Node, headers: Mapping[str, str]) -> None:
+        identity, _, revision = headers.get(ACCESS_REVISION_HEADER, "").partition("-")
         if identity == str(self._get_configuration().site.compute_identity()):
             self._access_revisions[node.id] = int(revision)
+            if SERVING_HEADER in headers:
+                self._context.served_access_revision.value = int(revision)
             self._publish_revision()
 
     def _publish_revision(self) -> None:

@@ -12,6 +12,10 @@ from polefuse.server.environment import NodeEnvironment
 from polefuse.server.status_exchange import StatusExchange
 
 
+def _create_shared_integer() -> ctypes.c_int64:
+    return ctypes.c_int64.from_buffer(mmap.mmap(-1, ctypes.sizeof(ctypes.c_int64)))
+
+
 @dataclass(frozen=True)
 class NodeContext:
     """The settings and resources that stay the same while a node runs."""
@@ -25,6 +29,6 @@ class NodeContext:
     environment: NodeEnvironment
     status: StatusExchange
     # The access revision that peers are known to use, in memory that all workers share.
-    peer_access_revision: ctypes.c_int64 = field(
-        default_factory=lambda: ctypes.c_int64.from_buffer(mmap.mmap(-1, 8))
-    )
+    peer_access_revision: ctypes.c_int64 = field(default_factory=_create_shared_integer)
+    # The same, of the peers that serve tokens and so are no unconfirmed copies; 0 if none is known.
+    served_access_revision: ctypes.c_int64 = field(default_factory=_create_shared_integer)

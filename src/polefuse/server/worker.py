@@ -91,7 +91,13 @@ class _Worker:
         self._throttle = BackgroundThrottle(load, lambda: load.connection_share)
         self._read_throttle = BackgroundThrottle(load, lambda: load.read_share)
         self._results = ResultEndpoints(self._drivers, self._read_throttle)
-        self._node = NodeEndpoints(configuration, self._reporter, self._supervisor, self._throttle)
+        self._node = NodeEndpoints(
+            configuration,
+            self._reporter,
+            self._supervisor,
+            self._throttle,
+            lambda: context.served_access_revision.value,
+        )
         self._synchronizer = ConfigurationSynchronizer(
             context, self._tls, self._supervisor, lambda: self._node.configuration
         )

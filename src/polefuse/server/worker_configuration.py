@@ -3,8 +3,6 @@
 The supervisor parses and serializes the whole site, so that no worker spends frame time on it.
 """
 
-from multiprocessing.connection import Connection
-from multiprocessing.reduction import recv_handle, send_handle
 from typing import NamedTuple
 
 import msgspec
@@ -80,18 +78,3 @@ def _select_poles(access: AccessList, poles: set[int]) -> AccessList:
     return replace(
         access, key_generations=current, previous_key_generations=previous, node_secrets={}
     )
-
-
-def send_configuration(connection: Connection, configuration: WorkerConfiguration) -> None:
-    """Send configuration without its documents, and then their descriptors."""
-    connection.send(configuration._replace(documents=()))
-    for document in configuration.documents:
-        send_handle(connection, document.descriptor, 0)
-
-
-def receive_documents(
-    connection: Connection, configuration: WorkerConfiguration
-) -> WorkerConfiguration:
-    """Return configuration, which was just received from connection, with its documents."""
-    documents = SharedDocument(recv_handle(connection)), SharedDocument(recv_handle(connection))
-    return configuration._replace(documents=documents)

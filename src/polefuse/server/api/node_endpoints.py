@@ -1,5 +1,7 @@
 """The endpoints that describe, monitor and reconfigure a node."""
 
+import contextlib
+from collections.abc import Callable
 from http import HTTPStatus
 from typing import Final
 
@@ -18,6 +20,8 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 
 # The site's identity and the access revision, in each answer to a node.
 ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"
+# Present in such an answer if the node serves tokens with that revision.
+SERVING_HEADER: Final = "Polefuse-Serving"
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
 
@@ -29,7 +33,10 @@ def format_configuration_tag(configuration: WorkerConfiguration) -> str:
 
 
 class NodeEndpoints:
-    """Every worker answers for its whole node."""
+    """Every worker answers for its whole node.
+
+    get_served_revision returns NodeContext.served_access_revision.
+    """
 
     def __init__(
         self,
@@ -37,11 +44,13 @@ class NodeEndpoints:
         status: StatusReporter,
         supervisor: SupervisorChannel,
         throttle: BackgroundThrottle,
+        get_served_revision: Callable[[], int],
     ) -> None:
         self.configuration = configuration
         self._status = status
         self._supervisor = supervisor
         self._throttle = throttle
+        self._get_served_revision = get_served_revision
         self._is_access_list_current = False
 
     async def verify_access_list(self) -> None:
@@ -51,7 +60,11 @@ class NodeEndpoints:
         if not self._is_access_list_current:
             status = await self._status.read_node_status()
             is_confirmed = any(sector.replication.is_confirmed for sector in status.sectors)
-            if not (status.is_ready or is_confirmed):
+            if status.is_ready and not status.sectors:  # It has no replica to be confirmed.
+                is_confirmed = 0 < self._get_served_revision() <= self.configuration.access.revision
+            elif status.is_ready:
+                is_confirmed = True
+            if not is_confirmed:
                 message = "this node waits for its peers, `site bootstrap` or `site restore`"
                 raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
             self._is_access_list_current = True
@@ -63,6 +76,9 @@ class NodeEndpoints:
             response.headers[ACCESS_REVISION_HEADER] = (
                 f"{site.compute_identity()}-{access.revision}"
             )
+            with contextlib.suppress(ApiError):
+                await self.verify_access_list()
+                response.headers[SERVING_HEADER] = "1"
 
     async def get_health(self, request: web.Request) -> web.Response:
         """Answer while this worker's event loop runs."""
