@@ -4,6 +4,7 @@ import concurrent.futures
 import os
 import shutil
 import signal
+import subprocess
 import sys
 from http import HTTPStatus
 
@@ -53,6 +54,19 @@ def test_worker_that_reads_nothing_does_not_block_the_supervisor():
     with channel.socket, channel.worker_socket:
         for _ in range(400):
             channel.send_message(ChangeReply(HTTPStatus.OK, body=bytes(10_000)))
+
+
+def test_node_without_a_home_directory_is_refused_at_its_start(tmp_path):
+    code = "import pwd, polefuse.cli.main as cli; pwd.getpwuid = {}.__getitem__; cli.main()"
+    options = ("serve", "--node", "n0", "--data", tmp_path)
+    completed = subprocess.run(
+        [sys.executable, "-c", code, *options],
+        env={"NUMBA_CACHE_DIR": str(tmp_path)},
+        capture_output=True,
+        text=True,
+    )
+    assert completed.returncode == 2
+    assert "set HOME or CACHE_DIRECTORY" in completed.stderr
 
 
 @pytest.mark.processes

@@ -8,9 +8,22 @@ from pathlib import Path
 
 import platformdirs
 
+from polefuse.errors import InputError
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.host_record import HostRecordFile
 from polefuse.server.transport.channel import Burst
+
+
+def get_cache_directory() -> Path:
+    """Return the directory of the host records. Raise InputError if the user has none."""
+    try:
+        # systemd sets this variable.
+        return Path(os.environ.get("CACHE_DIRECTORY") or platformdirs.user_cache_dir("polefuse"))
+    except RuntimeError:
+        raise InputError(
+            "the user has no home directory; set HOME or CACHE_DIRECTORY to a directory outside "
+            "the data volume"
+        ) from None
 
 
 class NodeEnvironment:
@@ -27,8 +40,7 @@ class NodeEnvironment:
         """Return the files of one sector replica, blocking. Only its worker has the host record."""
         if not has_host_record:
             return LocalFileSystem(directory)
-        # systemd sets this variable.
-        cache = Path(os.environ.get("CACHE_DIRECTORY") or platformdirs.user_cache_dir("polefuse"))
+        cache = get_cache_directory()
         name = hashlib.sha256(bytes(directory.absolute())).hexdigest()
         return LocalFileSystem(directory, HostRecordFile(cache / "replicas" / name))
 

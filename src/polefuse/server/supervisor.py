@@ -33,7 +33,7 @@ from polefuse.server.control import ChangeReply, RequestKind, WorkerChannel
 from polefuse.server.cores import pin_process, select_cores
 from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.data_directory import DataDirectory
-from polefuse.server.environment import NodeEnvironment
+from polefuse.server.environment import NodeEnvironment, get_cache_directory
 from polefuse.server.logs import configure_logging, log_error, log_info
 from polefuse.server.native_calls import cache_result_types
 from polefuse.server.network_warm_up import compile_network_kernels
@@ -225,6 +225,7 @@ def run_node(
         signal.signal(stop_signal, lambda *_: sys.exit(0))
     raise_descriptor_limit()
     cache_result_types()
+    get_cache_directory()  # Without one, every replica would fail to start.
     directory = SiteDirectory(site_directory)
     installed = Configuration(directory.load_site(), directory.load_access())
     installed_node = installed.site.get_node(node)
