@@ -8,8 +8,8 @@ then published an empty road.
 
 **Cause.** A new epoch waits for every member, so poses were adopted early, without one. Centres and the membership of poles were not.
 
-**Fix.** Centres are adopted with the poses. Keeping the old geometry until the epoch would also have been consistent, but the site's
-topology already shows the new centre, and a correction would wait for as long as the node is down. The uploads of a pole that has
+**Fix.** An intersection whose centre moves keeps its whole geometry until the epoch. The first fix adopted centres early with the poses,
+but then no reader can know which centre a result refers to: see [mqtt-moved-centre](bug-mqtt-moved-centre.md). The uploads of a pole that has
 left its intersection are ignored. It joins the new one with the epoch, like an added pole.
 
 The test showed a second defect, with all nodes up. Objects that are carried into a new layout kept their ground position, so after
@@ -17,7 +17,7 @@ a survey that moves poles and centre alike, each had a false copy for some frame
 
 The first attempt looked up the settings of the last result when it was decided. The next frame's pipeline is chosen before that, so
 one frame was attributed to the wrong geometry. A replica now records the settings of its own proposals. Replicas can still adopt a
-revision at different frames, so a takeover in that interval can seed objects at the old offset.
+pose at different frames, so a takeover in that interval can seed objects at the old offset.
 
 **Tests.** Three in `tests/sector/test_maintenance.py`, from `test_survey_that_moves_poles_and_centre_alike_moves_no_object` on.
-They failed before the fix. **Cost:** none measured.
+They failed before the fix. **Cost:** with a node down, a pose waits if its intersection's centre moves too.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ipaddress
 import math
 import socket
 import threading
@@ -57,6 +58,8 @@ async def resolve_host(host: str) -> list[str]:
 
     Only a host without previous addresses waits for the lookup. Every failure raises OSError.
     """
+    with contextlib.suppress(ValueError):
+        return [str(ipaddress.ip_address(host))]
     entry = _entries.setdefault(host, _HostEntry(host))
     if not (lookup := entry.refresh_addresses()).done():
         with contextlib.suppress(TimeoutError):

@@ -6,9 +6,12 @@ import shutil
 import subprocess
 import sys
 import time
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
+from polefuse.config.topology import Centre, CentrePeriod, ReplicaUrl, SectorRoute, SiteTime
 from polefuse.results.schema import DetectedObject, Result
 from tests.server.cluster import find_free_port
 
@@ -25,6 +28,34 @@ def build_object(class_name, x_m, y_m, heading_rad=0.0, score=0.9, object_id=1):
 def build_result(objects, capture_time_ms=None, status="result"):
     return Result(
         0, 0, capture_time_ms or int(time.time() * 1000), status, None, 0, objects, [], [], ""
+    )
+
+
+class SiteConnection:
+    """Answers like a sector of 100 intersections whose centres move north in move_frame."""
+
+    def __init__(self, clock_offset_s, move_frame):
+        self.clock_offset_s, self.move_frame = clock_offset_s, move_frame
+
+    async def find_route(self, intersection):
+        return SectorRoute(0, 0, [ReplicaUrl(0, "")])
+
+    async def find_replicas(self, intersection):
+        return [""]
+
+    async def fetch_hedged(self, urls, path):
+        if path.endswith("/time"):
+            return msgspec.json.encode(SiteTime((time.time() + self.clock_offset_s) * 1000))
+        frame = int(path.partition("first_frame=")[2])
+        has_moved = frame >= self.move_frame
+        stop_frame = frame + 7 if has_moved else min(frame + 7, self.move_frame)
+        centres = dict.fromkeys(range(100), Centre(float(has_moved), 0.0))
+        return msgspec.json.encode(CentrePeriod(frame, stop_frame, centres))
+
+
+def build_client(subscribe, clock_offset_s=0, move_frame=10**9):
+    return SimpleNamespace(
+        subscribe=subscribe, connection=SiteConnection(clock_offset_s, move_frame)
     )
 
 

@@ -6,7 +6,7 @@ import pytest
 
 from polefuse.adapters.detectors import DetectorBank, load_controller_settings, load_controllers
 from polefuse.adapters.sdsm import SdsmEncoder
-from polefuse.config.site import Intersection
+from polefuse.config.topology import Centre
 from polefuse.errors import InputError
 from tests.adapters.fixtures import build_object, build_result
 
@@ -50,6 +50,13 @@ def test_incomplete_results_lead_to_all_calls():
     assert bank.get_group_bits(1.0) == ALL_CALLS
 
 
+def test_incomplete_result_ends_no_call():
+    bank = DetectorBank(load_controller_settings(CONTROLLER_PATH))
+    bank.add_result(build_result([build_object("pedestrian", 9, 9)], 5000), 5.0, 0)
+    bank.add_result(msgspec.structs.replace(build_result([], 5100), is_incomplete=True), 5.1, 0.1)
+    assert list(bank.get_group_bits(0.1).values()) == [0, 0, 8]
+
+
 def test_two_files_cannot_write_one_detector_group(tmp_path):
     (tmp_path / "a.toml").write_text(CONTROLLER_PATH.read_text())
     (tmp_path / "b.toml").write_text(CONTROLLER_PATH.read_text().replace("161", "162"))
@@ -74,10 +81,10 @@ def test_invalid_controller_file_names_the_cause(tmp_path, old, new, message):
 
 
 def test_sdsm_units_axes_and_object_ids():
-    encoder = SdsmEncoder(Intersection(0, "A", 37.9, -122.7, ()), 0.3)
+    encoder = SdsmEncoder(0.3)
     objects = [build_object("bus", 1.5, -20), build_object("pedestrian", 0, 0, object_id=65537)]
     first, second = (
-        encoder.build_message(build_result(items, 61_250))["value"]
+        encoder.build_message(build_result(items, 61_250), Centre(37.9, -122.7))["value"]
         for items in (objects, objects[1:])
     )
     bus, pedestrian = (item["detObjCommon"] for item in first["objects"])
@@ -92,4 +99,4 @@ def test_sdsm_units_axes_and_object_ids():
     assert (bus["posConfidence"]["pos"], pedestrian["objType"]) == ("a1m", "vru")
     assert bus["objectID"] != pedestrian["objectID"]
     assert (second["msgCnt"], second["objects"]) == (1, first["objects"][1:])
-    assert encoder.build_message(build_result([])) is None
+    assert encoder.build_message(build_result([]), Centre(0, 0)) is None

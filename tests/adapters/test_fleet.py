@@ -1,6 +1,5 @@
 import asyncio
 import contextlib
-from types import SimpleNamespace
 
 import aiohttp
 from hypothesis import given, settings
@@ -11,7 +10,7 @@ from polefuse.adapters.detectors import ControllerSettings, Zone
 from polefuse.adapters.fleet import drive_controllers
 from polefuse.adapters.snmp import encode_set_request, parse_response
 from polefuse.client import RequestError
-from tests.adapters.fixtures import build_result
+from tests.adapters.fixtures import build_client, build_result
 from tests.server.cluster import find_free_port
 
 ZONES = [Zone("vehicle", 1, [(0, 0), (1, 0), (0, 1)])]
@@ -40,7 +39,7 @@ async def generate_empty_road(intersection):
 
 async def replace_primary():
     mocks, port = await start_mock_controllers(3), find_free_port()
-    client, url = SimpleNamespace(subscribe=generate_empty_road), f"http://{HOST}:{port}"
+    client, url = build_client(generate_empty_road), f"http://{HOST}:{port}"
 
     def start_adapter(community, **options):
         controllers = [

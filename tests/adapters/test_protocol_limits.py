@@ -6,14 +6,19 @@ import json
 import socket
 import statistics
 import time
-from types import SimpleNamespace
 
 import aiomqtt
 
 from polefuse.adapters.detectors import ControllerSettings, Zone
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
 from polefuse.adapters.ntcip import DetectorActuator
-from tests.adapters.fixtures import build_object, build_result, run_program, run_snmp_agent
+from tests.adapters.fixtures import (
+    build_client,
+    build_object,
+    build_result,
+    run_program,
+    run_snmp_agent,
+)
 from tests.server.cluster import find_free_port, wait_until
 
 HOST = "127.0.0.1"
@@ -59,9 +64,8 @@ async def read_state_after_half_open_connection(broker_port):
 
     proxy = await asyncio.start_server(proxy_connection, HOST, 0)
     settings = BridgeSettings(HOST, proxy.sockets[0].getsockname()[1], "test", 0, None, None, None)
-    intersection = SimpleNamespace(id=0, latitude=0, longitude=0)
-    client = SimpleNamespace(subscribe=generate_results)
-    bridge = asyncio.create_task(publish_results(client, [intersection], settings))
+    client = build_client(generate_results)
+    bridge = asyncio.create_task(publish_results(client, [0], settings))
     first_writer = await bridge_writers.get()
     assert await read_bridge_state(broker_port) == b"online"
     first_writer.close()
@@ -86,7 +90,7 @@ def test_bridge_repeats_online_after_the_will_of_a_previous_process():
 
     async def wait_for_online_after_will():
         settings = BridgeSettings(HOST, port, "test", 0, None, None, None)
-        bridge = asyncio.create_task(publish_results(None, [], settings))
+        bridge = asyncio.create_task(publish_results(build_client(None), [], settings))
         async with aiomqtt.Client(HOST, port) as broker, asyncio.timeout(30):
             await broker.subscribe("test/bridge", qos=1)
             await anext(broker.messages)
@@ -122,8 +126,8 @@ def test_idle_bridge_reconnects_before_the_next_object():
 
     async def read_states_across_restart():
         settings = BridgeSettings(HOST, port, "test", 0, None, None, None)
-        client, states = SimpleNamespace(subscribe=generate_empty_results), []
-        bridge = asyncio.create_task(publish_results(client, [SimpleNamespace(id=0)], settings))
+        client, states = build_client(generate_empty_results), []
+        bridge = asyncio.create_task(publish_results(client, [0], settings))
         for _ in range(2):
             with run_program("mosquitto", "-p", port):
                 await asyncio.wait_for(wait_for_status(), 30)
@@ -178,13 +182,11 @@ def test_slow_link_skips_results_and_reports_congestion():
         proxy = await asyncio.start_server(proxy_connection, HOST, 0)
         port = proxy.sockets[0].getsockname()[1]
         settings = BridgeSettings(HOST, port, "test", 0, None, None, None)
-        sites = [
-            SimpleNamespace(id=key, latitude=0, longitude=0) for key in range(intersection_count)
-        ]
+        sites = range(intersection_count)
         ages_ms, topics, states = [], set(), set()
         async with aiomqtt.Client(HOST, broker_port) as broker, asyncio.timeout(60):
             await broker.subscribe([("test/+/sdsm", 0), ("test/bridge", 0)])
-            client = SimpleNamespace(subscribe=generate_results)
+            client = build_client(generate_results)
             bridge = asyncio.create_task(publish_results(client, sites, settings))
             while len(ages_ms) < 300:
                 message = await anext(broker.messages)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
 from polefuse.constants import POLE_PROTOCOL_VERSION
+from polefuse.server.sector.centres import find_centre_period
 from tests.pole.detectors import Detector, DetectorCluster, build_cars, list_pedestrians
 from tests.sector.cluster import list_fused_poles, start_cluster
 from tests.sector.test_ownership import assert_fresh_results
@@ -85,20 +86,30 @@ def test_survey_that_moves_poles_and_centre_alike_moves_no_object(distance_m, is
     assert counts["road_users"] and not counts["missed"] + counts["false"]
 
 
-def test_centre_that_moves_while_a_node_is_down_applies_without_false_objects():
+@pytest.mark.parametrize("is_standby_down", [False, True])
+def test_centre_moves_in_the_frame_that_replicas_announce(is_standby_down):
     cluster = DetectorCluster([[Detector(list_pedestrians)]] * 2)
-    del cluster.replicas[cluster.settings.members[2]]
-    cluster.run_frames(30)
+    primary, _, standby = cluster.settings.members
+    if is_standby_down:
+        del cluster.replicas[standby]
+        cluster.run_frames(30)
     first, second = cluster.all_intersections
     cluster.change_sector(intersections=(shift_north(first, 8), second))
-    cluster.run_frames(2)
+    shifts_m = []
+    for index in range(150 if is_standby_down else 40):
+        if is_standby_down and index == 40:
+            cluster.start_replica(standby)
+        frame = max(cluster.outcomes)
+        period = find_centre_period(cluster.replicas[primary].get_epoch, frame, frame + 1)
+        shifts_m.append(8j * (period.centres[first.id].latitude != first.latitude))
 
-    def list_shifted(time_s):
-        users = list_pedestrians(time_s)
-        return [user._replace(position_m=user.position_m - 8j) for user in users]
+        def list_shifted(time_s):
+            users = list_pedestrians(time_s)
+            return [user._replace(position_m=user.position_m - shifts_m[-1]) for user in users]
 
-    counts = cluster.count_errors(list_shifted, 30)
-    assert counts["road_users"] and not counts["missed"] + counts["false"]
+        counts = cluster.count_errors(list_shifted, 1)
+        assert counts["road_users"] and not counts["missed"] + counts["false"]
+    assert (shifts_m[0], shifts_m[-1]) == (0, 8j)
 
 
 def test_pole_that_leaves_its_intersection_while_a_node_is_down_is_no_evidence_for_it():

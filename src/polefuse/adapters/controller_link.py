@@ -3,73 +3,118 @@
 import asyncio
 import itertools
 import secrets
-from typing import Any, Final
+import socket
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, Final, NoReturn
 
 from polefuse.adapters.detectors import ControllerSettings, GroupBits
-from polefuse.adapters.snmp import ObjectId, Response, encode_set_request, parse_response
+from polefuse.adapters.snmp import ObjectId, encode_set_request, parse_response
+from polefuse.name_resolution import resolve_host
 
 _ASC_OID: Final = (1, 3, 6, 1, 4, 1, 1206, 4, 2, 1)
 _ACTUATION_OIDS: Final[dict[str, ObjectId]] = {
     "vehicle": (*_ASC_OID, 2, 12, 1, 2),  # vehicleDetectorControlGroupActuation
     "pedestrian": (*_ASC_OID, 2, 13, 1, 2),  # pedestrianDetectorControlGroupActuation
 }
-_REQUEST_TIMEOUT_S: Final = 0.4
 # An SNMPv1 agent need not accept more than 484 bytes, and a group takes 23.
 _MAX_GROUPS_PER_REQUEST: Final = 16
 _REQUEST_ID_MODULUS: Final = 2**31
+_MAX_UNANSWERED_COUNT: Final = 128
+_LOOKUP_INTERVAL_S: Final = 5.0
+
+
+@dataclass(slots=True, eq=False)
+class Write:
+    """The requests that set all groups to bits. sent_s is monotonic."""
+
+    bits: GroupBits
+    sent_s: float
+    unanswered_ids: set[int] = field(default_factory=set)
+    error: str = ""  # why the controller refused it
 
 
 class ControllerLink(asyncio.DatagramProtocol):
-    """A UDP socket to a controller. It is opened by the first write that can resolve the host."""
+    """A UDP socket to a controller. report_answer gets each answered write, however late.
 
-    def __init__(self, settings: ControllerSettings) -> None:
-        self._settings = settings
+    The socket is not connected, because that would fix this host's address and the controller's.
+    """
+
+    def __init__(
+        self, settings: ControllerSettings, report_answer: Callable[[Write], None]
+    ) -> None:
+        self.error = ""  # of the newest lookup or datagram
+        self._settings, self._report_answer = settings, report_answer
         self._transport: asyncio.DatagramTransport | None = None
+        self._address = ""
         self._request_ids = itertools.count(secrets.randbelow(_REQUEST_ID_MODULUS))
-        self._responses: dict[int, asyncio.Future[Response]] = {}  # by request ID
+        self._requests: dict[int, tuple[Write, GroupBits]] = {}  # by ID, oldest first
 
-    def datagram_received(self, data: bytes, addr: Any) -> None:
+    @property
+    def is_open(self) -> bool:
+        return self._transport is not None
+
+    async def maintain_socket(self, report_open: Callable[[], None]) -> NoReturn:
+        """Keep a socket for the controller's current address until cancelled."""
         try:
-            response = parse_response(data)
-        except ValueError:
-            return
-        if (future := self._responses.get(response.request_id)) and not future.done():
-            future.set_result(response)
+            while True:
+                try:
+                    address = (await resolve_host(self._settings.host))[0]
+                    if address != self._address:
+                        await self._open_socket(address)
+                        report_open()
+                except OSError as error:
+                    self.error = str(error)
+                await asyncio.sleep(_LOOKUP_INTERVAL_S if self.is_open else _LOOKUP_INTERVAL_S / 10)
+        finally:
+            if self._transport is not None:
+                self._transport.close()
 
-    async def write_bits(self, bits: GroupBits) -> str:
-        """Set all groups. Return why the controller did not accept them, or an empty string."""
-        groups = list(bits.items())
-        try:
-            if self._transport is None:
-                self._transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
-                    lambda: self, remote_addr=(self._settings.host, self._settings.port)
-                )
-            requests = [
-                self._send_request(
-                    self._transport, dict(groups[start : start + _MAX_GROUPS_PER_REQUEST])
-                )
-                for start in range(0, len(groups), _MAX_GROUPS_PER_REQUEST)
-            ]
-            async with asyncio.timeout(_REQUEST_TIMEOUT_S):
-                return next(filter(None, await asyncio.gather(*requests)), "")
-        except OSError as error:
-            return str(error) or f"no response within {_REQUEST_TIMEOUT_S} s"
-
-    def close(self) -> None:
+    async def _open_socket(self, address: str) -> None:
+        transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+            lambda: self, family=socket.AF_INET6 if ":" in address else socket.AF_INET
+        )
         if self._transport is not None:
             self._transport.close()
+        self._transport, self._address = transport, address
 
-    async def _send_request(self, transport: asyncio.DatagramTransport, bits: GroupBits) -> str:
-        request_id = next(self._request_ids) % _REQUEST_ID_MODULUS
-        values = {(*_ACTUATION_OIDS[kind], group): value for (kind, group), value in bits.items()}
-        self._responses[request_id] = future = asyncio.get_running_loop().create_future()
+    def send_write(self, bits: GroupBits) -> Write:
+        """Send the requests that set all groups. The link must be open."""
+        assert self._transport is not None
+        write, groups, self.error = Write(bits, time.monotonic()), list(bits.items()), ""
+        for start in range(0, len(groups), _MAX_GROUPS_PER_REQUEST):
+            part = dict(groups[start : start + _MAX_GROUPS_PER_REQUEST])
+            request_id = next(self._request_ids) % _REQUEST_ID_MODULUS
+            write.unanswered_ids.add(request_id)
+            self._requests[request_id] = write, part
+            if len(self._requests) > _MAX_UNANSWERED_COUNT:
+                del self._requests[next(iter(self._requests))]
+            values = {(*_ACTUATION_OIDS[key[0]], key[1]): value for key, value in part.items()}
+            request = encode_set_request(self._settings.community, request_id, values)
+            self._transport.sendto(request, (self._address, self._settings.port))
+        return write
+
+    def error_received(self, exc: Exception) -> None:
+        self.error = str(exc)
+
+    def datagram_received(self, data: bytes, addr: Any) -> None:
+        if (addr[0].partition("%")[0], addr[1]) != (
+            self._address.partition("%")[0],
+            self._settings.port,
+        ):
+            return
         try:
-            transport.sendto(encode_set_request(self._settings.community, request_id, values))
-            response: Response = await future
-        finally:
-            del self._responses[request_id]
-        if response.error and 0 < response.error_index <= len(bits):
+            response = parse_response(data)
+            write, part = self._requests.pop(response.request_id)
+        except (ValueError, KeyError):
+            return
+        error = response.error
+        if error and 0 < response.error_index <= len(part):
             # An agent that refuses one value applies none of the request's others.
-            kind, group = list(bits)[response.error_index - 1]
-            return f"{response.error} for {kind} detector group {group}"
-        return response.error
+            kind, group = list(part)[response.error_index - 1]
+            error = f"{error} for {kind} detector group {group}"
+        write.error = write.error or error
+        write.unanswered_ids.remove(response.request_id)
+        if not write.unanswered_ids:
+            self._report_answer(write)

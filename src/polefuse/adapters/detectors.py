@@ -9,6 +9,7 @@ import numpy as np
 import shapely
 from msgspec import Meta
 
+from polefuse.adapters.site_clock import compute_age_s
 from polefuse.config.files import decode_toml, read_file
 from polefuse.config.site import Host, Id, Port, Record
 from polefuse.errors import InputError
@@ -131,23 +132,45 @@ class DetectorBank:
         self._settings = settings
         self._shapes = list(map(_ZoneShape, settings.zones))
         self._all_bits = _compute_group_bits(settings.zones, range(len(settings.zones)))
-        self._bits = self._all_bits
+        self._bits = _compute_group_bits(settings.zones, ())
+        # When the detectors in a group's mask began to call, until a write has carried that.
+        self._held_calls: dict[tuple[tuple[DetectorKind, int], int], float] = {}
         self._valid_until_s = -float("inf")
 
     def add_result(self, result: Result, unix_s: float, monotonic_s: float) -> None:
         """Update the occupancy, which is valid until fail_safe_s after result's capture.
 
-        An incomplete result cannot show that a zone is empty, so it does not extend that time.
+        An incomplete result cannot show that a zone is empty, so it ends no call, and does not
+        extend that time.
         """
         if result.status != "result":
             return
         if not result.is_incomplete:
-            age_s = max(unix_s - result.capture_time_ms / 1000, 0)
+            age_s = compute_age_s(result, unix_s)
             self._valid_until_s = monotonic_s + self._settings.fail_safe_s - age_s
         zones = self._settings.zones
         objects = [item for item in result.objects if item.score >= self._settings.min_score]
         occupied = {index for index, shape in enumerate(self._shapes) if shape.is_occupied(objects)}
-        self._bits = _compute_group_bits(zones, occupied)
+        bits = _compute_group_bits(zones, occupied)
+        for key, previous in self._bits.items():
+            if mask := bits[key] & ~previous:
+                self._held_calls[key, mask] = monotonic_s
+            if result.is_incomplete:
+                bits[key] |= previous
+        self._bits = bits
+
+    def release_calls(self, monotonic_s: float) -> None:
+        """Stop holding the calls that began until monotonic_s."""
+        self._held_calls = {
+            call: start_s for call, start_s in self._held_calls.items() if start_s > monotonic_s
+        }
+
+    def get_held_bits(self, monotonic_s: float) -> GroupBits:
+        """Return get_group_bits with the calls that have not been released, even if they ended."""
+        bits = dict(self.get_group_bits(monotonic_s))
+        for key, mask in self._held_calls:
+            bits[key] |= mask
+        return bits
 
     def is_stale(self, monotonic_s: float) -> bool:
         return monotonic_s >= self._valid_until_s

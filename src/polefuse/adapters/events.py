@@ -2,12 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Collection
 from contextlib import aclosing
 from typing import Final
 
 from polefuse.client import Client, Gap, RequestError, Result, Unavailable
-from polefuse.config.site import Intersection
 from polefuse.errors import InputError
 
 _RETRY_INTERVAL_S: Final = 5.0
@@ -30,13 +29,8 @@ async def follow_intersection(
         await asyncio.sleep(_RETRY_INTERVAL_S)
 
 
-async def find_intersections(client: Client, ids: Iterable[int]) -> list[Intersection]:
-    """Return those of ids that the site has, and log the others. At least one must exist."""
-    sectors, unknown_ids = (await client.get_topology()).sectors, set(ids)
-    found = [item for sector in sectors for item in sector.intersections if item.id in unknown_ids]
-    unknown_ids -= {item.id for item in found}
-    if not found:
-        raise InputError(f"unknown intersection {min(unknown_ids)}")
-    if unknown_ids:
-        _logger.warning("skipping the unknown intersections %s", sorted(unknown_ids))
-    return found
+async def verify_intersections(client: Client, ids: Collection[int]) -> None:
+    """Raise InputError unless the site has at least one of ids."""
+    sectors = (await client.get_topology()).sectors
+    if not any(item.id in ids for sector in sectors for item in sector.intersections):
+        raise InputError(f"unknown intersection {min(ids)}")

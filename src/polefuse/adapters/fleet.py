@@ -15,12 +15,16 @@ from prometheus_client.registry import Collector
 from polefuse.adapters.detectors import ControllerSettings
 from polefuse.adapters.events import follow_intersection
 from polefuse.adapters.ntcip import DetectorActuator
+from polefuse.adapters.site_clock import SiteClock
 from polefuse.client import Client
 from polefuse.errors import InputError
+from polefuse.name_resolution import HostResolver
 
 _POLL_INTERVAL_S: Final = 0.1
-# A standby writes to a controller once the primary has not listed it for this long.
+# A standby writes to a controller at most this long after the primary last listed it.
 _LEASE_S: Final = 0.5
+# Lists the intersection, the address and the remaining lease of each driven controller.
+_LEASES_PATH: Final = "/v2/controllers"
 
 
 class _FleetCollector(Collector):
@@ -54,11 +58,12 @@ def _build_application(actuators: Sequence[DetectorActuator]) -> web.Application
         return web.Response(body=generate_latest(registry), content_type="text/plain")
 
     async def list_controllers(_: web.Request) -> web.Response:
-        return web.json_response([item.settings.key for item in actuators if item.is_writing])
+        leases = [(*item.settings.key, item.remaining_lease_s) for item in actuators]
+        return web.Response(body=msgspec.json.encode([lease for lease in leases if lease[2]]))
 
     application = web.Application()
     application.add_routes(
-        [web.get("/metrics", get_metrics), web.get("/controllers", list_controllers)]
+        [web.get("/metrics", get_metrics), web.get(_LEASES_PATH, list_controllers)]
     )
     return application
 
@@ -66,14 +71,20 @@ def _build_application(actuators: Sequence[DetectorActuator]) -> web.Application
 async def _follow_primary(primary_url: str, actuators: Sequence[DetectorActuator]) -> None:
     """Keep the actuators suspended whose controllers accept the primary's writes."""
     timeout = aiohttp.ClientTimeout(total=_LEASE_S)
-    async with aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session:
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(resolver=HostResolver()),
+        timeout=timeout,
+        raise_for_status=True,
+    ) as session:
         while True:
             with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
-                async with session.get(f"{primary_url}/controllers") as response:
-                    keys = msgspec.json.decode(await response.read(), type=set[tuple[int, str]])
+                async with session.get(primary_url + _LEASES_PATH) as response:
+                    body = await response.read()
+                leases = msgspec.json.decode(body, type=list[tuple[int, str, float]])
+                leases_s = {(key, address): lease_s for key, address, lease_s in leases}
                 for actuator in actuators:
-                    if actuator.settings.key in keys:
-                        actuator.suspend_writes(_LEASE_S)
+                    if lease_s := leases_s.get(actuator.settings.key):
+                        actuator.suspend_writes(min(lease_s, _LEASE_S))
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
@@ -84,7 +95,8 @@ async def drive_controllers(
     primary_url: str | None = None,
 ) -> None:
     """Drive controllers until cancelled; with primary_url, only those that it does not drive."""
-    actuators = [DetectorActuator(settings) for settings in controllers]
+    clock = SiteClock()
+    actuators = [DetectorActuator(settings, clock.get_time_s) for settings in controllers]
     async with contextlib.AsyncExitStack() as stack:
         if listen_address:
             runner = web.AppRunner(_build_application(actuators), access_log=None)
@@ -96,6 +108,7 @@ async def drive_controllers(
                 host, port = listen_address
                 raise InputError(f"cannot listen on {host}:{port}: {error.strerror}") from None
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
+        tasks.create_task(clock.follow_site(client, [item.intersection for item in controllers]))
         if primary_url:
             tasks.create_task(_follow_primary(primary_url, actuators))
         for actuator in actuators:

@@ -6,7 +6,7 @@ import secrets
 import ssl
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from typing import Final
@@ -14,11 +14,12 @@ from typing import Final
 import aiomqtt
 import msgspec
 
+from polefuse.adapters.centres import CentreDirectory
 from polefuse.adapters.events import follow_intersection
 from polefuse.adapters.outbox import Outbox
-from polefuse.adapters.sdsm import MessageFormat, SdsmEncoder
+from polefuse.adapters.sdsm import MAX_OBJECT_COUNT, MessageFormat, SdsmEncoder
+from polefuse.adapters.site_clock import SiteClock, compute_age_s
 from polefuse.client import Client, Gap, Result
-from polefuse.config.site import Intersection
 
 _RECONNECT_INTERVAL_S: Final = 1.0
 _HEARTBEAT_INTERVAL_S: Final = 0.5
@@ -47,39 +48,48 @@ async def _publish_state(broker: aiomqtt.Client, topic: str, state: str) -> None
     await broker.publish(topic, state, _STATE_QOS, retain=True)
 
 
-async def _queue_events(client: Client, intersection: int, outbox: Outbox) -> None:
+async def _queue_events(
+    client: Client, intersection: int, centres: CentreDirectory, outbox: Outbox
+) -> None:
     async with aclosing(follow_intersection(client, intersection)) as events:
         async for event in events:
-            if not isinstance(event, Gap):
-                outbox.add_event(intersection, event)
+            if isinstance(event, Result) and (centre := await centres.find_centre(event)):
+                outbox.add_event(intersection, (event, centre))
+            elif not isinstance(event, Gap):
+                outbox.add_event(intersection, None)
+
+
+def _select_status(result: Result, min_score: float) -> str:
+    object_count = sum(item.score >= min_score for item in result.objects)
+    is_incomplete = result.is_incomplete or object_count > MAX_OBJECT_COUNT
+    return "incomplete" if result.status == "result" and is_incomplete else result.status
 
 
 async def _publish_batches(
     broker: aiomqtt.Client,
     outbox: Outbox,
-    intersections: Sequence[Intersection],
+    intersections: Sequence[int],
     settings: BridgeSettings,
+    clock: SiteClock,
 ) -> None:
     encoders = {
-        item.id: SdsmEncoder(item, settings.min_score, settings.message_format)
-        for item in intersections
+        key: SdsmEncoder(settings.min_score, settings.message_format) for key in intersections
     }
     statuses = dict.fromkeys(encoders, "unavailable")
     while True:
         batch, publications = await outbox.take_batch(), []
         for intersection, event in batch:
-            topic, status = f"{settings.topic_prefix}/{intersection}", "unavailable"
-            if (
-                isinstance(event, Result)
-                and time.time() - event.capture_time_ms / 1000 < _MAX_RESULT_AGE_S
-            ):
-                status = event.status
-                if message := encoders[intersection].build_message(event):
-                    payload = msgspec.json.encode(message)
-                    publications.append(broker.publish(f"{topic}/sdsm", payload))
+            topic, status, messages = f"{settings.topic_prefix}/{intersection}", "unavailable", []
+            if event and compute_age_s(event[0], clock.get_time_s()) < _MAX_RESULT_AGE_S:
+                status = _select_status(event[0], settings.min_score)
+                if message := encoders[intersection].build_message(*event):
+                    messages.append(broker.publish(f"{topic}/sdsm", msgspec.json.encode(message)))
             if status != statuses[intersection]:
-                publications.append(_publish_state(broker, f"{topic}/status", status))
+                # `result` never precedes its own objects, nor outlasts the complete ones.
+                index = len(messages) if status == "result" else 0
+                messages.insert(index, _publish_state(broker, f"{topic}/status", status))
                 statuses[intersection] = status
+            publications += messages
         start_s = time.monotonic()
         await asyncio.gather(*publications)
         # The answer to this request proves that the broker has read the batch. QoS 1 would prove it
@@ -98,8 +108,25 @@ async def _publish_heartbeats(broker: aiomqtt.Client, topic: str, outbox: Outbox
         await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
 
 
+async def _reset_statuses(broker: aiomqtt.Client, prefix: str, own_topics: Set[str]) -> None:
+    """Reset the retained statuses under prefix, also of intersections that are no longer served."""
+    await broker.subscribe(f"{prefix}/+/status")
+    # The broker sends its retained messages before it answers this.
+    await broker.unsubscribe(f"{prefix}/+/status")
+    topics = set(own_topics)
+    while len(broker.messages):
+        topic = (await anext(broker.messages)).topic.value
+        if topic.removeprefix(f"{prefix}/").removesuffix("/status").isdecimal():
+            topics.add(topic)
+    await asyncio.gather(*(_publish_state(broker, topic, "unavailable") for topic in topics))
+
+
 async def _run_session(
-    client: Client, intersections: Sequence[Intersection], settings: BridgeSettings, client_id: str
+    client: Client,
+    intersections: Sequence[int],
+    settings: BridgeSettings,
+    client_id: str,
+    clock: SiteClock,
 ) -> None:
     will = aiomqtt.Will(f"{settings.topic_prefix}/bridge", "offline", _STATE_QOS, retain=True)
     async with aiomqtt.Client(
@@ -114,12 +141,12 @@ async def _run_session(
         timeout=_OPERATION_TIMEOUT_S,
     ) as broker:
         broker.pending_calls_threshold = sys.maxsize  # Outbox limits them.
-        # The statuses retained from the previous session are stale.
-        topics = (f"{settings.topic_prefix}/{item.id}/status" for item in intersections)
-        await asyncio.gather(*(_publish_state(broker, topic, "unavailable") for topic in topics))
-        outbox = Outbox()
-        coroutines = [_queue_events(client, item.id, outbox) for item in intersections]
-        coroutines.append(_publish_batches(broker, outbox, intersections, settings))
+        topics = {f"{settings.topic_prefix}/{key}/status" for key in intersections}
+        await _reset_statuses(broker, settings.topic_prefix, topics)
+        outbox, centres = Outbox(), CentreDirectory(client)
+        coroutines = [_queue_events(client, key, centres, outbox) for key in intersections]
+        coroutines.append(_publish_batches(broker, outbox, intersections, settings, clock))
+        coroutines.append(clock.follow_site(client, intersections))
         coroutines.append(_publish_heartbeats(broker, will.topic, outbox))
         tasks = list(map(asyncio.create_task, coroutines))
         try:
@@ -127,21 +154,26 @@ async def _run_session(
         finally:
             for task in tasks:
                 task.cancel()
+            centres.close()
             # A broker discards the will when the client disconnects cleanly.
             with suppress(aiomqtt.MqttError):
                 await _publish_state(broker, will.topic, "offline")
+                # The next bridge may lack the permission to read them.
+                await asyncio.gather(
+                    *(_publish_state(broker, key, "unavailable") for key in topics)
+                )
 
 
 async def publish_results(
-    client: Client, intersections: Sequence[Intersection], settings: BridgeSettings
+    client: Client, intersections: Sequence[int], settings: BridgeSettings
 ) -> None:
     """Publish until cancelled. Results that arrive while the broker is down are not queued."""
     # A repeated client ID makes the broker close a half-open previous connection at once. Its will
     # would otherwise overwrite the new session's "online" when its keep-alive expires.
-    client_id = f"polefuse{secrets.token_hex(7)}"
+    client_id, clock = f"polefuse{secrets.token_hex(7)}", SiteClock()
     while True:
         try:
-            await _run_session(client, intersections, settings, client_id)
+            await _run_session(client, intersections, settings, client_id, clock)
         except aiomqtt.MqttError as error:
             _logger.warning("broker %s:%d: %s; reconnecting", settings.host, settings.port, error)
             await asyncio.sleep(_RECONNECT_INTERVAL_S)

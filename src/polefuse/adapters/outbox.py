@@ -6,7 +6,11 @@ import time
 from collections import deque
 from typing import Final
 
-from polefuse.client import Result, Unavailable
+from polefuse.client import Result
+from polefuse.config.topology import Centre
+
+# A result with its centre. None stands for an intersection that is unavailable.
+Event = tuple[Result, Centre] | None
 
 _MAX_PENDING_COUNT: Final = 3  # per intersection
 # A batch may take this much longer than the fastest one did.
@@ -18,7 +22,7 @@ class Outbox:
     """Holds each intersection's newest events, and releases them in turn in batches."""
 
     def __init__(self) -> None:
-        self._pending: dict[int, deque[Result | Unavailable]] = {}  # longest waiting first
+        self._pending: dict[int, deque[Event]] = {}  # longest waiting first
         self._has_events = asyncio.Event()
         self._batch_limit = 1
         self._round_trip_s, self._skip_s = math.inf, -math.inf
@@ -28,7 +32,7 @@ class Outbox:
         """Whether an event was skipped recently."""
         return time.monotonic() - self._skip_s < _CONGESTION_HOLD_S
 
-    def add_event(self, intersection: int, event: Result | Unavailable) -> None:
+    def add_event(self, intersection: int, event: Event) -> None:
         """Queue event. It displaces the intersection's oldest if the queue is full."""
         events = self._pending.setdefault(intersection, deque(maxlen=_MAX_PENDING_COUNT))
         if len(events) == _MAX_PENDING_COUNT:
@@ -36,10 +40,10 @@ class Outbox:
         events.append(event)
         self._has_events.set()
 
-    async def take_batch(self) -> list[tuple[int, Result | Unavailable]]:
+    async def take_batch(self) -> list[tuple[int, Event]]:
         """Wait for events, and return as many as the link can carry, with their intersections."""
         await self._has_events.wait()
-        batch: list[tuple[int, Result | Unavailable]] = []
+        batch: list[tuple[int, Event]] = []
         while self._pending and len(batch) < self._batch_limit:
             intersection = next(iter(self._pending))
             events = self._pending.pop(intersection)
@@ -52,7 +56,8 @@ class Outbox:
 
     def observe_batch(self, event_count: int, duration_s: float) -> None:
         """Record that the broker had received a batch of event_count after duration_s."""
-        self._round_trip_s = min(self._round_trip_s, duration_s)
+        # One event cannot fill a queue, so its time is the round trip, even if that has grown.
+        self._round_trip_s = min(self._round_trip_s, duration_s) if event_count > 1 else duration_s
         if duration_s > self._round_trip_s + _MAX_QUEUE_DELAY_S:
             self._batch_limit = max(event_count // 2, 1)
         elif event_count == self._batch_limit:

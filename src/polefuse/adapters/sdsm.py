@@ -7,13 +7,13 @@ from datetime import UTC, datetime
 from enum import StrEnum
 from typing import Any, Final
 
-from polefuse.config.site import Intersection
+from polefuse.config.topology import Centre
 from polefuse.results.schema import DetectedObject, Result
 
 _MESSAGE_ID: Final = 41
 _MESSAGE_COUNT_MODULUS: Final = 128
 _OBJECT_ID_MODULUS: Final = 2**16
-_MAX_OBJECT_COUNT: Final = 256
+MAX_OBJECT_COUNT: Final = 256
 _COORDINATE_STEPS_PER_DEGREE: Final = 10**7
 _OFFSET_STEP_M: Final = 0.1
 _SPEED_STEP_M_S: Final = 0.02
@@ -83,23 +83,17 @@ def _convert_time(unix_ms: int) -> dict[str, int]:
 class SdsmEncoder:
     """Encodes one intersection's results, giving each object a stable 16-bit ID."""
 
-    def __init__(
-        self,
-        intersection: Intersection,
-        min_score: float,
-        message_format: MessageFormat = MessageFormat.JER,
-    ) -> None:
+    def __init__(self, min_score: float, message_format: MessageFormat = MessageFormat.JER) -> None:
         self._message_format = message_format
-        self._intersection = intersection
         self._min_score = min_score
         self._message_counter = itertools.count()
         self._object_counter = itertools.count()
         self._short_ids: dict[int, int] = {}
 
-    def build_message(self, result: Result) -> dict[str, Any] | None:
+    def build_message(self, result: Result, centre: Centre) -> dict[str, Any] | None:
         """Return the MessageFrame of result, or None: the standard requires at least one object."""
         self._assign_short_ids(result)
-        objects = sorted(result.objects, key=lambda item: -item.score)[:_MAX_OBJECT_COUNT]
+        objects = sorted(result.objects, key=lambda item: -item.score)[:MAX_OBJECT_COUNT]
         if not (objects := [item for item in objects if item.score >= self._min_score]):
             return None
         message = {
@@ -108,8 +102,8 @@ class SdsmEncoder:
             "equipmentType": "rsu",
             "sDSMTimeStamp": _convert_time(result.capture_time_ms),
             "refPos": {
-                "lat": round(self._intersection.latitude * _COORDINATE_STEPS_PER_DEGREE),
-                "long": round(self._intersection.longitude * _COORDINATE_STEPS_PER_DEGREE),
+                "lat": round(centre.latitude * _COORDINATE_STEPS_PER_DEGREE),
+                "long": round(centre.longitude * _COORDINATE_STEPS_PER_DEGREE),
             },
             "refPosXYConf": _UNAVAILABLE_ACCURACY,
             "objects": [

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from polefuse.adapters.events import find_intersections
+from polefuse.adapters.events import verify_intersections
 from polefuse.adapters.sdsm import MessageFormat
 from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption, run_with_client
 from polefuse.cli.extras import require_extra
@@ -71,6 +71,7 @@ def run_command(
     )
 
     async def run_bridge(client: Client) -> None:
-        await publish_results(client, await find_intersections(client, intersection_ids), settings)
+        await verify_intersections(client, intersection_ids)
+        await publish_results(client, sorted(set(intersection_ids)), settings)
 
     run_with_client(site_directory, urls, token_file, run_bridge)

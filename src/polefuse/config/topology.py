@@ -31,6 +31,27 @@ class SectorRoute(msgspec.Struct, frozen=True):
     is_removed: bool = False  # the intersection has only saved results
 
 
+class Centre(msgspec.Struct, frozen=True):
+    """The origin of an intersection's coordinates."""
+
+    latitude: float
+    longitude: float
+
+
+class CentrePeriod(msgspec.Struct, frozen=True):
+    """A sector's centres by intersection ID, at least from first_frame to before stop_frame."""
+
+    first_frame: int
+    stop_frame: int
+    centres: dict[int, Centre]
+
+
+class SiteTime(msgspec.Struct, frozen=True):
+    """The Unix time by the clock with which a sector's replicas number their frames."""
+
+    time_ms: float
+
+
 class SectorTopology(msgspec.Struct, frozen=True):
     """A sector with its intersections and poles. replicas are in priority order."""
 

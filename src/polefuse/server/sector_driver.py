@@ -27,7 +27,7 @@ from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica_directory import ReplicaLocation
 from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import BulkRequest, StorageCompletion, StorageRequest
-from polefuse.replication.values import Owner
+from polefuse.replication.values import Epoch, Owner
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.api.live_feed import LiveFeed
 from polefuse.server.disk_queue import DiskQueue
@@ -207,6 +207,14 @@ class SectorDriver:
             finally:
                 del self._reads[read_id]
         return answer or ReadAnswer(read_id, first_frame, ReadStatus.UNKNOWN, [])
+
+    def read_wall_ns(self) -> int:
+        """Return this node's wall clock, to which ReplicaStatus.clock_offset_ns refers."""
+        return self._environment.read_wall_ns()
+
+    def get_epoch(self, frame: int) -> Epoch | None:
+        """Return the epoch of frame."""
+        return self._replica.get_epoch(frame)
 
     def get_replication_status(self) -> ReplicaStatus:
         """Return the part of get_status that is cheap."""

@@ -6,7 +6,7 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from polefuse.config.configuration import Configuration
-from polefuse.config.topology import ReplicaUrl, SectorRoute, Topology
+from polefuse.config.topology import CentrePeriod, ReplicaUrl, SectorRoute, SiteTime, Topology
 from polefuse.config.votes import Proposal, Vote
 from polefuse.replication.interface import Permit
 from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
@@ -164,6 +164,22 @@ _OPERATIONS: Final = (
         list[FrameTrace],
         (400, 401, 404, 421, 503),
         ("sector", "frames", "min_latency_ms"),
+    ),
+    _Operation(
+        "getCentres",
+        "/v1/sectors/{sector}/centres",
+        "The centres to which the positions in a recent or imminent frame refer.",
+        CentrePeriod,
+        (400, 401, 404, 421, 503),
+        ("sector", "first_frame"),
+    ),
+    _Operation(
+        "getTime",
+        "/v1/intersections/{intersection}/time",
+        "The time on which the intersection's replicas agree.",
+        SiteTime,
+        (400, 401, 404, 421, 503),
+        ("intersection",),
     ),
     _Operation(
         "getRoute",

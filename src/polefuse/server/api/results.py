@@ -12,10 +12,10 @@ from typing import Final
 import msgspec
 from aiohttp import HttpVersion11, web
 
-from polefuse.config.topology import SectorRoute
-from polefuse.constants import REPLICA_COUNT
+from polefuse.config.topology import SectorRoute, SiteTime
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
-from polefuse.replication.limits import MAX_FRAME
+from polefuse.replication.limits import LIVE_FRAMES, MAX_FRAME
 from polefuse.results.rendering import render_result, render_results
 from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
@@ -24,6 +24,7 @@ from polefuse.server.api.live_subscriber import LiveSubscriber
 from polefuse.server.api.replay import Replay
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
+from polefuse.server.sector.centres import find_centre_period
 from polefuse.server.sector_driver import SectorDriver
 
 _EVENT_STREAM_HEADERS: Final = {
@@ -71,6 +72,15 @@ def _select_binary_type(accept: str, may_pack: bool) -> str | None:
         message = f"Accept is {accept:.200}, but this node sends {' or '.join(offered)}"
         raise ApiError(HTTPStatus.NOT_ACCEPTABLE, message)
     return media_type
+
+
+def _read_current_state(driver: SectorDriver) -> tuple[int, int]:
+    """Return the group's time in ns and the newest decided frame, if that is a live one."""
+    status = driver.get_replication_status()
+    time_ns, frame = driver.read_wall_ns() - status.clock_offset_ns, status.newest_decided_frame
+    if frame is None or abs(time_ns // FRAME_PERIOD_NS - frame) > LIVE_FRAMES:
+        raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "this replica has no recent decision")
+    return time_ns, frame
 
 
 def _set_reset_on_close(request: web.Request, is_enabled: bool) -> None:
@@ -186,6 +196,21 @@ class ResultEndpoints:
             latency_ms = _parse_integer("min_latency_ms", request.query.get("min_latency_ms", "0"))
             frames = trace.find_notable_frames(latency_ms, _MAX_TRACE_COUNT // REPLICA_COUNT)
         return build_json_response(trace.list_traces(frames))
+
+    async def get_centres(self, request: web.Request) -> web.Response:
+        """Answer with the centres to which the results from first_frame on refer."""
+        driver = self._find_sector_driver(request)
+        frame = _parse_integer("first_frame", request.query.get("first_frame"))
+        _, newest_frame = _read_current_state(driver)
+        if (period := find_centre_period(driver.get_epoch, newest_frame, frame)) is None:
+            message = f"this replica does not know the centres of frame {frame}"
+            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
+        return build_json_response(period)
+
+    async def get_time(self, request: web.Request) -> web.Response:
+        """Answer with the time on which the intersection's replicas agree."""
+        time_ns, _ = _read_current_state(self._find_driver(self._find_route(request)[1]))
+        return build_json_response(SiteTime(time_ns / MILLISECOND_NS))
 
     def _find_sector_driver(self, request: web.Request) -> SectorDriver:
         sector = _parse_integer("sector", request.match_info["sector"])

@@ -15,10 +15,11 @@ from polefuse.wire.plan import Plan, allocate_plan
 
 
 def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> SectorSettings:
-    """Return settings with the bundles, centres and pole poses of target, if that is later.
+    """Return settings with the bundles and pole poses of target, if that is later.
 
     They affect only what a proposal contains, so replicas may disagree on them. The rows of poles
     and intersections give decided values their meaning, and so they stay: see find_departed_poles.
+    So do the centres. An intersection whose centre moves therefore keeps its poses too.
     """
     if target.revision <= settings.revision:
         return settings
@@ -26,6 +27,8 @@ def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> Sec
     intersections = []
     for old in settings.sector.intersections:
         new = targets.get(old.id, old)
+        if (new.latitude, new.longitude) != (old.latitude, old.longitude):
+            new = old
         poles = {pole.id: pole for pole in new.poles}
         intersections.append(replace(new, poles=tuple(poles.get(p.id, p) for p in old.poles)))
     hashes = target.sector.bundle_hashes

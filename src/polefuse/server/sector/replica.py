@@ -24,7 +24,7 @@ from polefuse.replication.interface import (
 from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.replica import Replica
 from polefuse.replication.storage_requests import StorageCompletion
-from polefuse.replication.values import Owner
+from polefuse.replication.values import Epoch, Owner
 from polefuse.replication.worker_load import WorkerLoad
 from polefuse.server.sector.batching import find_next_batch_ns
 from polefuse.server.sector.bundles import SectorBundles
@@ -237,6 +237,10 @@ class SectorReplica:
     def get_replication_status(self, now: Instant) -> ReplicaStatus:
         """Return get_status(now).replica."""
         return self._replica.get_status(now)
+
+    def get_epoch(self, frame: int) -> Epoch | None:
+        """Return the epoch of frame."""
+        return self._replica.get_epoch(frame)
 
     def get_collection(self, frame: int) -> FrameCollection | None:
         """Return the plan and the uploads of a recent frame, if it has a plan."""

@@ -1,0 +1,131 @@
+"""What a consumer of the MQTT bridge can conclude, with Mosquitto and a scripted site."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import time
+
+import aiomqtt
+import pytest
+from msgspec.structs import replace
+
+from polefuse.adapters.mqtt import BridgeSettings, publish_results
+from polefuse.adapters.outbox import Outbox
+from tests.adapters.fixtures import build_client, build_object, build_result, run_program
+from tests.adapters.test_protocol_limits import HOST, is_listening
+from tests.server.cluster import find_free_port, wait_until
+
+
+@pytest.fixture
+def port():
+    port = find_free_port()
+    with run_program("mosquitto", "-p", port):
+        wait_until(lambda: is_listening(port))
+        yield port
+
+
+@contextlib.asynccontextmanager
+async def run_bridge(port, build_event, **site_options):
+    """Yield the topics and payloads of a bridge for intersection 0, by build_event(frame)."""
+
+    async def generate_events(_):
+        for frame in itertools.count():
+            yield replace(build_event(frame), frame=frame)
+            await asyncio.sleep(0.02)
+
+    async with aiomqtt.Client(HOST, port) as broker, asyncio.timeout(30):
+        await broker.subscribe("test/#")
+        client = build_client(generate_events, **site_options)
+        settings = BridgeSettings(HOST, port, "test", 0.3, None, None, None)
+        bridge = asyncio.create_task(publish_results(client, [0], settings))
+        try:
+            yield ((item.topic.value[5:], item.payload) async for item in broker.messages)
+        finally:
+            bridge.cancel()
+            await asyncio.wait([bridge])
+
+
+def read_first_status(port, build_event, **site_options):
+    async def read_status():
+        async with run_bridge(port, build_event, **site_options) as messages:
+            async for topic, payload in messages:
+                if topic == "0/status" and payload != b"unavailable":
+                    return payload
+
+    return asyncio.run(read_status())
+
+
+@pytest.mark.parametrize(
+    ("object_count", "is_incomplete", "expected"),
+    [
+        (0, False, b"result"),
+        (0, True, b"incomplete"),
+        (1, True, b"incomplete"),
+        (257, False, b"incomplete"),
+    ],
+)
+def test_result_that_may_lack_objects_has_its_own_status(
+    port, object_count, is_incomplete, expected
+):
+    objects = [build_object("car", 0, 0, object_id=key) for key in range(object_count)]
+    status = read_first_status(
+        port, lambda _: replace(build_result(objects), is_incomplete=is_incomplete)
+    )
+    assert status == expected
+
+
+def test_statuses_of_other_intersections_are_reset_before_the_bridge_is_online(port):
+    async def read_statuses():
+        async with aiomqtt.Client(HOST, port) as broker:
+            for name in ("7", "8", "other"):
+                await broker.publish(f"test/{name}/status", "result", qos=1, retain=True)
+        states = {}
+        async with run_bridge(port, lambda _: build_result([])) as messages:
+            while "bridge" not in states:
+                states.update([await anext(messages)])
+        return [states[f"{name}/status"] for name in ("7", "8", "other")]
+
+    assert asyncio.run(read_statuses()) == [b"unavailable", b"unavailable", b"result"]
+
+
+def test_reference_position_changes_in_the_frame_in_which_the_centre_moves(port):
+    def build_event(frame):
+        return build_result([build_object("car", frame / 10, 0)])
+
+    async def read_latitudes():
+        latitudes = {}
+        async with run_bridge(port, build_event, move_frame=30) as messages:
+            while max(latitudes, default=0) < 60:
+                topic, payload = await anext(messages)
+                if topic == "0/sdsm":
+                    value = json.loads(payload)["value"]
+                    frame = value["objects"][0]["detObjCommon"]["pos"]["offsetY"]
+                    latitudes[frame] = value["refPos"]["lat"]
+        return latitudes
+
+    latitudes = asyncio.run(read_latitudes())
+    assert latitudes == {frame: 10**7 * (frame >= 30) for frame in latitudes}
+
+
+@pytest.mark.parametrize("clock_offset_s", [-10, 10])
+def test_bridge_with_a_wrong_clock_publishes_only_fresh_results(port, clock_offset_s):
+    def build_event(frame):
+        age_s = 2.5 if frame < 50 else 0
+        result = build_result([], int((time.time() + clock_offset_s - age_s) * 1000))
+        return replace(result, is_incomplete=not age_s)
+
+    assert read_first_status(port, build_event, clock_offset_s=clock_offset_s) == b"incomplete"
+
+
+def test_batches_grow_again_after_the_round_trip_has_risen():
+    async def send_batches():
+        outbox = Outbox()
+        for round_trip_s in [0.001] * 10 + [0.2] * 30:
+            for intersection in range(100):
+                outbox.add_event(intersection, None)
+            event_count = len(await outbox.take_batch())
+            outbox.observe_batch(event_count, round_trip_s)
+        return event_count
+
+    assert asyncio.run(send_batches()) >= 100
