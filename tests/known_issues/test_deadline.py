@@ -56,18 +56,6 @@ def test_pause_of_a_distant_primary_after_a_receiver_was_excluded_is_on_time():
         assert report.deadline_miss_count == 0
 
 
-@mark_known_issue("a primary that hears neither its standby nor a pole closes at a fixed 200 ms")
-def test_abstains_are_on_time_while_a_distant_standby_is_paused():
-    for round_trips_ms, node in (([58, 40, 19], 2), ([40, 58, 19], 1), ([45, 64, 15], 1)):
-        document = {
-            "duration_s": 9,
-            "site": {"intersections": 2},
-            "cluster": {"zones": 3, "zone_round_trip_ms": round_trips_ms},
-            "events": [{"kind": "cut_poles", "fraction": 1, "at_s": 2}, build_pause(node, 6, 1.5)],
-        }
-        assert compute_report(document).deadline_miss_count == 0
-
-
 @mark_known_issue("an overloaded member delays its takeover by 250 ms")
 def test_owner_that_dies_during_an_overload_is_replaced_on_time():
     cluster = start_cluster()

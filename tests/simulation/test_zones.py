@@ -59,6 +59,20 @@ def test_packet_loss_between_the_survivors_makes_nothing_late(loss):
     assert (report.violations, report.deadline_miss_count) == ([], 0)
 
 
+@pytest.mark.parametrize(
+    ("round_trips_ms", "node"), [([58, 40, 19], 2), ([45, 64, 15], 1), ([40, 62, 10], 1)]
+)
+def test_abstains_are_on_time_while_a_distant_standby_is_paused(round_trips_ms, node):
+    pause = {"kind": "pause_node", "node": node, "at_s": 6, "duration_s": 1.5}
+    document = {
+        "duration_s": 9,
+        "site": {"intersections": 2},
+        "cluster": {"zones": 3, "zone_round_trip_ms": round_trips_ms},
+        "events": [{"kind": "cut_poles", "fraction": 1, "at_s": 2}, pause],
+    }
+    assert compute_report(document).deadline_miss_count == 0
+
+
 @pytest.mark.processes
 def test_real_nodes_experience_the_round_trip_and_the_loss(tmp_path):
     settings = ["cluster.zones=3", "cluster.zone_round_trip_ms=40", "duration_s=600"]

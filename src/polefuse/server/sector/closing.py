@@ -53,8 +53,11 @@ class CloseTimer:
             deadline_ns = max(deadline_ns, self.collection.capture_ns + FRAME_PERIOD_NS // 2)
         return deadline_ns
 
-    def check_close(self, time_ns: int, pipeline: SectorPipeline) -> bool:
-        """Return whether the frame closes. If not, is_request_due announces its new batch_ns."""
+    def check_close(self, time_ns: int, pipeline: SectorPipeline, is_abstaining: bool) -> bool:
+        """Return whether the frame closes. If not, is_request_due announces its new batch_ns.
+
+        is_abstaining says that the newest decided outcome has no result.
+        """
         collection, nodes = self.collection, self._list_reporting_nodes()
         if not self._has_asked:
             self._has_asked, self.is_request_due, self._poll_ns = True, True, None
@@ -70,7 +73,9 @@ class CloseTimer:
         delay_ns = max([POLL_INTERVAL_NS // 2, *self._delays_ns.values()])
         latest_ns = self._last_batch_ns + delay_ns
         needs_decision = pipeline.needs_decision(collection, self.plan)
-        if self._has_standby and not nodes and (needs_decision or not source_count):
+        # If the uplink was already down, a standby has no uploads either.
+        may_lack_evidence = needs_decision if source_count else not is_abstaining
+        if self._has_standby and not nodes and may_lack_evidence:
             # It may be unable to receive, and its abstains must not precede a takeover.
             latest_ns = collection.capture_ns + 2 * FRAME_PERIOD_NS
         if time_ns >= latest_ns:

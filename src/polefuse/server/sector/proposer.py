@@ -131,7 +131,8 @@ class FrameProposer:
             return {}
         closing, requests = self._get_close_timer(), {}
         collection, node = closing.collection, self._replica.identity.node
-        if collection.is_closed or closing.check_close(time_ns, self.pipeline):
+        is_abstaining = self.outcomes.result_frame < self.outcomes.newest_frame
+        if collection.is_closed or closing.check_close(time_ns, self.pipeline, is_abstaining):
             self._propose_frame(now, time_ns, collection, closing.plan)
             self._propose_shed_frames(now, time_ns)
         else:
