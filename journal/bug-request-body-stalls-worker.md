@@ -18,7 +18,8 @@ With one common limit, a newcomer would have evicted the previous newcomer in it
 leaked connections with a token filled the rest, so there are two.
 
 An `Expect` header that aiohttp refuses before any middleware now closes the connection, and a
-non-ASCII one gets 417 instead of 500. A `q` value in `Accept` no longer gets 406.
+non-ASCII one gets 417 instead of 500. A `q` value in `Accept` no longer gets 406, and an unknown
+binary version of `history` does.
 
 **Cost.** One more Python call per read from an API socket; live streams still write to the transport
 directly. The last of 10,000 revoked streams closes after 6 s. A subscriber's 10,001st stream on a worker gets 503.

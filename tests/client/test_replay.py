@@ -221,3 +221,15 @@ def test_replay_that_has_caught_up_waits_for_the_throttle():
                 await content.readuntil(b"id: 111")
 
     asyncio.run(read_replay())
+
+
+def test_history_in_another_binary_version_is_refused():
+    async def read_history():
+        async with open_site([110]) as ([replica], client):
+            url = f"{replica.url}/v1/sectors/0/history?first_frame=101&last_frame=102"
+            headers = {"Accept": "application/vnd.polefuse.outcomes.v9"}
+            with pytest.raises(ServiceUnavailableError, match="HTTP 406"):
+                async with client.connection.open_stream(url, headers):
+                    pass
+
+    asyncio.run(read_history())

@@ -63,9 +63,9 @@ def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> Ap
     return ApiError(http_status, f"frame {frame} {description}")
 
 
-def _select_binary_type(accept: str, may_pack: bool) -> str | None:
-    """Return the media type of a live stream, or None for Server-Sent Events."""
-    offered = [OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE] if may_pack else [ROW_STREAM_TYPE]
+def _select_binary_type(request: web.Request, offered: list[str]) -> str | None:
+    """Return the first of the offered media types that request accepts, or None for text."""
+    accept = request.headers.get("Accept", "")
     accepted = [text.partition(";")[0].strip() for text in accept.split(",")]
     media_type = next(filter(accepted.__contains__, offered), None)
     if media_type is None and accept.startswith("application/vnd.polefuse."):
@@ -230,7 +230,7 @@ class ResultEndpoints:
         if (await self._read_outcomes(driver, last_frame, last_frame)).status == ReadStatus.NOT_YET:
             raise _build_read_error(ReadStatus.NOT_YET, last_frame)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
-        is_binary = intersection is None and request.headers.get("Accept") == OUTCOME_STREAM_TYPE
+        is_binary = intersection is None and _select_binary_type(request, [OUTCOME_STREAM_TYPE])
         if is_binary:
             response.content_type = OUTCOME_STREAM_TYPE
         while frame <= last_frame:
@@ -305,7 +305,8 @@ class ResultEndpoints:
         """
         current_ids = ids or driver.intersection_ids
         response = web.StreamResponse(headers=_EVENT_STREAM_HEADERS)
-        media_type = _select_binary_type(request.headers.get("Accept", ""), may_pack)
+        offered = [OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE] if may_pack else [ROW_STREAM_TYPE]
+        media_type = _select_binary_type(request, offered)
         if media_type:
             response.content_type = media_type
         await response.prepare(request)
