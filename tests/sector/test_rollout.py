@@ -4,7 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from polefuse.constants import DEADLINE_NS
-from tests.sector.cluster import get_bundle, list_fused_poles, list_overruns, start_cluster
+from polefuse.pole import NoView
+from tests.sector.cluster import (
+    RADIO_DELAY_NS,
+    get_bundle,
+    list_fused_poles,
+    list_overruns,
+    start_cluster,
+)
 
 ALL_POLES = set(range(8))
 
@@ -38,6 +45,22 @@ def test_poles_switch_once_they_have_the_bundle_and_contribute_until_then(old_na
     assert list_dense_poles(run_without_gaps(cluster, 30)) == dense_poles
     assert cluster.get_status().lagging_bundle_poles == (5, 6, 7)
     assert max(cluster.latencies_ns.values()) < DEADLINE_NS
+    assert not list_overruns(cluster)
+
+
+@pytest.mark.parametrize("fault", ["cut", "blind"])
+def test_failed_poles_with_the_previous_bundle_leave_their_turns_and_return(fault):
+    cluster, new = start_cluster(budget_mbit_s=0.024), get_bundle("dense")
+    cluster.bundles[new.hash] = new
+    cluster.change_sector(bundle_hashes=(new.hash, cluster.bundle.hash))
+    if fault == "cut":
+        cluster.filter_uplink = lambda item: None if item.pole < 3 else RADIO_DELAY_NS
+    else:
+        cluster.filter_view = lambda pole, view: NoView.BLIND if pole < 3 else view
+    cluster.run_frames(60)
+    assert not any(item.abstain_reasons.any() for item in cluster.run_frames(100))
+    cluster.filter_uplink, cluster.filter_view = lambda _: RADIO_DELAY_NS, lambda _, view: view
+    assert list_fused_poles(cluster.run_frames(150)[-20:]) == ALL_POLES
     assert not list_overruns(cluster)
 
 

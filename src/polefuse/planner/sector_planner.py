@@ -137,9 +137,10 @@ class SectorPlanner:
         )
         plan = self._plan_own_poles(frame, own_bytes, own_link_bytes, is_reachable & is_own, mode)
         plan.bundle_tags.fill(self._bundle_tag)
-        # These poles get no probes, so they keep their grants while they are silent.
         request = self._build_request(frame, budget_bytes, is_reachable.astype(np.float64))
-        return add_other_grants(plan, self._layout, request, other_bundles)
+        return add_other_grants(
+            plan, self._layout, request, other_bundles, self.radio.links, self.is_seeing
+        )
 
     def _plan_own_poles(
         self,
