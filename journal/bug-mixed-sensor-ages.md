@@ -33,7 +33,9 @@ Three more cases of the same kind were fixed with it:
 
 - A wholly blind or excluded pole now sets `is_incomplete` too. With one camera per approach, its approach read as empty.
 - A new owner knew nothing of the poles' reports, so the flag could lapse after a takeover. It now inherits the flag.
-- A sensor that a fitted bundle excludes was sent as an empty road, which was evidence. It is now `NoView.UNUSED`.
+- A sensor that a fitted bundle excludes was sent as an empty road, which was evidence. It is now `NoView.UNUSED`, and a replay
+  omits it. A tester model found this too (`excluded-sensor-is-empty-road`), with cameras that never started. The sensors of a
+  fitted bundle are therefore blind until their first image.
 
 A pole that is merely silent does not set the flag. That is P6 and P7 as promised: a result lacks what no connected pole sees.
 
@@ -43,3 +45,4 @@ for these bugs failed before the fix. `tests/pole/test_detections.py` has the in
 **Cost.** Each further age in a frame takes 41 to 49 bytes of the grant. Nothing knows whether other poles cover a blind pole's
 field, so its intersection is flagged even if they do, and the NTCIP adapter then calls all detectors. No byte of the protocol moved
 and its version stays: a 0.2.0 node reads the new uploads, but with one age per pole, so nodes are upgraded first.
+The agent's work per frame with one sensor rose from about 100 to 125 µs, in the fastest of three noisy runs of each.

@@ -1,6 +1,7 @@
 """Detectors with known truth on the poles of a virtual cluster's first intersection."""
 
 import cmath
+import json
 import math
 from collections import Counter
 from collections.abc import Callable
@@ -29,6 +30,7 @@ class Detector(NamedTuple):
     delay_s: float = 0.02
     phase_s: float = 0.05
     noise_m: float = 0.1
+    has_own_clock: bool = False  # which is right, even if the pole's is not
 
 
 def build_cars(speed_m_s=13.0, spacing_m=35.0):
@@ -98,8 +100,10 @@ class DetectorCluster(Cluster):
                 image_s = item.phase_s + index / item.rate_hz
                 if (users := item.scene(image_s)) is not False:
                     detections = users and [self._detect_user(pole, item, user) for user in users]
-                    capture_ns = START_NS + round(image_s * SECOND_NS)
-                    self.encoders[pole].submit_image(detections, capture_ns, item.name)
+                    skew_ns = 0 if item.has_own_clock else self.pole_skews_ns.get(pole, 0)
+                    line = {"sensor": item.name, "detections": detections}
+                    line["time_s"] = (START_NS + skew_ns) / SECOND_NS + image_s
+                    self.encoders[pole].read_lines([json.dumps(line).encode()])
         return self.encoders[pole].encode_frame(self.frame)
 
     def _detect_user(self, pole, detector, user):

@@ -86,6 +86,14 @@ def test_excluded_sensor_is_no_evidence_of_an_empty_road():
     assert encoder.encode_frame(0) == {"radar": NoView.UNUSED}
 
 
+def test_sensor_of_a_fitted_bundle_is_blind_until_its_first_image():
+    parameters = {"calibrations": [{"pole": 0, "sensor": "north"}, {"pole": 1, "sensor": "east"}]}
+    encoder = DetectionEncoder(dataclasses.replace(BUNDLE, sensor_parameters=parameters), 0)
+    assert encoder.encode_frame(0) == {"north": NoView.BLIND}
+    encoder.set_bundle(BUNDLE)
+    assert encoder.encode_frame(1) == {"north": NoView.UNUSED}
+
+
 @pytest.mark.parametrize(("score", "expected"), [(0.8, True), (0.3, False)])
 def test_view_is_truncated_if_likely_objects_get_no_token(score, expected):
     encoder = DetectionEncoder(BUNDLE, 0)

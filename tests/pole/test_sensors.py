@@ -2,6 +2,7 @@
 
 import pytest
 
+from polefuse.constants import MILLISECOND_NS
 from polefuse.pole import NoView
 from tests.pole.detectors import (
     Detector,
@@ -169,3 +170,20 @@ def test_delayed_camera_at_the_lowest_rate_gives_every_result(delay_s):
         assert not outcome.abstain_reasons[0] and not outcome.is_incomplete[0]
         assert delay_s <= outcome.evidence_age_ms[0] / 1000 < 0.9
         assert cluster.agents[0].views.describe_fault(cluster.now_ns) is None
+
+
+@pytest.mark.parametrize("has_own_clock", [False, True])
+@pytest.mark.parametrize("skew_ms", [-300, 150, 300, 5000])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_wrong_clock_of_the_pole_displaces_no_object(has_own_clock, skew_ms, is_restarted):
+    cluster = DetectorCluster([[Detector(CARS, has_own_clock=has_own_clock)]] * 2)
+    cluster.pole_skews_ns = dict.fromkeys(cluster.agents, skew_ms * MILLISECOND_NS)
+    for pole in list(cluster.agents) * is_restarted:
+        cluster.boot_pole(pole)
+    cluster.run_frames(60)
+    counts = cluster.count_errors(CARS, 50)
+    # After a restart, the image's age is plausible on either clock.
+    if is_restarted and skew_ms in ((150, 300) if has_own_clock else (-300,)):
+        assert counts["incomplete"] == 50
+    else:
+        assert_correct(counts)

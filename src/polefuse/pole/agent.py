@@ -152,7 +152,8 @@ class PoleAgent:
     ) -> None:
         """Offer the encoder's output for frame. Its arrays have the shapes of the bundle."""
         time_ns = self.clock.read_time_ns(now)
-        self.views.add_output(output, self.get_capture_ns(frame), self.clock.wall_error_ns, time_ns)
+        wall_error_ns = self.clock.wall_error_ns if self.clock.is_verified else None
+        self.views.add_output(output, self.get_capture_ns(frame), wall_error_ns, time_ns)
         if not self.clock.is_verified:
             return  # the view could belong to another frame
         frame = max(frame, self._get_frame(time_ns - ENCODER_TIMEOUT_NS) + 1)

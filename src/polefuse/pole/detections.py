@@ -129,11 +129,18 @@ class DetectionEncoder:
     def __init__(self, bundle: ModelBundle, pole: int) -> None:
         self._pole, self._lock = pole, threading.Lock()
         self._inputs: dict[str, SensorImage | NoView] = {}  # of every sensor so far
+        self._stamping_sensors: set[str] = set()  # their lines have stated a time
+        self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.set_bundle(bundle)
 
     def set_bundle(self, bundle: ModelBundle) -> None:
         """Use the calibration of bundle for the following frames."""
         self._settings, self._object_log_odds = read_sensor_settings(bundle), bundle.object_log_odds
+        self._fitted_sensors = dict.fromkeys(self._fitted_sensors, NoView.UNUSED) | {
+            item.sensor: NoView.BLIND
+            for item in self._settings.calibrations
+            if item.pole == self._pole
+        }
 
     def submit_image(
         self,
@@ -159,7 +166,7 @@ class DetectionEncoder:
                 if text.strip():
                     line = msgspec.json.decode(text, type=_Line)
                     capture_ns = None if line.time_s is None else round(line.time_s * SECOND_NS)
-                    self._store_image(line.detections, capture_ns, line.sensor)
+                    self._store_image(line.detections, capture_ns, line.sensor, is_line=True)
             except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 if time.monotonic() >= next_log_s:
                     next_log_s = time.monotonic() + _LOG_INTERVAL_S
@@ -171,7 +178,7 @@ class DetectionEncoder:
         If DEFAULT_SENSOR is the only one, return its output alone.
         """
         with self._lock:
-            inputs = self._inputs.copy()
+            inputs = self._fitted_sensors | self._inputs
             for sensor, item in inputs.items():
                 if isinstance(item, SensorImage):
                     self._inputs[sensor] = NoView.NO_NEW_IMAGE
@@ -184,16 +191,22 @@ class DetectionEncoder:
                 outputs[sensor] = item
             else:
                 image = calibrate_image(settings, self._pole, item)
-                outputs[sensor] = _encode_image(settings, self._object_log_odds, image)
+                view = _encode_image(settings, self._object_log_odds, image)
+                outputs[sensor] = view._replace(is_clock_unknown=sensor in self._stamping_sensors)
         if outputs.keys() <= {DEFAULT_SENSOR}:
             return outputs.get(DEFAULT_SENSOR, NoView.BLIND)
         return outputs
 
     def _store_image(
-        self, detections: Sequence[Mapping[str, Any]] | None, capture_ns: int | None, sensor: str
+        self,
+        detections: Sequence[Mapping[str, Any]] | None,
+        capture_ns: int | None,
+        sensor: str,
+        is_line: bool = False,
     ) -> None:
         """An invalid image leaves the previous one valid, and its sensor blind if there is none."""
         sensor = sensor.strip().lower() or DEFAULT_SENSOR
+        is_stamped = is_line and capture_ns is not None
         item: SensorImage | NoView | None = None
         try:
             if detections is None:
@@ -206,3 +219,5 @@ class DetectionEncoder:
                 # One name beyond the limit makes the agent report it.
                 if sensor in self._inputs or len(self._inputs) <= MAX_SENSORS_PER_POLE:
                     self._inputs[sensor] = item or self._inputs.get(sensor, NoView.BLIND)
+                    if is_stamped:
+                        self._stamping_sensors.add(sensor)

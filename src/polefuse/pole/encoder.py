@@ -20,6 +20,7 @@ class EncodedFrame(NamedTuple):
     # When the sensors took the view, as time.time_ns() on the pole. None: the frame's capture time.
     capture_ns: int | None = None
     is_truncated: bool = False  # likely objects were left out, because all tokens are in use
+    is_clock_unknown: bool = False  # capture_ns may be from a correct clock instead of the pole's
 
 
 class NoView(Enum):

@@ -111,6 +111,7 @@ def _convert_view(output: SensorOutput, bundle: ModelBundle) -> SensorOutput:
                 np.array(output.location_xy_m, np.float32, order="C"),
                 None if output.capture_ns is None else int(output.capture_ns),
                 bool(output.is_truncated),
+                bool(output.is_clock_unknown),
             )
     except (TypeError, ValueError, OverflowError) as error:
         raise InputError(f"encode_frame returned a field of the wrong type: {error}") from None

@@ -1,7 +1,7 @@
 """Classifies each sensor's output as a new image, a repeat, or a failure to see."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from polefuse.pole.encoder import (
     SensorOutput,
 )
 from polefuse.pole.images import Image, PoleView, combine_images
+from polefuse.pole.sensor_clock import SensorClock
 from polefuse.pole.tracker import TokenTracker, TrackedView, is_finite
 from polefuse.wire.view_code import MAX_VIEW_AGE_NS, ViewState
 
@@ -47,6 +48,7 @@ class _Sensor:
     source: Image | ViewState = ViewState.OUTDATED  # its newest image, or why it has none
     image: Image | None = None  # outlives a failure, after which it may be repeated
     failure_cause: str = ""  # of ViewState.ENCODER_ERROR
+    clock: SensorClock = field(default_factory=SensorClock)
 
     def record_failure(self, cause: str) -> None:
         self.source, self.failure_cause = ViewState.ENCODER_ERROR, cause
@@ -109,12 +111,12 @@ class ViewMonitor:
         self,
         output: EncoderOutput | EncoderFailure,
         frame_ns: int,
-        wall_error_ns: int = 0,
+        wall_error_ns: int | None = 0,
         time_ns: int = 0,
     ) -> None:
         """Apply the output for the frame captured at frame_ns, which was ready at time_ns.
 
-        wall_error_ns is the pole's wall time minus the group's time.
+        wall_error_ns is the pole's wall time minus the group's time, or None while it is unknown.
         """
         previous_sensors, view = self._sensors, self.newest.view
         outputs = self._split_output(output)
@@ -172,18 +174,25 @@ class ViewMonitor:
         sensor: _Sensor,
         encoded: EncodedFrame,
         frame_ns: int,
-        wall_error_ns: int,
+        wall_error_ns: int | None,
         arrival_ns: int,
     ) -> bool:
         """Return whether encoded is a new image."""
         token_bits = self.tracker.bundle.get_token_bits(encoded.tokens)
         rows, checksum = _list_used_rows(token_bits, encoded.salience, encoded.location_xy_m)
-        capture_ns = frame_ns if encoded.capture_ns is None else encoded.capture_ns - wall_error_ns
+        capture_ns = frame_ns
+        if (reported_ns := encoded.capture_ns) is not None:
+            error_ns = wall_error_ns
+            if encoded.is_clock_unknown and wall_error_ns is not None:
+                error_ns = sensor.clock.estimate_error_ns(frame_ns - reported_ns, wall_error_ns)
+                if error_ns is None:  # its moving objects may be far from their true positions
+                    error_ns, encoded = wall_error_ns, encoded._replace(is_truncated=True)
+            capture_ns = reported_ns - (error_ns or 0)
         if checksum == _NOT_FINITE:
             sensor.record_failure("encode_frame returns NaN, infinity or a value beyond float16")
         elif capture_ns > frame_ns + MAX_VIEW_AGE_NS:
             sensor.record_failure("encode_frame returns a capture_ns in the future")
-        elif sensor.image and self._is_repeat(sensor.image, encoded.capture_ns, checksum):
+        elif sensor.image and self._is_repeat(sensor.image, reported_ns, checksum):
             sensor.image.is_repeated, sensor.source = True, sensor.image
         else:
             sensor.source = sensor.image = Image(encoded, rows, checksum, capture_ns, arrival_ns)

@@ -21,6 +21,7 @@ _RETAINED_SLOT_COUNT = LATEST_CLOSE_NS // FRAME_PERIOD_NS + 3
 # Slots are freed in batches, so that the world computes several frames on warm caches.
 _BATCH_SLOT_COUNT = 5
 _NO_NEW_IMAGE = -1
+_IMAGE_FIELDS = "tokens", "salience", "location_xy_m", "capture_ns", "is_truncated"
 
 
 class ViewRing:
@@ -69,8 +70,8 @@ class ViewRing:
                 for sensor, view in views.items() if isinstance(views, Mapping) else ():
                     assert isinstance(view, EncodedFrame)
                     row = pole * MAX_SENSORS_PER_POLE + indices.setdefault(sensor, len(indices))
-                    for name, values in view._asdict().items():
-                        self._slots[name][index, row] = values
+                    for name in _IMAGE_FIELDS:
+                        self._slots[name][index, row] = getattr(view, name)
         self._filled_slots.release()
 
     def read_views(self) -> list[EncoderOutput]:

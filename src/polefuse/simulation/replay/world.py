@@ -87,9 +87,13 @@ class ReplayWorld:
         return ReplayFrame(step, views, *build_truth(self._layout, objects))
 
     def _encode_view(self, pole: int, step: int) -> EncoderOutput:
-        if not (images := self._images[pole].get(step)):
+        images = [
+            calibrate_image(self._settings, pole, image)
+            for image in self._images[pole].get(step, ())
+            if not self._settings.get_calibration(pole, image.sensor).is_excluded
+        ]
+        if not images:
             return NoView.NO_NEW_IMAGE
-        images = [calibrate_image(self._settings, pole, image) for image in images]
         return encode_images(self._settings, self._object_log_odds, images)
 
 
