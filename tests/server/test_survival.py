@@ -11,6 +11,7 @@ from polefuse.server.cores import measure_core_seconds
 from polefuse.server.rate_meter import RateMeter
 from tests.config.sites import build_test_site
 from tests.config.test_zones import build_zoned_nodes
+from tests.server.statuses import build_replica_status
 
 SITE = build_test_site(12, 1, build_zoned_nodes("abcabc", 1))
 
@@ -21,8 +22,7 @@ def build_status(node, primary_share):
         SimpleNamespace(
             id=sector.id,
             worker=0,
-            state=SimpleNamespace(is_owner=priority == 0),
-            replication=SimpleNamespace(is_ready=True),
+            replication=build_replica_status(node.id, [item.node for item in sector.replicas]),
             serving=SimpleNamespace(busy_share=primary_share / (10 if priority else 2)),
         )
         for sector in SITE.sectors

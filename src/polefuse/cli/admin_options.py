@@ -55,14 +55,16 @@ def connect_administrator(site_directory: Path) -> Iterator[Administrator]:
         ) from None
 
 
-def change_site(site_directory: Path, edit: Callable[[Site], Site]) -> None:
-    """Move the running site to edit(site)."""
-    move_replicas(site_directory, lambda site, _: edit(site))
-
-
-def move_replicas(site_directory: Path, edit: Callable[[Site, set[int]], Site]) -> None:
-    """Move the running site to edit(site, IDs of the nodes that are down)."""
+@contextlib.contextmanager
+def edit_running_site(site_directory: Path) -> Iterator[Administrator]:
+    """Connect for a change that rewrites the site file, and print the revision that it reaches."""
     with connect_administrator(site_directory) as administrator:
         administrator.require_no_local_edits()
-        administrator.change_site(edit(administrator.site, administrator.down_ids))
+        yield administrator
         report_progress(f"The site is at revision {administrator.site.revision}.")
+
+
+def change_site(site_directory: Path, edit: Callable[[Site], Site]) -> None:
+    """Move the running site to edit(site)."""
+    with edit_running_site(site_directory) as administrator:
+        administrator.change_site(edit(administrator.site))

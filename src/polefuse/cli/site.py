@@ -10,17 +10,18 @@ from polefuse.cli.admin_options import (
     SiteOption,
     change_site,
     connect_administrator,
+    edit_running_site,
     exit_on_cluster_error,
-    move_replicas,
     report_progress,
     require_confirmation,
 )
 from polefuse.cli.server_addresses import parse_address
 from polefuse.config import site_edits
+from polefuse.config.revisions import compute_checksum
 from polefuse.config.site import DEFAULT_PORT, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
-from polefuse.server.admin.histories import DEFAULT_TIMEOUT_S, HistoryOperator, bootstrap_site
+from polefuse.server.admin.histories import DEFAULT_TIMEOUT_S, bootstrap_site
 from polefuse.server.admin.load_factors import measure_load_factors
 from polefuse.server.admin.rollout import roll_out_bundle
 
@@ -66,9 +67,7 @@ def restore_history(
     """Resume service on nodes that were started from copies of their data directories."""
     with connect_administrator(site) as administrator:
         require_confirmation("Results that no running node holds are declared lost for good", yes)
-        administrator.push_directory()
-        directory, running = administrator.directory, administrator.site
-        HistoryOperator(directory, running, running.sectors).restore_sectors(without_data)
+        administrator.restore_site(without_data)
         report_progress(f"The site is restored, at revision {administrator.site.revision}.")
 
 
@@ -96,9 +95,10 @@ def add_node(
 @command.command()
 def drain_node(node: NodeArgument, site: SiteOption = Path()) -> None:
     """Move all of a node's replicas, with their history, to the other nodes."""
-    move_replicas(
-        site, lambda current, down_ids: site_edits.set_drained(current, node, True, down_ids)
-    )
+    with edit_running_site(site) as administrator:
+        current = administrator.site
+        target = site_edits.set_drained(current, node, True, administrator.down_ids)
+        administrator.change_site(target, [current.get_node(node).id])
 
 
 @command.command()
@@ -112,12 +112,11 @@ def remove_node(
     node: NodeArgument, destroyed: DestroyedOption = False, site: SiteOption = Path()
 ) -> None:
     """Drain a node, and remove it from the site."""
-    move_replicas(
-        site,
-        lambda current, down_ids: site_edits.remove_node(
-            current, node, destroyed=destroyed, down_ids=down_ids
-        ),
-    )
+    with edit_running_site(site) as administrator:
+        current, down_ids = administrator.site, administrator.down_ids
+        administrator.change_site(
+            site_edits.remove_node(current, node, destroyed=destroyed, down_ids=down_ids)
+        )
 
 
 @command.command()
@@ -192,7 +191,9 @@ def rebalance(
         with connect_administrator(site) as administrator:
             administrator.require_no_local_edits()
             load_factors = measure_load_factors(administrator, measure_s)
-    change_site(site, lambda current: site_edits.rebalance_sectors(current, load_factors))
+    with edit_running_site(site) as administrator:
+        target = site_edits.rebalance_sectors(administrator.site, load_factors)
+        administrator.change_site(target, [node.id for node in target.nodes])
 
 
 @command.command("apply")
@@ -225,7 +226,12 @@ def apply_site_file(
             require_confirmation(f"{len(lost_ids)} pole(s) are removed permanently", is_confirmed)
         if deletion := administrator.describe_deletion(target):
             require_confirmation(deletion, is_confirmed)
-        administrator.change_site(site_edits.separate_zones(running, target))
+        # A file without edits describes the unfinished moves, so they are this command's purpose.
+        is_repetition = compute_checksum(target) == compute_checksum(running)
+        administrator.change_site(
+            site_edits.separate_zones(running, target),
+            [node.id for node in running.nodes if is_repetition],
+        )
         report_progress(f"The site is at revision {administrator.site.revision}.")
 
 

@@ -114,7 +114,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     """A snapshot for health checks, metrics and `polefuse status`."""
 
     is_ready: bool  # votes on current frames and has learned a recent decision
-    unready_reason: str | None  # for operators
+    unready_reason: str | None  # for operators; also None if it has left, and hands over history
     is_retired: bool  # removed from the group, whose members hold its history; it may stop
     owner_node: int | None
     members: tuple[int, ...]

@@ -46,16 +46,20 @@ class StatusBuilder:
         epoch = self._membership.epochs.get_epoch(self._timeline.get_current_frame())
         revision = epoch.configuration.revision if epoch else 0
         first_frames = [item.first_frame for item in self._membership.epochs.items[:1]]
-        is_stalled = self._writer.is_stalled or self._learner.is_backlogged
-        wait_reason = None if is_ready else self._describe_wait(foreign_nodes)
-        unready_reason = self._describe_clock_fault() or wait_reason
-        disk_error = self._writer.error or self._learner.error or self._sources.read_error
+        members = epoch.configuration.members if epoch else ()
+        write_error = self._writer.error or self._learner.error
+        if not self._writer.can_vote or self._writer.is_stalled or self._learner.is_backlogged:
+            write_error = write_error or "stalled"
+        wait_reason = self._describe_missing_vote(members, write_error)
+        unready_reason = self._describe_clock_fault() or (
+            wait_reason if is_ready else self._describe_wait(foreign_nodes)
+        )
         return ReplicaStatus(
-            is_ready=unready_reason is None,
+            is_ready=unready_reason is None and self._membership.node in members,
             unready_reason=unready_reason,
             is_retired=is_retired(self._membership),
             owner_node=self._ownership.owner_node,
-            members=epoch.configuration.members if epoch else (),
+            members=members,
             revision=revision,
             is_reconfiguring=revision < self._membership.target.revision,
             newest_decided_frame=self._learner.newest_frame
@@ -67,7 +71,7 @@ class StatusBuilder:
             - self._timeline.now.monotonic_ns
             - self._timeline.clock.offset_ns,
             peers=tuple(map(self._build_peer_status, self._membership.list_contacts())),
-            disk_error=disk_error or ("stalled" if is_stalled else None),
+            disk_error=write_error or self._sources.read_error,
             takeover_count=self._ownership.takeover_count,
             corrupt_record_count=self._sources.corrupt_record_count,
             history_id=f"{self._membership.epochs.history_id:016x}"
@@ -86,6 +90,17 @@ class StatusBuilder:
             round_trip_ns = self._membership.peers[node].round_trip_ns
         offset_ns = self._timeline.clock.get_peer_offset_ns(node)
         return PeerStatus(node, is_reachable, offset_ns, round_trip_ns)
+
+    def _describe_missing_vote(
+        self, members: tuple[int, ...], write_error: str | None
+    ) -> str | None:
+        """Return why a replica that learns live frames does not vote; None if it need not."""
+        if write_error:
+            return f"it cannot write to its disk: {write_error}"
+        node = self._membership.node
+        if node in self._membership.target.members and node not in members:
+            return f"it has no vote until the members, nodes {list(members)}, have all admitted it"
+        return None
 
     def _describe_clock_fault(self) -> str | None:
         if self._timeline.clock.is_disputed:

@@ -104,7 +104,7 @@ class StatusReporter:
             and has_credentials
             and not outdated_reason
             and all(
-                item.id in statuses and statuses[item.id].replication.is_ready
+                item.id in statuses and not statuses[item.id].replication.unready_reason
                 for item in site.sectors
             )
         )

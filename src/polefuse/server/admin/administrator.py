@@ -4,7 +4,7 @@ import contextlib
 import fcntl
 import functools
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -25,22 +25,30 @@ from polefuse.config.site import Node, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
-from polefuse.server.admin.cluster_view import (
-    ClusterView,
-    check_move,
-    list_pending_work,
-    wait_for_sectors,
-)
+from polefuse.server.admin.cluster_view import ClusterView, check_move, list_pending_work
 from polefuse.server.admin.directory_updates import (
     prepare_key_files,
     save_configuration,
     save_credentials,
 )
 from polefuse.server.admin.disk_forecast import describe_deletion
-from polefuse.server.admin.histories import HistoryOperator
+from polefuse.server.admin.histories import HistoryOperator, recall_former_members
+from polefuse.server.admin.progress import wait_for_sectors
 from polefuse.server.admin.proposer import ConfigurationProposer
+from polefuse.server.admin.rebase import rebase_target
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import NodeStatus
+
+
+class _OvertakenError(ClusterError):
+    """The nodes have decided another configuration than the proposed one."""
+
+    def __init__(self, decided: Configuration) -> None:
+        super().__init__(
+            "another administrator's change, or that of an interrupted command, came first; "
+            "this one was not applied, so run `polefuse site pull` and repeat it"
+        )
+        self.decided = decided
 
 
 @contextlib.contextmanager
@@ -159,8 +167,11 @@ class Administrator:
         with _report_as_applied(), self._lock_directory():
             save_credentials(self.directory, self.site, self.access, self.site)
 
-    def change_site(self, target: Site) -> None:
-        """Move the running site to target, and update the site file and the pole files."""
+    def change_site(self, target: Site, vacated_ids: Collection[int] = ()) -> None:
+        """Move the running site to target, and update the site file and the pole files.
+
+        Earlier commands' moves are awaited only off the nodes in vacated_ids, and off removed ones.
+        """
         target = record_removals(self.site, target)
         # An unfinished move is part of the running site, and not of the state to reach.
         target = replace(target, sectors=tuple(replace(s, retiring=()) for s in target.sectors))
@@ -172,7 +183,7 @@ class Administrator:
         initial_revision = self.site.revision
         prepare_key_files(self.directory, self.site, target, self.access)
         try:
-            self._apply_steps(target)
+            self._apply_steps(target, {*vacated_ids, *target.removed_node_ids})
         except ClusterError as error:
             if self.site.revision == initial_revision:
                 raise
@@ -229,34 +240,65 @@ class Administrator:
         statuses = self.fetch_statuses().values()
         return describe_deletion(self.site, target, statuses, datetime.now(UTC))
 
-    def _apply_steps(self, target: Site) -> None:
+    def _apply_steps(self, target: Site, vacated_ids: set[int]) -> None:
         target_replicas = {sector.id: sector.replicas for sector in target.sectors}
+        moving_ids = {
+            sector.id
+            for sector in self.site.sectors
+            if sector.replicas != target_replicas[sector.id]
+            or any(replica.node in vacated_ids for replica in sector.retiring)
+        }
+        view, is_first_step = self.fetch_view(), True
+        self._adopt_revisions(view, adopts_site=False)
         while True:
-            view = self.fetch_view()
-            # Keys may be changed during a move, which can take hours.
-            if any(item.access_revision > self.access.revision for item in view.statuses.values()):
-                self.access = choose_revision(
-                    self.access, self._fetch_newest_configuration(view).access
-                )
-            migrating = [
-                sector
+            migrating_ids = {
+                sector.id
                 for sector in self.site.sectors
                 if sector.retiring and any(list_pending_work(self.site, sector, view))
-            ]
-            # An earlier move that a node's outage has stalled does not block other changes.
-            awaited = [
-                sector
-                for sector in migrating
-                if view.reaches_replicas(sector) or sector.replicas != target_replicas[sector.id]
-            ]
-            if step := plan_next_step(self.site, target, {sector.id for sector in migrating}):
-                self._apply_step(step)
-            elif awaited:
-                wait_for_sectors(self._client, self.site, awaited, self._report)
+            }
+            base = self.site
+            if step := plan_next_step(base, target, migrating_ids):
+                try:
+                    self._apply_step(step, moving_ids)
+                    base = step
+                except _OvertakenError as error:
+                    if is_first_step:
+                        raise
+                    self._adopt_configuration(error.decided)
+            elif awaited_ids := migrating_ids & moving_ids:
+                wait_for_sectors(self._refresh_state, awaited_ids, moving_ids, self._report)
             else:
                 break
+            (site, view), is_first_step = self._refresh_state(), False
+            if site.revision > base.revision:
+                target = rebase_target(base, target, site)
 
-    def _apply_step(self, step: Site) -> None:
+    def _refresh_state(self) -> tuple[Site, ClusterView]:
+        """Follow the commands that others run during a move, which can take hours."""
+        view = self.fetch_view()
+        with contextlib.suppress(ClusterError):
+            if self._adopt_revisions(view):
+                view = self.fetch_view()
+        return self.site, view
+
+    def _adopt_revisions(self, view: ClusterView, *, adopts_site: bool = True) -> bool:
+        """Adopt the later revisions of the nodes in view, and return whether there were any."""
+        if has_newer := any(
+            status.access_revision > self.access.revision
+            or (adopts_site and status.site_revision > self.site.revision)
+            for status in view.statuses.values()
+            if status.configuration_checksum
+        ):
+            newest = self._fetch_newest_configuration(view)
+            self._adopt_configuration(newest if adopts_site else replace(newest, site=self.site))
+        return has_newer
+
+    def _adopt_configuration(self, configuration: Configuration) -> None:
+        self.site = choose_revision(self.site, configuration.site)
+        self.access = choose_revision(self.access, configuration.access)
+        self._client.destroyed_ids = self.site.destroyed_node_ids
+
+    def _apply_step(self, step: Site, moving_ids: set[int]) -> None:
         previous = {sector.id: sector for sector in self.site.sectors}
         changed = [sector for sector in step.sectors if sector != previous.get(sector.id)]
         if step.retention_days != self.site.retention_days:
@@ -271,9 +313,12 @@ class Administrator:
         if added := [sector for sector in changed if sector.id not in previous]:
             self.directory.mark_new_sectors(sector.id for sector in added)
             HistoryOperator(self.directory, step, added).bootstrap_sectors()
-        reachable = [sector for sector in changed if view.reaches_replicas(sector)]
-        complete_count = wait_for_sectors(self._client, self.site, reachable, self._report)
-        if deferred_count := len(changed) - complete_count:
+        reachable_ids = [item.id for item in changed if not view.list_down_members(step, item)]
+        deferred_count = len(changed) - len(reachable_ids)
+        deferred_count += wait_for_sectors(
+            self._refresh_state, reachable_ids, moving_ids, self._report
+        )
+        if deferred_count:
             self._report(
                 f"{deferred_count} sector(s) have a node that is down. Bundles, poses, removals "
                 "and a lower budget or retention period apply at once, and other changes when it "
@@ -289,6 +334,21 @@ class Administrator:
         for node, failure in self._client.push_configuration(nodes, newest).items():
             raise ClusterError(f"node {node.name} refused the site directory: {failure.message}")
         self.site, self.access = newest.site, newest.access
+
+    def restore_site(self, allows_empty: bool) -> None:
+        """Resume service from copies, which may predate moves. See restore_sectors."""
+        self.push_directory()
+        previous = self.site
+        members = HistoryOperator(self.directory, previous, previous.sectors).fetch_members()
+        if (recalled := recall_former_members(previous, members)) != previous:
+            self.require_no_local_edits()
+            step = Configuration(seal_revision(recalled, previous), self.access)
+            self._commit_configuration(step, self.fetch_view())
+            with _report_as_applied(), self._lock_directory():
+                save_configuration(self.directory, self.site, self.access, previous)
+        HistoryOperator(self.directory, self.site, self.site.sectors).restore_sectors(allows_empty)
+        if any(sector.retiring for sector in self.site.sectors):
+            self._report("Some replicas are still moving; `polefuse site apply` waits for them")
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
@@ -323,10 +383,7 @@ class Administrator:
         decided = proposer.decide_successor(proposed)
         failures = self._client.push_configuration(list(view.statuses), decided)
         if not proposer.was_applied(proposed, decided):
-            raise ClusterError(
-                "another administrator's change, or that of an interrupted command, came first; "
-                "this one was not applied, so run `polefuse site pull` and repeat it"
-            )
+            raise _OvertakenError(decided)
         if len(failures) == len(view.statuses):
             raise ClusterError(
                 f"no node saved the decided change ({next(iter(failures.values())).message}); "

@@ -1,21 +1,22 @@
 """The state of a running site, and how far its sectors have followed a change."""
 
-import time
-from collections.abc import Callable, Iterator
-from typing import Final
+from collections.abc import Iterator
+from typing import NamedTuple
 
 from polefuse.config.site import Node, Sector, Site
-from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+from polefuse.server.admin.cluster_client import ClusterError, Failure
+from polefuse.server.admin.survival import find_members
 from polefuse.server.status import HostedSectorStatus, NodeStatus
 
-_POLL_INTERVAL_S: Final = 0.25
-_REPORT_INTERVAL_S: Final = 5.0
-# Copying history may take hours, so the timeout applies to the time without any progress.
-_STALL_TIMEOUT_S: Final = 120.0
-# The first pending replica may only be waiting for another one of its sector.
-_MAX_LISTED_REPLICA_COUNT: Final = 4
-# Long enough for a node's restart.
-_UNREACHABLE_TIMEOUT_S: Final = 10.0
+
+class PendingWork(NamedTuple):
+    """What one replica has yet to do. description stays the same while frame_count changes."""
+
+    description: str
+    frame_count: int = 0  # still to be copied
+
+    def __str__(self) -> str:
+        return self.description + (f" ({self.frame_count} frames)" if self.frame_count else "")
 
 
 class ClusterView:
@@ -31,51 +32,19 @@ class ClusterView:
             for sector in status.sectors
         }
 
-    def reaches_replicas(self, sector: Sector) -> bool:
-        return all(replica.node in self.reachable_ids for replica in sector.replicas)
-
     def get_sector_status(self, node: int, sector: int) -> HostedSectorStatus | None:
         return self._sectors.get((node, sector))
 
+    def get_members(self, sector: int) -> tuple[int, ...]:
+        """Return the members of the newest epoch in force that a replica of sector reports."""
+        items = (self.get_sector_status(node, sector) for node in self.reachable_ids)
+        return find_members(item.replication for item in items if item)
 
-def wait_for_sectors(
-    client: ClusterClient, site: Site, sectors: list[Sector], report: Callable[[str], None]
-) -> int:
-    """Wait until sectors are as site says, and return how many are; the others have lost a node.
-
-    Raise ClusterError if nothing progresses, or if a move needs a node that is down.
-    """
-    previous_pending: list[str] = []
-    progress_s = reachable_s = report_s = time.monotonic()
-    while sectors:
-        view = ClusterView(client.fetch_statuses(site.nodes))
-        pending = [text for sector in sectors for text in list_pending_work(site, sector, view)]
-        if not pending:
-            break
-        now_s = time.monotonic()
-        member_ids = {node for sector in sectors for node in sector.node_ids}
-        if not (down_ids := member_ids - view.reachable_ids):
-            reachable_s = now_s
-        elif now_s - reachable_s > _UNREACHABLE_TIMEOUT_S:
-            if any(sector.retiring and not view.reaches_replicas(sector) for sector in sectors):
-                raise ClusterError(
-                    f"node {site.get_node(min(down_ids)).name} is down; start it and repeat "
-                    "the command, or pass --destroyed to remove-node or replace-node"
-                )
-            sectors = list(filter(view.reaches_replicas, sectors))
-        if pending != previous_pending:
-            previous_pending, progress_s = pending, now_s
-        if now_s - progress_s > _STALL_TIMEOUT_S:
-            raise ClusterError(
-                f"no progress for {_STALL_TIMEOUT_S:.0f} s: "
-                f"{'; '.join(pending[:_MAX_LISTED_REPLICA_COUNT])}; "
-                "repeat the command to continue"
-            )
-        if now_s - report_s > _REPORT_INTERVAL_S:
-            report_s = now_s
-            report(f"Waiting for {len(pending)} replica(s); {pending[0]}")
-        time.sleep(_POLL_INTERVAL_S)
-    return len(sectors)
+    def list_down_members(self, site: Site, sector: Sector) -> list[int]:
+        """Return the IDs of the unreachable nodes without which sector cannot change its epoch."""
+        voters = set(self.get_members(sector.id)) - set(site.destroyed_node_ids)
+        retiring = (item.node for item in sector.retiring if item.node in voters)
+        return [node for node in (*sector.node_ids, *retiring) if node not in self.reachable_ids]
 
 
 def check_move(site: Site, previous: Sector | None, sector: Sector, view: ClusterView) -> None:
@@ -92,9 +61,12 @@ def check_move(site: Site, previous: Sector | None, sector: Sector, view: Cluste
                 f"node {name} is down; start it or, if it will never run again, "
                 "pass --destroyed to remove-node or replace-node"
             )
+    members = view.get_members(sector.id)
     for replica in sector.replicas:
         status = view.get_sector_status(replica.node, sector.id)
-        is_ready = status is not None and status.replication.is_ready
+        # The joining replica of a stalled move has no vote, and is therefore not ready.
+        is_joining = bool(members) and replica.node not in members
+        is_ready = status is not None and (status.replication.is_ready or is_joining)
         if replica.node not in view.reachable_ids or (
             replica in previous_replicas and not is_ready
         ):
@@ -104,22 +76,43 @@ def check_move(site: Site, previous: Sector | None, sector: Sector, view: Cluste
             )
 
 
-def list_pending_work(site: Site, sector: Sector, view: ClusterView) -> Iterator[str]:
-    """Describe what has to happen before sector is as site says."""
-    for replica in sector.replicas + sector.retiring:
+def describe_obstacle(site: Site, sector: Sector, view: ClusterView) -> str | None:
+    """Return the fault that keeps sector from completing a change, with its remedy."""
+    remedy = "and repeat the command, or pass --destroyed to remove-node or replace-node"
+    if down_ids := view.list_down_members(site, sector):
+        return f"node {site.get_node(down_ids[0]).name} is down; start it {remedy}"
+    for node in sector.node_ids:
+        status = view.get_sector_status(node, sector.id)
+        if status and (error := status.replication.disk_error):
+            return (
+                f"node {site.get_node(node).name} has a disk error ({error}); correct it {remedy} "
+                "after stopping that node"
+            )
+    return None
+
+
+def list_pending_work(
+    site: Site, sector: Sector, view: ClusterView, *, includes_move: bool = True
+) -> Iterator[PendingWork]:
+    """Yield what has to happen before sector is as site says.
+
+    Without includes_move, the revision must be in force, but the history copy may continue.
+    """
+    retiring = sector.retiring if includes_move else ()
+    for replica in sector.replicas + retiring:
         subject = f"sector {sector.id} on node {site.get_node(replica.node).name}"
         status = view.get_sector_status(replica.node, sector.id)
         if replica.node not in view.reachable_ids:
             if replica in sector.replicas:
-                yield f"{subject} is unreachable"
+                yield PendingWork(f"{subject} is unreachable")
         elif status is None or status.worker != replica.worker:
-            yield f"{subject} has not started"
-        elif replica in sector.retiring:
+            yield PendingWork(f"{subject} has not started")
+        elif replica in retiring:
             if not status.replication.is_retired:
-                yield f"{subject} has not retired"
+                yield PendingWork(f"{subject} has not retired")
         elif status.replication.revision < site.revision:
-            yield f"{subject} has not reached revision {site.revision}"
-        elif not status.replication.is_ready:
-            yield f"{subject} is not ready"
-        elif sector.retiring and status.replication.missing_frame_count:
-            yield f"{subject} lacks {status.replication.missing_frame_count} frames"
+            yield PendingWork(f"{subject} has not reached revision {site.revision}")
+        elif not status.replication.is_ready and (retiring or not status.replication.disk_error):
+            yield PendingWork(f"{subject} is not ready")
+        elif retiring and (frame_count := status.replication.missing_frame_count):
+            yield PendingWork(f"{subject} lacks history", frame_count)

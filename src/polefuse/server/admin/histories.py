@@ -7,12 +7,15 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from statistics import median_low
 from typing import Final
 
-from polefuse.config.site import Sector, Site
+from msgspec.structs import replace
+
+from polefuse.config.site import Replica, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import sync_directory
 from polefuse.replication.interface import Permit, ReplicaStatus
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+from polefuse.server.admin.survival import find_members
 from polefuse.server.bundle_store import read_bundle_archive
 
 DEFAULT_TIMEOUT_S: Final = 30.0
@@ -67,6 +70,12 @@ class HistoryOperator:
 
         self._wait_for_replicas(send_permits)
         return len(empty_ids)
+
+    def fetch_members(self) -> dict[int, tuple[int, ...]]:
+        """Return by sector ID the members of the newest epoch that its copies hold."""
+        self._upload_bundles()
+        statuses = self._wait_for_replicas(_list_disk_errors)
+        return {sector: find_members(replicas.values()) for sector, replicas in statuses.items()}
 
     def restore_sectors(self, allows_empty: bool) -> None:
         """Resume service from copies. With allows_empty, a sector without one starts anew."""
@@ -157,6 +166,21 @@ def bootstrap_site(directory: SiteDirectory, timeout_s: float = DEFAULT_TIMEOUT_
     """Start the sectors of directory that have never been started, and return their count."""
     site = directory.load_site()
     return HistoryOperator(directory, site, site.sectors, timeout_s).bootstrap_sectors()
+
+
+def recall_former_members(site: Site, members: Mapping[int, tuple[int, ...]]) -> Site:
+    """Return site with the moves undone by a restore in progress again. members is by sector ID.
+
+    An epoch can change only with the votes of its members, unless they are declared destroyed.
+    """
+    sectors, destroyed_ids = [], dict.fromkeys(site.destroyed_node_ids)
+    for sector in site.sectors:
+        hosts = {replica.node for replica in sector.replicas + sector.retiring}
+        absent_ids = [node for node in members[sector.id] if node not in {*hosts, *destroyed_ids}]
+        destroyed_ids |= dict.fromkeys(node for node in absent_ids if node in site.removed_node_ids)
+        recalled = (Replica(node, 0) for node in absent_ids if node not in destroyed_ids)
+        sectors.append(replace(sector, retiring=(*sector.retiring, *recalled)))
+    return replace(site, sectors=tuple(sectors), destroyed_node_ids=tuple(destroyed_ids))
 
 
 def _list_empty_sectors(statuses: _Statuses) -> list[int]:

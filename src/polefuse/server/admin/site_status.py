@@ -12,12 +12,18 @@ import msgspec
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import NodeTopology, SectorTopology, Topology, build_topology
-from polefuse.constants import MILLISECOND_NS, REPLICA_COUNT
+from polefuse.constants import MILLISECOND_NS
 from polefuse.replication.interface import PeerStatus
 from polefuse.replication.timing import MAX_ROUND_TRIP_NS
 from polefuse.server.admin.cluster_client import ClusterClient, Failure
 from polefuse.server.admin.disk_forecast import describe_disk_problem
-from polefuse.server.admin.survival import LossForecast, forecast_losses
+from polefuse.server.admin.survival import (
+    LossForecast,
+    find_members,
+    forecast_losses,
+    has_quorum,
+    select_voters,
+)
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import MAX_CLOCK_OFFSET_MS, NodeStatus
 
@@ -135,6 +141,18 @@ def describe_slow_links(
             )
 
 
+def describe_cut_links(
+    names: Mapping[int, str], peers: Iterable[tuple[int, PeerStatus]]
+) -> Iterator[str]:
+    """Name each pair of running replicas' nodes of which one does not receive from the other."""
+    cut = {(names[node], names[peer.node]) for node, peer in peers if not peer.is_reachable}
+    for receiver, sender in sorted(cut):
+        yield (
+            f"node {receiver} receives nothing from node {sender}, although both run; check the "
+            "network and the firewalls between them"
+        )
+
+
 def _describe_configuration_problems(
     statuses: Mapping[Node, NodeStatus | Failure],
 ) -> Iterator[str]:
@@ -191,7 +209,8 @@ def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> It
 def _add_sector(
     summary: SiteSummary, sector: SectorTopology, replicas: Sequence[tuple[Node, SectorStatus]]
 ) -> None:
-    ready_replicas = [(node, state) for node, state in replicas if state.replica.is_ready]
+    voters = select_voters({node.id: state.replica for node, state in replicas})
+    ready_replicas = [(node, state) for node, state in replicas if node.id in voters]
     row = SectorSummary(sector.name, len(ready_replicas))
     summary.sectors.append(row)
     if frame_count := min((item.replica.uncertain_frame_count for _, item in replicas), default=0):
@@ -199,7 +218,15 @@ def _add_sector(
             f"sector {sector.name}: {frame_count} frames may exist only on data directories that "
             "were replaced; bring those back, or run `polefuse site restore`"
         )
-    if len(ready_replicas) <= REPLICA_COUNT // 2:
+    members = find_members(state.replica for _, state in replicas)
+    for node_id in set(members) - {node.id for node, _ in replicas}:
+        if all(item.node != node_id for item in sector.replicas):
+            summary.problems.append(
+                f"sector {sector.name} cannot complete a move without its former replica on the "
+                f"node with ID {node_id}; start that node or, if the nodes were started from "
+                "copies that predate the move, run `polefuse site restore`"
+            )
+    if not has_quorum(voters):
         summary.problems.append(f"sector {sector.name} is unavailable: it has no quorum")
     elif owner := next((item for item in ready_replicas if item[1].is_owner), None):
         node, state = owner
@@ -258,6 +285,17 @@ def fetch_site_summary(directory: SiteDirectory) -> SiteSummary:
     return summary
 
 
+def _list_running_peers(
+    groups: Iterable[Sequence[tuple[Node, SectorStatus]]],
+) -> Iterator[tuple[int, PeerStatus]]:
+    """Pair each member's node ID with each other member of its sector that has answered."""
+    for replicas in groups:
+        members = find_members(state.replica for _, state in replicas)
+        running = {node.id: state.replica for node, state in replicas if node.id in members}
+        for node, replica in running.items():
+            yield from ((node, peer) for peer in replica.peers if peer.node in running)
+
+
 def _summarize_site(
     topology: Topology, statuses: Mapping[Node, NodeStatus | Failure]
 ) -> SiteSummary:
@@ -274,7 +312,9 @@ def _summarize_site(
         for node, state in replicas
         for peer in state.replica.peers
     ]
-    summary.problems += describe_slow_links({node.id: node.name for node in statuses}, peers)
+    names = {node.id: node.name for node in statuses}
+    summary.problems += describe_slow_links(names, peers)
+    summary.problems += describe_cut_links(names, _list_running_peers(replicas_by_sector.values()))
     summary.problems += _describe_configuration_problems(statuses)
     for sector in topology.sectors:
         _add_sector(summary, sector, replicas_by_sector[sector.id])

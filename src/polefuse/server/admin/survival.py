@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from itertools import combinations
 from typing import Final, NamedTuple
 
 import msgspec
@@ -9,6 +10,7 @@ import msgspec
 from polefuse.config.site import Replica
 from polefuse.config.topology import Topology
 from polefuse.constants import REPLICA_COUNT
+from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.status import NodeStatus
 
 # Frames queue before a core is full: in journal/separate-machines.md, they were late from 70%.
@@ -20,13 +22,39 @@ class LossForecast(msgspec.Struct):
 
     lost: str
     survives: bool
-    stopped_sector_count: int  # of those that have a quorum now
+    stopped_sector_count: int  # including those that have no quorum now
     busiest_worker_percent: int
 
 
 class _Role(NamedTuple):
     worker: Replica
     cpu_share: float
+    status: ReplicaStatus
+
+
+def find_members(replicas: Iterable[ReplicaStatus]) -> tuple[int, ...]:
+    """Return the members of the newest epoch in force that one of a sector's replicas reports."""
+    return max(((item.revision, item.members) for item in replicas), default=(0, ()))[1]
+
+
+def select_voters(replicas: Mapping[int, ReplicaStatus]) -> dict[int, ReplicaStatus]:
+    """Return those of a sector's replicas, which are by node ID, that can vote now."""
+    members = find_members(replicas.values())
+    return {
+        node: replicas[node] for node in members if node in replicas and replicas[node].is_ready
+    }
+
+
+def has_quorum(voters: Mapping[int, ReplicaStatus]) -> bool:
+    """Return whether a majority of voters, which is by node ID, all receive from each other."""
+    heard_ids = {
+        node: {node, *(peer.node for peer in status.peers if peer.is_reachable)}
+        for node, status in voters.items()
+    }
+    return any(
+        all(heard_ids[node].issuperset(group) for node in group)
+        for group in combinations(voters, REPLICA_COUNT // 2 + 1)
+    )
 
 
 def forecast_losses(topology: Topology, statuses: Sequence[NodeStatus]) -> Iterator[LossForecast]:
@@ -47,24 +75,22 @@ def forecast_losses(topology: Topology, statuses: Sequence[NodeStatus]) -> Itera
 def _list_roles(
     topology: Topology, statuses: Iterable[NodeStatus], shares: Mapping[Replica, float]
 ) -> list[list[_Role]]:
-    """Return the ready replicas of each sector: the primary, then the others by priority."""
-    priorities = {
-        (sector.id, replica.node): priority
-        for sector in topology.sectors
-        for priority, replica in enumerate(sector.replicas)
-    }
+    """Return the voters of each sector: the primary, then the others by priority."""
     busy_shares = defaultdict[Replica, float](float)
     hosted = [(Replica(node.node, item.worker), item) for node in statuses for item in node.sectors]
     for worker, sector in hosted:
         busy_shares[worker] += sector.serving.busy_share
-    groups = defaultdict(list)
+    roles = defaultdict[int, dict[int, _Role]](dict)
     for worker, sector in hosted:
-        if sector.replication.is_ready and (sector.id, worker.node) in priorities:
-            # A worker's sockets and threads are charged to its sectors in proportion.
-            share = shares[worker] * sector.serving.busy_share / (busy_shares[worker] or 1)
-            rank = not sector.state.is_owner, priorities[sector.id, worker.node]
-            groups[sector.id].append((rank, _Role(worker, share)))
-    return [[role for _, role in sorted(group)] for group in groups.values()]
+        # A worker's sockets and threads are charged to its sectors in proportion.
+        share = shares[worker] * sector.serving.busy_share / (busy_shares[worker] or 1)
+        roles[sector.id][worker.node] = _Role(worker, share, sector.replication)
+    groups = []
+    for by_node in (roles[sector.id] for sector in topology.sectors):
+        voters = select_voters({node: role.status for node, role in by_node.items()})
+        nodes = sorted(voters, key=lambda node: by_node[node].status.owner_node != node)
+        groups.append([by_node[node] for node in nodes])
+    return groups
 
 
 def _forecast_loss(
@@ -75,7 +101,7 @@ def _forecast_loss(
     stopped_count = 0
     for group in groups:
         survivors = [role for role in group if role.worker.node not in lost_ids]
-        stopped_count += len(survivors) <= REPLICA_COUNT // 2 < len(group)
+        stopped_count += not has_quorum({role.worker.node: role.status for role in survivors})
         for survivor, role in zip(survivors, group, strict=False):
             predicted[survivor.worker] += max(0.0, role.cpu_share - survivor.cpu_share)
     percent = round(100 * max(predicted.values(), default=0.0))

@@ -1,0 +1,110 @@
+"""How long a command waits for a change, in virtual time."""
+
+import pytest
+from msgspec.structs import replace
+
+from polefuse.config.site import Replica
+from polefuse.server.admin import progress
+from polefuse.server.admin.cluster_client import ClusterError
+from polefuse.server.admin.cluster_view import ClusterView
+from tests.config.sites import build_nodes, build_test_site
+from tests.server.statuses import build_node_status, build_replica_status
+
+INITIAL = build_test_site(1, 1, build_nodes(4, 1))
+MOVING_SECTOR = replace(
+    INITIAL.sectors[0],
+    replicas=tuple(Replica(node, 0) for node in (0, 1, 3)),
+    retiring=(Replica(2, 0),),
+)
+SITE = replace(INITIAL, revision=2, sectors=(MOVING_SECTOR,))
+
+
+class VirtualClock:
+    now_s = 0.0
+
+    def monotonic(self):
+        return self.now_s
+
+    def sleep(self, duration_s):
+        self.now_s += duration_s
+        assert self.now_s < 1000, "the command does not time out"
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    monkeypatch.setattr(progress, "time", VirtualClock())
+    return progress.time
+
+
+def wait_for_move(build_replicas, moving_ids=(0,)):
+    def fetch_state():
+        nodes = ((SITE.get_node(node), item) for node, item in build_replicas().items())
+        return SITE, ClusterView({node: build_node_status(node, item) for node, item in nodes})
+
+    return progress.wait_for_sectors(fetch_state, [0], moving_ids, lambda _: None)
+
+
+def build_copying_replicas(frame_count, **changes):
+    replicas = {node: build_replica_status(node, (0, 1, 3), revision=2) for node in range(4)}
+    replicas[2] = replace(replicas[2], is_retired=not frame_count)
+    replicas[3] = replace(replicas[3], missing_frame_count=frame_count, **changes)
+    return replicas
+
+
+def build_replicas_of_old_epoch():
+    return {node: build_replica_status(node, (0, 1, 2)) for node in (0, 1, 3)}
+
+
+@pytest.mark.parametrize(
+    "compute_lag",
+    [lambda t: 100 + int(10 * t), lambda t: 100 + int(4 * t) % 3],
+    ids=["up", "noise"],
+)
+def test_lag_that_does_not_fall_is_no_progress(clock, compute_lag):
+    with pytest.raises(ClusterError, match=r"no progress for 120 s.*n3 lacks history"):
+        wait_for_move(lambda: build_copying_replicas(compute_lag(clock.now_s)))
+    assert clock.now_s < 122
+
+
+def test_replica_that_flaps_makes_no_progress(clock):
+    with pytest.raises(ClusterError, match="no progress"):
+        wait_for_move(lambda: build_copying_replicas(100, is_ready=clock.now_s % 2 < 1))
+
+
+def test_slow_copy_that_starts_over_is_awaited(clock):
+    def build_replicas():
+        return build_copying_replicas(int((500 if clock.now_s < 300 else 800) - clock.now_s))
+
+    assert wait_for_move(build_replicas) == 0
+    assert clock.now_s > 799
+
+
+def test_move_onto_a_full_disk_fails_with_its_cause(clock):
+    with pytest.raises(ClusterError, match=r"n3 has a disk error \(No space left\)"):
+        wait_for_move(lambda: build_copying_replicas(9, is_ready=False, disk_error="No space left"))
+    assert clock.now_s < 11
+
+
+def test_move_fails_without_the_retiring_member(clock):
+    with pytest.raises(ClusterError, match="n2 is down"):
+        wait_for_move(build_replicas_of_old_epoch)
+    assert clock.now_s < 11
+
+
+def test_other_change_is_deferred_without_the_retiring_member(clock):
+    assert wait_for_move(build_replicas_of_old_epoch, moving_ids=()) == 1
+    assert clock.now_s < 11
+
+
+def test_copy_continues_without_a_retiring_node_that_has_no_vote(clock):
+    def build_replicas():
+        replicas = build_copying_replicas(int(60 - clock.now_s))
+        return {node: replicas[node] for node in (0, 1, 3)}
+
+    assert wait_for_move(build_replicas) == 0
+
+
+def test_other_change_waits_neither_for_a_copy_nor_for_a_full_disk(clock):
+    replicas = build_copying_replicas(500, is_ready=False, disk_error="No space left")
+    assert wait_for_move(lambda: replicas, moving_ids=()) == 0
+    assert clock.now_s == 0

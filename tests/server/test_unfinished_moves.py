@@ -1,0 +1,89 @@
+"""Moves that a failure, another command or a restore comes into, on real nodes."""
+
+import json
+import shutil
+
+import pytest
+
+from polefuse.config import site_edits
+from polefuse.server.admin.administrator import Administrator
+from tests.server.cluster import Cluster, find_free_port, wait_until
+from tests.server.test_histories import restart_nodes
+
+pytestmark = pytest.mark.processes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, 1, 1) as running:
+        running.run_command(
+            "site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1
+        )
+        running.start_node("n3")
+        running.wait_until_ready()
+        yield running
+
+
+def test_repeated_commands_fail_while_the_node_is_still_a_member(cluster):
+    administrator = Administrator(cluster.directory, print)
+    commit_configuration = administrator._commit_configuration
+
+    def kill_node_and_commit(*arguments):
+        cluster.kill_node("n1")
+        commit_configuration(*arguments)
+        raise InterruptedError
+
+    administrator._commit_configuration = kill_node_and_commit
+    with pytest.raises(InterruptedError):
+        administrator.change_site(site_edits.set_drained(administrator.site, "n2", True))
+    for arguments in (("drain-node", "n2"), ("remove-node", "n2"), ("apply",)):
+        cluster.run_command("site", "pull")
+        assert "n1 is down" in cluster.run_command("site", *arguments, expected_status=1).stderr
+    cluster.run_command("site", "set-budget", "0", 9)
+    summary = json.loads(cluster.run_command("status", "--json", expected_status=1).stdout)
+    stopped_counts = {loss["lost"]: loss["stopped_sector_count"] for loss in summary["losses"]}
+    assert stopped_counts == {"node n0": 1, "node n2": 1, "node n3": 0}
+    cluster.start_node("n1")
+    cluster.wait_until_ready()
+    cluster.run_command("site", "remove-node", "n2")
+    assert cluster.site.removed_node_ids == (2,)
+
+
+@pytest.mark.parametrize("finishes_move", [False, True])
+def test_replacement_survives_a_second_administrators_command(cluster, tmp_path, finishes_move):
+    options = ("--site", shutil.copytree(cluster.directory.path, tmp_path / "second"))
+    commands = [("remove-poles", "id:1"), *[("pull",), ("apply",)] * finishes_move]
+
+    def run_other_commands(message):
+        while commands:
+            cluster.run_command("site", *commands.pop(0), *options)
+
+    administrator = Administrator(cluster.directory, run_other_commands)
+    administrator.change_site(site_edits.replace_node(administrator.site, "n2", "n3"))
+    site = cluster.directory.load_site()
+    assert [node.name for node in site.nodes] == ["n0", "n1", "n3"]
+    assert (site.sectors[0].retiring, site.sectors[0].removed_pole_ids) == ((), (1,))
+    assert cluster.fetch_status("n3")["site_revision"] == site.revision
+
+
+@pytest.mark.parametrize("command", ["drain-node", "remove-node"])
+def test_restore_repeats_a_move_that_the_copies_predate(cluster, command):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    for name in ("n0", "n1", "n2"):
+        options = ("--data", cluster.path / name, "--output", cluster.path / f"{name}-copy")
+        cluster.run_command("backup", *options)
+    cluster.run_command("site", command, "n2")
+    if command == "remove-node":
+        cluster.kill_node("n2")
+    with restart_nodes(cluster, list(cluster.processes)):
+        for name in ("n0", "n1", "n2", "n3"):
+            shutil.rmtree(cluster.path / name)
+            if name != "n3":
+                (cluster.path / f"{name}-copy").rename(cluster.path / name)
+    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "apply")
+    assert cluster.site.sectors[0].retiring == ()
+    cluster.kill_node("n0")
+    url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
+    wait_until(lambda: cluster.receive_results(url, 0, 3))
+    assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]
