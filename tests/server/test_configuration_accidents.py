@@ -54,8 +54,8 @@ def test_command_that_finishes_last_keeps_a_later_revision_in_the_site_directory
     first = Administrator(cluster.directory, print)
     apply_steps = first._apply_steps
 
-    def apply_steps_before_another_command(target):
-        apply_steps(target)
+    def apply_steps_before_another_command(*arguments):
+        apply_steps(*arguments)
         cluster.run_command("site", "set-budget", 0, 7)
         cluster.run_command("keys", "add-token", "later")
 
