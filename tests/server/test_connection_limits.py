@@ -86,7 +86,7 @@ class Worker:
         if "Transfer-Encoding" not in headers:
             headers += f"Content-Length: {len(body)}\r\n"
         head = f"{method} {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}\r\n{headers}"
-        writer.write(f"{head}\r\n".encode() + body)
+        writer.write(f"{head}\r\n".encode("latin-1") + body)
         return (await reader.readuntil(b"\r\n\r\n")).decode()
 
     def list_open_flags(self):
