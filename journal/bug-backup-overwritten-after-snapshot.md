@@ -30,4 +30,4 @@ files are no longer identical to the server's; their format is unchanged. The fi
 reads all of it once. Bit rot in a backup that changes neither size nor time is found only by a restore.
 
 **Test.** `tests/server/test_backup.py`. The tester's script for the interrupted run killed the command at a
-counted `rename`, which history files no longer need. We ran a copy that kills it at counted `fdatasync` calls.
+counted `rename`, which history files no longer need. We also ran a copy that kills it at the first `rename` after the history.

@@ -69,7 +69,7 @@ PLANTED_FAULTS = {
         AccidentKind.FILE_COPY,
         PlantedFault(
             DiskLosses.may_decide,
-            "has_permit and stop <= self._accepted_stop",
+            "self.has_permit and stop <= self._accepted_stop",
             "True",
             "check_read_statuses",
         ),

@@ -9,7 +9,7 @@ from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, A
 from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import get_frame
-from tests.replication.scripted_schedules import build_fault
+from tests.replication.scripted_schedules import build_change, build_fault
 from tests.replication.test_clock_steps import (
     build_restart,
     install_backup,
@@ -106,3 +106,21 @@ def test_results_of_a_disk_that_returns_after_a_restore_read_alike_on_all_replic
     assert [read_frame(cluster, node, frame).outcomes for node in NODES] == [[outcome]] * 3
     run_until(cluster, 48)
     assert read_frame(cluster, 1, frame).status is ReadStatus.UNKNOWN
+
+
+@pytest.mark.parametrize("members", [(0, 1, 3), (0, 3, 4)])
+def test_restore_gives_up_a_damaged_frame_whose_voters_have_left(members):
+    faults = [build_fault(20, 1, FaultKind.CRASH, node) for node in members]
+    cluster = build_cluster(*faults, changes=(build_change(5, members),), is_single_fault=False)
+    run_until(cluster, 19.9)
+    [(frame, outcome)] = list_outcomes(cluster, 3, 3.1).items()
+    corrupt_outcome(cluster.disks[0], outcome)
+    backup = cluster.disks[0].take_snapshot()
+    for node in members:
+        install_backup(cluster, 20.5, node, {} if node else backup)
+    for index in range(20):
+        restore_site(cluster, 22 + index / 5)
+    run_until(cluster, 35)
+    assert {read_frame(cluster, node, frame).status for node in members} == {ReadStatus.LOST}
+    assert read_frame(cluster, 3, frame + 1).status is ReadStatus.FOUND
+    assert not any(cluster.processes[node].get_status().missing_frame_count for node in members)

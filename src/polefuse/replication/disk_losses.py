@@ -67,6 +67,11 @@ class DiskLosses:
         return self.record.is_confirmed
 
     @property
+    def has_permit(self) -> bool:
+        """Whether an administrator has just accepted the losses."""
+        return self._timeline.now.monotonic_ns < self._permit_expiry_ns
+
+    @property
     def is_durable(self) -> bool:
         return self.record == self._writer.durable_losses
 
@@ -197,18 +202,39 @@ class DiskLosses:
                 return False
         if not is_uncertain:
             return True
-        has_permit = self._timeline.now.monotonic_ns < self._permit_expiry_ns
-        return may_restore and has_permit and stop <= self._accepted_stop
+        return may_restore and self.has_permit and stop <= self._accepted_stop
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
-        """Return how many of frames are uncertain."""
-        return sum(stop - start for start, stop in self.list_uncertain_ranges(frames))
+        """Return how many of frames are uncertain or abandoned."""
+        counted = FrameSet()
+        for start, stop in self.list_uncertain_ranges(frames) + self.list_abandoned_ranges(frames):
+            counted.add_range(start, stop)
+        return counted.count_frames()
 
     def list_uncertain_ranges(self, frames: FrameSet) -> list[tuple[int, int]]:
         """Return the start and the stop of each range of frames that is uncertain."""
         first_frames = [epoch.first_frame for epoch in self._membership.epochs.items]
         ranges = itertools.pairwise(sorted({*frames.bounds, *first_frames, *self.list_edges()}))
         return [item for item in ranges if item[0] in frames and self.is_uncertain(item[0])]
+
+    def list_abandoned_ranges(self, frames: FrameSet) -> list[tuple[int, int]]:
+        """Return the ranges of frames for which no round can run, since a voter has left.
+
+        frames must be unknown to all reachable peers. A former member stops only once its
+        successors have stored them, so they have been lost since.
+        """
+        membership, ranges = self._membership, []
+        members = {*membership.epochs.get_members(MAX_FRAME)}
+        summaries = membership.get_current_summaries()
+        nodes = {membership.node, *(node for node in summaries if membership.peers[node].is_fresh)}
+        if not frames.bounds or not nodes >= members or membership.is_change_pending:
+            return []
+        for epoch, successor in itertools.pairwise(membership.epochs.items):
+            voters = {*epoch.configuration.members} - {*membership.target.destroyed_nodes}
+            if not all(map(membership.is_reachable, voters)):
+                others = frames.subtract(FrameSet((epoch.first_frame, successor.first_frame)))
+                ranges += frames.subtract(others).list_ranges()
+        return ranges
 
     def list_edges(self, voted: Mapping[int, LossRecord] = {}) -> list[int]:
         """Return the frames at which is_uncertain or may_decide can change within an epoch."""

@@ -10,6 +10,7 @@ from polefuse.replication.limits import MAX_FRAME, NEVER_NS, PEER_TIMEOUT_NS, RO
 from polefuse.replication.membership import Membership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.timeline import Timeline
+from polefuse.replication.values import LOST_OUTCOME, Span, Value
 
 _MAX_ROUND_COUNT: Final = 16
 
@@ -41,6 +42,11 @@ class OutageFiller:
         if not undecided.bounds:
             self._progress_ns = now_ns
             return
+        if proposer.losses.has_permit:
+            for start, stop in proposer.losses.list_abandoned_ranges(undecided):
+                if not proposer.has_quorum(start):
+                    self._learner.learn_span(Span(start, stop, Value(LOST_OUTCOME)))
+                    undecided.remove_range(start, stop)
         # A peer's round for a damaged frame gets no vote from this replica, so it does not wait.
         idle_ns = NEVER_NS if self._learner.damaged.bounds else now_ns - self._progress_ns
         ranges = (

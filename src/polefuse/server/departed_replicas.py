@@ -20,25 +20,10 @@ from polefuse.replication.vote_log import VOTE_FILE_NAMES
 from polefuse.server.logs import log_warning
 from polefuse.server.node_context import NodeContext
 from polefuse.server.sector_backup import SavedReplica
+from polefuse.server.status import NodeStatus
 from polefuse.server.worker_configuration import WorkerConfiguration
 
 _INTERVAL_S: Final = 10.0
-
-
-class _ReplicaState(msgspec.Struct):
-    history_id: str | None
-    first_retained_frame: int
-
-
-class _SectorState(msgspec.Struct):
-    id: int
-    replication: _ReplicaState
-
-
-class _NodeState(msgspec.Struct):
-    """The fields of a NodeStatus that tell what has expired."""
-
-    sectors: list[_SectorState]
 
 
 def delete_expired_files(path: Path, history_id: int, expiry_frame: int) -> int:
@@ -99,7 +84,7 @@ class DepartedReplicas:
             return
         if not (content := await self._fetch_status(random.choice(nodes))):
             return
-        sectors = msgspec.json.decode(content, type=_NodeState).sectors
+        sectors = msgspec.json.decode(content, type=NodeStatus).sectors
         states = {sector.id: sector.replication for sector in sectors}
         for route in self._find_routes(paths):
             state = states.get(route.sector)

@@ -88,7 +88,9 @@ def build_application(
         "/metrics": node.get_metrics,
     }
     for path, handler in read_handlers.items():
-        guarded = require_role({"subscriber", "admin"}, handler)
+        # A node asks its peers what has expired of the replicas that have left it.
+        peer_roles = {PEER_ROLE} if path == "/v1/status" else set()
+        guarded = require_role({"subscriber", "admin", *peer_roles}, handler)
         router.add_route("GET", path, guarded)
     configuration = router.add_resource("/v1/admin/configuration")
     configuration.add_route("GET", require_role({"admin", PEER_ROLE}, node.get_configuration))
