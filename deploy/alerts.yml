@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Sector {{ $labels.sector }} has no quorum"
+      - alert: PolefuseLinkDown
+        expr: min by (instance) (polefuse_replica_reachable_peers < 2 and on (sector) count by (sector) (polefuse_replica_ready) >= 3)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} receives nothing from a running node; one failure can stop its sectors"
       - alert: PolefuseDiskFailing
         expr: max by (instance) (polefuse_disk_failing) == 1
         for: 30s
@@ -44,8 +50,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The nodes run different software versions or have different bundles installed"
+      # A range selector also returns the series of a node that has died since.
+      - record: replica:late_frames:increase5m
+        expr: (increase(polefuse_publish_latency_seconds_count[5m]) - ignoring (le) increase(polefuse_publish_latency_seconds_bucket{le="0.25"}[5m])) and polefuse_replica_ready
+      # A replica that restarted or was not ready has missed frames, so its 0 proves nothing.
       - alert: PolefuseResultsLate
-        expr: min by (sector) (increase(polefuse_publish_latency_seconds_count[5m]) - ignoring (le) increase(polefuse_publish_latency_seconds_bucket{le="0.25"}[5m])) > 0.5
+        expr: (min by (sector) (replica:late_frames:increase5m unless min_over_time(polefuse_replica_ready[5m]) == 0 unless resets(polefuse_publish_latency_seconds_count[5m]) > 0) or min by (sector) (replica:late_frames:increase5m)) > 0.5
         for: 0s
         labels: {severity: critical}
         annotations:

@@ -9,8 +9,8 @@ groups:
         annotations:
           summary: "The NTCIP adapter {{ $labels.instance }} is down; without a standby, its controllers see an empty road"
       - alert: PolefuseControllerNotDriven
-        expr: max by (intersection, controller) (polefuse_controller_writing * (1 - polefuse_controller_fail_safe)) == 0
+        expr: max by (intersection, controller, groups) (polefuse_controller_writing * (1 - polefuse_controller_fail_safe)) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "Controller {{ $labels.controller }} accepts no writes, or gets only fail-safe calls"
+          summary: "Controller {{ $labels.controller }} accepts no writes to {{ $labels.groups }}, or gets only fail-safe calls"

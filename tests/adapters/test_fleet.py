@@ -61,8 +61,9 @@ async def replace_primary():
     await wait_for_only_writer(b"primary")
     async with aiohttp.request("GET", f"{url}/metrics") as response:
         metrics = await response.text()
-    assert f'fail_safe{{controller="{HOST}:{mocks[2].port}",intersection="2"}} 1.0' in metrics
-    assert f'writing{{controller="{HOST}:{mocks[0].port}",intersection="0"}} 1.0' in metrics
+    for name, key in (("fail_safe", 2), ("writing", 0)):
+        labels = f'controller="{HOST}:{mocks[key].port}",groups="vehicle-1",intersection="{key}"'
+        assert f"{name}{{{labels}}} 1.0" in metrics
     primary.cancel()
     await wait_for_only_writer(b"standby")
     primary = start_adapter("primary", listen_address=(HOST, port))
@@ -72,3 +73,41 @@ async def replace_primary():
 
 def test_standby_writes_only_while_the_primary_does_not():
     asyncio.run(replace_primary())
+
+
+async def take_over_second_file():
+    [mock], port = await start_mock_controllers(1), find_free_port()
+    client, url = build_client(generate_empty_road), f"http://{HOST}:{port}"
+    pedestrian_zones = [Zone("pedestrian", 1, ZONES[0].polygon_m)]
+    receive_datagram = mock.datagram_received
+    mock.datagram_received = lambda data, address: (
+        b"ignored" in data or receive_datagram(data, address)
+    )
+
+    def start_adapter(communities, **options):
+        controllers = [
+            ControllerSettings(0, HOST, community, zones, mock.port)
+            for community, zones in zip(communities, (pedestrian_zones, ZONES), strict=True)
+        ]
+        return asyncio.create_task(drive_controllers(client, controllers, **options))
+
+    def list_recent_writers():
+        names = (b"primary", b"duplicate", b"standby")
+        return [name for name in names if any(name in data for _, data in mock.writes[-12:])]
+
+    tasks = [
+        start_adapter(("primary", "ignored"), listen_address=(HOST, port)),
+        start_adapter(("duplicate", "standby"), primary_url=url),
+    ]
+    async with asyncio.timeout(30):
+        while list_recent_writers() != [b"primary", b"standby"]:
+            await asyncio.sleep(0.05)
+    async with aiohttp.request("GET", f"{url}/metrics") as response:
+        metrics = await response.text()
+    labels = f'controller="{HOST}:{mock.port}",groups="vehicle-1",intersection="0"'
+    assert f"writing{{{labels}}} 0.0" in metrics
+    assert not any(task.done() for task in tasks)
+
+
+def test_two_files_of_one_controller_have_their_own_metrics_and_leases():
+    asyncio.run(take_over_second_file())

@@ -105,3 +105,14 @@ def test_correction_ends_with_a_right_survey(cluster):
     turn_surveyed_pole(cluster, TURNED_POLE, -90)
     cluster.run_frames(40)
     assert cluster.get_status().misaligned_poles == ()
+
+
+def test_correction_names_its_pose_while_a_node_is_down(cluster):
+    del cluster.replicas[cluster.settings.members[2]]
+    turn_surveyed_pole(cluster, TURNED_POLE, 180)
+    cluster.run_frames(120)
+    status, pole = cluster.get_status(), cluster.settings.sector.poles[TURNED_POLE]
+    assert status.replica.is_reconfiguring
+    [correction] = status.pose_corrections
+    assert correction.surveyed_pose == (pole.latitude, pole.longitude, pole.heading_deg)
+    assert correction.heading_deg == pytest.approx(90, abs=1)

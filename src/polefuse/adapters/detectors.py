@@ -56,9 +56,10 @@ class ControllerSettings(Record, frozen=True):
         return f"{self.host}:{self.port}"
 
     @property
-    def key(self) -> tuple[int, str]:
-        """What identifies this file to a standby process."""
-        return self.intersection, self.address
+    def keys(self) -> list[tuple[int, str, str]]:
+        """The intersection and the address, with each detector group, which no other file has."""
+        groups = sorted(_compute_group_bits(self.zones, ()))
+        return [(self.intersection, self.address, f"{kind}-{group}") for kind, group in groups]
 
 
 def load_controller_settings(path: Path) -> ControllerSettings:

@@ -23,7 +23,7 @@ from polefuse.name_resolution import HostResolver
 _POLL_INTERVAL_S: Final = 0.1
 # A standby writes to a controller at most this long after the primary last listed it.
 _LEASE_S: Final = 0.5
-# Lists the intersection, the address and the remaining lease of each driven controller.
+# Lists the intersection, the address, the name and the remaining lease of each driven group.
 _LEASES_PATH: Final = "/v2/controllers"
 
 
@@ -32,7 +32,7 @@ class _FleetCollector(Collector):
         self._actuators = actuators
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
-        labels = ["intersection", "controller"]
+        labels = ["intersection", "controller", "groups"]
         writing = GaugeMetricFamily(
             "polefuse_controller_writing",
             "Whether the controller accepts writes from this process.",
@@ -44,7 +44,9 @@ class _FleetCollector(Collector):
             labels=labels,
         )
         for actuator in self._actuators:
-            values = [str(actuator.settings.intersection), actuator.settings.address]
+            settings = actuator.settings
+            groups = ",".join(group for *_, group in settings.keys)
+            values = [str(settings.intersection), settings.address, groups]
             writing.add_metric(values, actuator.is_writing)
             fail_safe.add_metric(values, actuator.is_fail_safe)
         yield from (writing, fail_safe)
@@ -58,8 +60,10 @@ def _build_application(actuators: Sequence[DetectorActuator]) -> web.Application
         return web.Response(body=generate_latest(registry), content_type="text/plain")
 
     async def list_controllers(_: web.Request) -> web.Response:
-        leases = [(*item.settings.key, item.remaining_lease_s) for item in actuators]
-        return web.Response(body=msgspec.json.encode([lease for lease in leases if lease[2]]))
+        leases = [
+            (*key, item.remaining_lease_s) for item in actuators for key in item.settings.keys
+        ]
+        return web.Response(body=msgspec.json.encode([lease for lease in leases if lease[-1]]))
 
     application = web.Application()
     application.add_routes(
@@ -80,10 +84,10 @@ async def _follow_primary(primary_url: str, actuators: Sequence[DetectorActuator
             with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
                 async with session.get(primary_url + _LEASES_PATH) as response:
                     body = await response.read()
-                leases = msgspec.json.decode(body, type=list[tuple[int, str, float]])
-                leases_s = {(key, address): lease_s for key, address, lease_s in leases}
+                leases = msgspec.json.decode(body, type=list[tuple[int, str, str, float]])
+                leases_s = {lease[:-1]: lease[-1] for lease in leases}
                 for actuator in actuators:
-                    if lease_s := leases_s.get(actuator.settings.key):
+                    if lease_s := max(leases_s.get(key, 0) for key in actuator.settings.keys):
                         actuator.suspend_writes(min(lease_s, _LEASE_S))
             await asyncio.sleep(_POLL_INTERVAL_S)
 

@@ -15,6 +15,7 @@ from polefuse.cli.admin_options import (
 from polefuse.config import pole_edits, site_edits
 from polefuse.config.site import Site
 from polefuse.errors import InputError
+from polefuse.server.admin.cluster_client import ClusterError
 
 command = typer.Typer()
 
@@ -95,17 +96,30 @@ def adopt_corrections(
         administrator.require_no_local_edits()
         running = administrator.site
         by_id = {pole.id: pole for sector in running.sectors for pole in sector.poles}
+        states = administrator.fetch_primary_states()
+        named_ids = [running.get_pole(pole).id for pole in poles or ()]
+        for sector in running.sectors:
+            is_selected = not poles or any(pole.id in named_ids for pole in sector.poles)
+            if is_selected and sector.id not in states:
+                raise ClusterError(
+                    f"the primary of sector {sector.name} did not answer, so its corrections are "
+                    "unknown; nothing was changed. Repeat the command, or name other sectors' poles"
+                )
         corrections = {
-            correction.pole: correction
-            for state in administrator.fetch_primary_states().values()
-            # An estimate from before a pending change may already be part of that change.
-            if not state.replica.is_reconfiguring
-            for correction in state.pose_corrections
+            item.pole: item
+            for state in states.values()
+            for item in state.pose_corrections
+            # Nodes of 0.2.0 do not report the pose, which a pending change may have replaced.
+            if item.pole in by_id and (item.surveyed_pose or not state.replica.is_reconfiguring)
         }
         corrected = []
-        for pole_id in [running.get_pole(pole).id for pole in poles or ()] or corrections:
+        for pole_id in named_ids or corrections:
             if (item := corrections.get(pole_id)) is None:
                 raise InputError(f"fusion has no correction for pole {pole_id}")
+            pose = by_id[pole_id].latitude, by_id[pole_id].longitude, by_id[pole_id].heading_deg
+            if item.surveyed_pose not in (pose, None):
+                report_progress(f"Pole {pole_id} already has a newer pose than its correction.")
+                continue
             report_progress(f"Pole {pole_id}: {item.describe_offsets()}")
             if item.is_ambiguous and not poles:
                 report_progress(f"Skipped pole {pole_id}. Name it to adopt its correction.")

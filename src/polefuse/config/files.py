@@ -68,9 +68,11 @@ def load_client_tls(ca_path: Path | str) -> ssl.SSLContext:
 
 
 def create_file(path: Path, text: str, mode: int = PUBLIC_MODE) -> None:
-    """Write a new file that has mode from its creation."""
+    """Write and flush a new file that has mode from its creation. Its entry is not flushed."""
     with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
         file.write(text.encode())
+        file.flush()
+        sync_file(file.fileno())
 
 
 def replace_file(path: Path, content: str | bytes, mode: int = PUBLIC_MODE) -> None:

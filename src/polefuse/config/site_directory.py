@@ -7,6 +7,7 @@ poles/ID.toml                     secret of that pole
 subscriber.token                  for subscribers, with ca.pem
 admin/                            secrets that stay with the administrator
 admin/bootstrap/sector-ID         exists until that sector's history is started
+admin/bootstrap/sector-ID.sent    exists from then until its replicas are ready
 admin/new-nodes/ID-NAME           exists from before a node is added until it has its secrets
 """
 
@@ -14,6 +15,7 @@ import fcntl
 import os
 import secrets
 from collections.abc import Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -43,13 +45,15 @@ from polefuse.config.files import (
     replace_file,
 )
 from polefuse.config.node_secrets import extract_public_key
-from polefuse.config.pole_file import build_pole_file, format_pole_file
+from polefuse.config.pole_file import PoleFile, build_pole_file, format_pole_file
 from polefuse.config.site import Node, Site, validate_site
 from polefuse.config.site_file import SiteHeader, format_site, parse_header, parse_site
-from polefuse.durability import create_directory
+from polefuse.durability import create_directory, sync_directory
 from polefuse.errors import InputError
 
 _SITE_HINT = "; --site selects the site directory"
+# Concurrent flushes share the commits of the file system's journal.
+_FLUSH_THREAD_COUNT = 32
 
 
 def get_bundle_path(directory: Path, bundle_hash: str) -> Path:
@@ -79,11 +83,14 @@ class SiteDirectory:
         """Return the file that marks the sector with that ID as never started."""
         return self.path / "admin" / "bootstrap" / f"sector-{sector}"
 
-    def mark_new_sectors(self, sectors: Iterable[int]) -> None:
-        """Allow `polefuse site bootstrap` to start each of sectors once."""
+    def mark_new_sectors(self, sectors: Iterable[int], checksum: str = "") -> None:
+        """Allow `polefuse site bootstrap` to start each of sectors once.
+
+        With checksum, that holds only once the site revision with that checksum is decided.
+        """
         for path in map(self.get_bootstrap_path, sectors):
             create_directory(path.parent)
-            replace_file(path, "", SECRET_MODE)
+            replace_file(path, checksum, SECRET_MODE)
 
     def get_new_node_path(self, node: Node) -> Path:
         """Return the file that exists while this copy still has to create the secrets of node."""
@@ -201,16 +208,21 @@ class SiteDirectory:
     def write_pole_files(self, site: Site, access: AccessList, poles: Collection[int]) -> None:
         """Write the key files of those of poles that are not revoked."""
         keys = self.load_pole_keys(poles, access)
-        (self.path / "poles").mkdir(SECRET_DIRECTORY_MODE, exist_ok=True)
-        for sector in site.sectors:
-            for pole in sector.poles:
-                if pole.id not in keys:
-                    continue
-                pole_file = build_pole_file(site, sector, pole, keys[pole.id])
-                # No fsync per file: each can be derived again from the root key.
-                path = self.get_pole_path(pole.id)
-                path.unlink(missing_ok=True)
-                create_file(path, format_pole_file(pole_file), SECRET_MODE)
+        create_directory(self.path / "poles", SECRET_DIRECTORY_MODE)
+        pole_files = (
+            build_pole_file(site, sector, pole, keys[pole.id])
+            for sector in site.sectors
+            for pole in sector.poles
+            if pole.id in keys
+        )
+        with ThreadPoolExecutor(_FLUSH_THREAD_COUNT) as executor:
+            list(executor.map(self._write_pole_file, pole_files))
+        sync_directory(self.path / "poles")
+
+    def _write_pole_file(self, pole_file: PoleFile) -> None:
+        path = self.get_pole_path(pole_file.pole)
+        path.unlink(missing_ok=True)
+        create_file(path, format_pole_file(pole_file), SECRET_MODE)
 
 
 def _parse_root_keys(text: str) -> tuple[bytes, ...]:

@@ -32,7 +32,11 @@ from polefuse.server.admin.directory_updates import (
     save_credentials,
 )
 from polefuse.server.admin.disk_forecast import describe_deletion
-from polefuse.server.admin.histories import HistoryOperator, recall_former_members
+from polefuse.server.admin.histories import (
+    HistoryOperator,
+    list_interrupted_sectors,
+    recall_former_members,
+)
 from polefuse.server.admin.progress import wait_for_sectors
 from polefuse.server.admin.proposer import ConfigurationProposer
 from polefuse.server.admin.rebase import rebase_target
@@ -165,7 +169,7 @@ class Administrator:
         self._commit_configuration(Configuration(self.site, access), self.fetch_view())
         report_decision()
         with _report_as_applied(), self._lock_directory():
-            save_credentials(self.directory, self.site, self.access, self.site)
+            save_credentials(self.directory, self.site, self.access)
 
     def change_site(self, target: Site, vacated_ids: Collection[int] = ()) -> None:
         """Move the running site to target, and update the site file and the pole files.
@@ -178,8 +182,6 @@ class Administrator:
         validate_change(self.site, target)
         self._validate_bundles(target)
         self._require_stopped(set(target.destroyed_node_ids) - set(self.site.destroyed_node_ids))
-        # After an interrupted command, the local files are older than the running site.
-        initial = min(self.site, self.local_site, key=lambda site: site.revision)
         initial_revision = self.site.revision
         prepare_key_files(self.directory, self.site, target, self.access)
         try:
@@ -192,7 +194,7 @@ class Administrator:
                 f"command stopped after it: {error}"
             ) from None
         with _report_as_applied(), self._lock_directory():
-            save_configuration(self.directory, self.site, self.access, initial)
+            save_configuration(self.directory, self.site, self.access)
 
     def _require_stopped(self, node_ids: set[int]) -> None:
         """Raise ClusterError if one of the nodes runs a replica, whose votes would be forgotten."""
@@ -308,10 +310,14 @@ class Administrator:
         view = ClusterView(self._client.fetch_statuses(list(nodes.values())))
         for sector in changed:
             check_move(step, previous.get(sector.id), sector, view)
+        added = [sector for sector in changed if sector.id not in previous]
+        try:
+            self.directory.mark_new_sectors((sector.id for sector in added), step.lineage[-1])
+        except OSError as error:
+            raise InputError(f"{error.filename}: {error.strerror}; nothing was changed") from None
         self._commit_configuration(Configuration(step, self.access), view)
         self._report(f"Revision {step.revision}: {len(changed)} sector(s) change")
-        if added := [sector for sector in changed if sector.id not in previous]:
-            self.directory.mark_new_sectors(sector.id for sector in added)
+        if added:
             HistoryOperator(self.directory, step, added).bootstrap_sectors()
         reachable_ids = [item.id for item in changed if not view.list_down_members(step, item)]
         deferred_count = len(changed) - len(reachable_ids)
@@ -345,7 +351,7 @@ class Administrator:
             step = Configuration(seal_revision(recalled, previous), self.access)
             self._commit_configuration(step, self.fetch_view())
             with _report_as_applied(), self._lock_directory():
-                save_configuration(self.directory, self.site, self.access, previous)
+                save_configuration(self.directory, self.site, self.access)
         HistoryOperator(self.directory, self.site, self.site.sectors).restore_sectors(allows_empty)
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
@@ -353,12 +359,15 @@ class Administrator:
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
         self._settle_interrupted_change()
-        try:
-            previous = self.local_site
-        except InputError:
-            previous = replace(self.site, sectors=())
         with self._lock_directory(adopts_site=False):
-            save_configuration(self.directory, self.site, self.access, previous)
+            save_configuration(self.directory, self.site, self.access)
+        if sectors := list_interrupted_sectors(self.directory, self.site):
+            try:
+                HistoryOperator(self.directory, self.site, sectors).bootstrap_sectors()
+            except ClusterError as error:
+                self._report(
+                    f"A new sector has not started ({error}); run `polefuse site bootstrap`"
+                )
 
     def _settle_interrupted_change(self) -> None:
         """Finish a change that the nodes may have decided, and rule out one that they have not."""

@@ -1,8 +1,9 @@
 """Writes a decided configuration, and the key files that follow from it, to the site directory."""
 
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterator
 
 from polefuse.config.access import AccessList
+from polefuse.config.pole_file import list_replica_addresses, load_pole_file
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.durability import sync_directory
@@ -26,48 +27,44 @@ def prepare_key_files(
         raise InputError(f"{error.filename}: {error.strerror}; nothing was changed") from None
 
 
-def save_configuration(
-    directory: SiteDirectory, site: Site, access: AccessList, previous: Site
-) -> None:
-    """Write the key files that changed since previous, then access and site."""
+def save_configuration(directory: SiteDirectory, site: Site, access: AccessList) -> None:
+    """Write the key files that are missing or outdated, then access and site."""
     for node in site.nodes:
         # Any other copy of the directory would create another private key than the node has.
         if (marker_path := directory.get_new_node_path(node)).exists():
             directory.create_node_secrets(node, access)
             marker_path.unlink()
             sync_directory(marker_path.parent)
-    save_credentials(directory, site, access, previous)
-    # Written last, so that repeating an interrupted command finds the same differences.
+    save_credentials(directory, site, access)
     directory.save_site(site)
 
 
-def save_credentials(
-    directory: SiteDirectory, site: Site, access: AccessList, previous: Site
-) -> None:
-    """Write the pole files that changed since previous, then access."""
-    previous_settings = set()
-    if directory.access_path.exists():
-        previous_settings = _list_pole_settings(previous, directory.load_access())
-    if changed := _list_pole_settings(site, access) - previous_settings:
-        directory.write_pole_files(site, access, [pole for pole, _ in changed])
+def save_credentials(directory: SiteDirectory, site: Site, access: AccessList) -> None:
+    """Write the pole files that are missing or outdated, then access."""
+    if outdated_ids := list(_list_outdated_poles(directory, site, access)):
+        directory.write_pole_files(site, access, outdated_ids)
     for sector in site.sectors:
         for pole in sector.removed_pole_ids:
             directory.get_pole_path(pole).unlink(missing_ok=True)
+    # Written last, so that repeating an interrupted command finds the same changes of keys.
     directory.save_access(access)
 
 
-def _list_pole_settings(site: Site, access: AccessList) -> set[tuple[int, Hashable]]:
-    """Return the ID of each pole, with those inputs of its key file that can change."""
-    return {
-        (
-            pole.id,
-            (
-                pole.name,
-                sector.replicas,
-                access.key_generations.get(pole.id),
-                access.root_key_ids[:1],
-            ),
-        )
-        for sector in site.sectors
-        for pole in sector.poles
-    }
+def _list_outdated_poles(directory: SiteDirectory, site: Site, access: AccessList) -> Iterator[int]:
+    """Compare with the pole files themselves, since site.toml may be edited. Needs no root key."""
+    saved = directory.load_access() if directory.access_path.exists() else None
+    for sector in site.sectors:
+        addresses = list_replica_addresses(site, sector)
+        for pole in (pole for pole in sector.poles if pole.id not in access.revoked_poles):
+            try:
+                file = load_pole_file(directory.get_pole_path(pole.id))
+            except InputError:
+                yield pole.id
+                continue
+            has_key = saved and _get_key_inputs(saved, pole.id) == _get_key_inputs(access, pole.id)
+            if not has_key or (file.name, file.replicas) != (pole.name, addresses):
+                yield pole.id
+
+
+def _get_key_inputs(access: AccessList, pole: int) -> Hashable:
+    return access.key_generations.get(pole), access.root_key_ids[:1]

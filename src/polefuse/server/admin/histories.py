@@ -4,11 +4,13 @@ import contextlib
 import secrets
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
 from statistics import median_low
 from typing import Final
 
 from msgspec.structs import replace
 
+from polefuse.config.files import SECRET_MODE, read_file, replace_file
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS
@@ -40,18 +42,22 @@ class HistoryOperator:
         self._site = site
         self._sectors = sectors
         self._timeout_s = timeout_s
+        self._uptimes_s: dict[str, float] = {}  # by node name
 
     def bootstrap_sectors(self) -> int:
         """Start the sectors that have never been started, and return how many those were."""
         statuses = self._wait_for_replicas(_list_disk_errors)
         empty_ids = _list_empty_sectors(statuses)
-        paths = {sector: self._directory.get_bootstrap_path(sector) for sector in statuses}
-        if started_ids := [sector for sector in empty_ids if not paths[sector].exists()]:
+        if started_ids := [key for key in empty_ids if not self._is_unstarted(key, statuses)]:
             raise ClusterError(
                 f"sector {started_ids[0]} was already bootstrapped, but all its data directories "
                 "are empty; mount the data volumes and restart the nodes or, if the data is lost "
                 "for good, run `polefuse site restore --without-data`"
             )
+        for sector in empty_ids:
+            if self._directory.get_bootstrap_path(sector).exists():
+                with _report_file_errors():
+                    replace_file(_get_sent_path(self._directory, sector), "", SECRET_MODE)
         self._mark_as_started()
         permits = {
             sector: Permit(
@@ -69,7 +75,19 @@ class HistoryOperator:
             return _list_unready_replicas({sector: statuses[sector] for sector in empty_ids})
 
         self._wait_for_replicas(send_permits)
+        with _report_file_errors():
+            for sector in statuses:
+                _get_sent_path(self._directory, sector).unlink(missing_ok=True)
         return len(empty_ids)
+
+    def _is_unstarted(self, sector: int, statuses: _Statuses) -> bool:
+        """Return whether the empty replicas of sector cannot have had a history."""
+        if _read_marker(self._directory, sector) in ("", *self._site.lineage):
+            return True
+        # A node that has run since before the first permit would still hold the history.
+        path = _get_sent_path(self._directory, sector)
+        uptime_s = min(self._uptimes_s[name] for name in statuses[sector])
+        return path.exists() and 0 <= time.time() - path.stat().st_mtime < uptime_s
 
     def fetch_members(self) -> dict[int, tuple[int, ...]]:
         """Return by sector ID the members of the newest epoch that its copies hold."""
@@ -119,12 +137,10 @@ class HistoryOperator:
         """Precedes every permit, so that an interrupted command cannot start a sector twice."""
         paths = [self._directory.get_bootstrap_path(sector.id) for sector in self._sectors]
         if paths := [path for path in paths if path.exists()]:
-            for path in paths:
-                try:
+            with _report_file_errors():
+                for path in paths:
                     path.unlink()
-                except OSError as error:
-                    raise ClusterError(f"cannot delete {path}: {error.strerror}") from None
-            sync_directory(paths[0].parent)
+                sync_directory(paths[0].parent)
 
     def _send_permits(self, permits: Mapping[int, Permit]) -> None:
         sectors = [sector for sector in self._sectors if sector.id in permits]
@@ -153,6 +169,7 @@ class HistoryOperator:
         for node, answer in self._client.fetch_statuses(nodes).items():
             if isinstance(answer, Failure):
                 return Failure(f"node {node.name} is unreachable: {answer.message}")
+            self._uptimes_s[node.name] = answer.uptime_seconds
             checksums.add(answer.configuration_checksum)
             hosted = {item.id: item.replication for item in answer.sectors}
             for sector in (sector.id for sector in self._sectors if node.id in sector.node_ids):
@@ -166,6 +183,33 @@ def bootstrap_site(directory: SiteDirectory, timeout_s: float = DEFAULT_TIMEOUT_
     """Start the sectors of directory that have never been started, and return their count."""
     site = directory.load_site()
     return HistoryOperator(directory, site, site.sectors, timeout_s).bootstrap_sectors()
+
+
+def list_interrupted_sectors(directory: SiteDirectory, site: Site) -> list[Sector]:
+    """Return the sectors of site that an interrupted command in directory was about to start."""
+    return [
+        sector
+        for sector in site.sectors
+        if _read_marker(directory, sector.id) in site.lineage
+        or _get_sent_path(directory, sector.id).exists()
+    ]
+
+
+def _read_marker(directory: SiteDirectory, sector: int) -> str | None:
+    path = directory.get_bootstrap_path(sector)
+    return read_file(path, str.strip) if path.exists() else None
+
+
+def _get_sent_path(directory: SiteDirectory, sector: int) -> Path:
+    return directory.get_bootstrap_path(sector).with_suffix(".sent")
+
+
+@contextlib.contextmanager
+def _report_file_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ClusterError(f"cannot change {error.filename}: {error.strerror}") from None
 
 
 def recall_former_members(site: Site, members: Mapping[int, tuple[int, ...]]) -> Site:

@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
+from polefuse.config.site import Sector
 from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.replication.interface import PeerMessage
 from polefuse.server.sector.pipeline import SectorPipeline
@@ -26,8 +27,10 @@ def build_snapshot_messages(
     return [PeerMessage(node, payload, is_bulk=True) for node in sorted(standby_nodes)]
 
 
-def add_calibration_faults(status: SectorStatus, pipeline: SectorPipeline) -> SectorStatus:
-    """Return status with the sensor faults that pipeline has found, if it is the owner's."""
+def add_calibration_faults(
+    status: SectorStatus, pipeline: SectorPipeline, sector: Sector
+) -> SectorStatus:
+    """Return the owner's status with the faults that pipeline, which fuses sector, has found."""
     if not status.is_owner:
         return status
     pole_ids, health = pipeline.layout.pole_ids, pipeline.fusion.pole_health
@@ -35,6 +38,7 @@ def add_calibration_faults(status: SectorStatus, pipeline: SectorPipeline) -> Se
     # Where the correction is ambiguous, a pole without one may be the displaced pole.
     group_rows = pipeline.layout.pole_intersection_rows
     is_suspect = is_ambiguous & np.isin(group_rows, group_rows[health.is_misaligned])
+    poses = {pole.id: (pole.latitude, pole.longitude, pole.heading_deg) for pole in sector.poles}
     corrections = tuple(
         PoseCorrection(
             pole=pipeline.pole_ids[row],
@@ -42,6 +46,7 @@ def add_calibration_faults(status: SectorStatus, pipeline: SectorPipeline) -> Se
             north_m=round(float(health.offset_xy_m[row, 1]), 2),
             heading_deg=round(-math.degrees(health.heading_error_rad[row]), 2),
             is_ambiguous=bool(is_ambiguous[row]),
+            surveyed_pose=poses[pipeline.pole_ids[row]],
         )
         for row in np.flatnonzero(health.is_misaligned | is_suspect).tolist()
     )

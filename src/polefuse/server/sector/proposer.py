@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from polefuse.config.site import Sector
 from polefuse.constants import EVIDENCE_WINDOW_FRAMES, PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Instant, ProposalRequest
@@ -62,6 +63,17 @@ class FrameProposer:
         self._settings = {settings.build_configuration(model_hash).payload: settings}
         self._pipeline_settings = self._target = self._early_target = settings
         self.pipeline = self._create_pipeline(settings)
+        self._earlier_refused_birth_count = 0
+
+    @property
+    def fused_sector(self) -> Sector:
+        """The sector whose poses pipeline uses."""
+        return self._pipeline_settings.sector
+
+    @property
+    def refused_birth_count(self) -> int:
+        """The total of all pipelines so far."""
+        return self._earlier_refused_birth_count + int(self.pipeline.fusion.refused_birth_count)
 
     def set_target(self, settings: SectorSettings) -> None:
         """Adopt the settings of the site file, whose budget limits that of earlier epochs."""
@@ -288,6 +300,7 @@ class FrameProposer:
             if has_new_layout or has_new_model or settings.policy != previous.policy:
                 if not self.calibration_snapshot:
                     self.calibration_snapshot = self.pipeline.fusion.calibration.pack_snapshot()
+                self._earlier_refused_birth_count = self.refused_birth_count
                 self.pipeline = self._create_pipeline(settings)
             self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
         if self.calibration_snapshot:

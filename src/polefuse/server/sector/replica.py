@@ -261,7 +261,7 @@ class SectorReplica:
             receivers=newest.plan.receivers if newest else (),
             decided_frame_count=outcomes.frame_count,
             counters=replace(self._counters, drop_counts=dict(self._counters.drop_counts)),
-            refused_birth_count=int(pipeline.fusion.refused_birth_count),
+            refused_birth_count=self._proposer.refused_birth_count,
             intersections=outcomes.list_intersections(),
             silent_poles=self._list_silent_poles(now) if is_owner else (),
             blind_poles=tuple(blindness_causes),
@@ -276,7 +276,7 @@ class SectorReplica:
                 key for key, item in sessions.items() if item.has_wrong_bundle
             ),
         )
-        return add_calibration_faults(status, pipeline)
+        return add_calibration_faults(status, pipeline, self._proposer.fused_sector)
 
     def _list_lagging_poles(self) -> tuple[int, ...]:
         tags = set(map(compute_bundle_tag, self._bundles.list_hashes(self._settings)[1:]))

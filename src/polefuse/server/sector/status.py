@@ -48,6 +48,8 @@ class PoseCorrection(msgspec.Struct, frozen=True):
     north_m: float
     heading_deg: float  # clockwise
     is_ambiguous: bool = False  # other poles of its intersection may be the displaced ones
+    # The latitude, longitude and heading_deg to which the offsets refer.
+    surveyed_pose: tuple[float, float, float] | None = None
 
     def describe_offsets(self) -> str:
         """Return the offsets as text for operators."""
