@@ -4,9 +4,7 @@ import contextlib
 import http.client
 import json
 import os
-import random
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -16,10 +14,13 @@ from polefuse.config.site_directory import SiteDirectory, write_site_directory
 from polefuse.server.admin.histories import bootstrap_site
 from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.tls import TlsContexts
+from polefuse.simulation.real.ports import reserve_ports
 from tests.config.sites import build_test_site
 
 PORTS_PER_NODE = 8
-UNUSED_PORTS = list(range(16384, 32000, 2 * PORTS_PER_NODE))
+# Each reservation holds 2 * PORTS_PER_NODE descriptors, so only the newest ones are kept.
+MAX_RESERVATION_COUNT = 16
+RESERVATIONS = []
 START_TIMEOUT_S = 600
 
 
@@ -35,16 +36,11 @@ def wait_until(get_value, timeout_s=60):
 
 
 def find_free_port():
-    """Return a port with PORTS_PER_NODE free ports on each side, and never the same one twice."""
-    while True:
-        first_port = UNUSED_PORTS.pop(random.SystemRandom().randrange(len(UNUSED_PORTS)))
-        with contextlib.suppress(OSError):
-            for port in range(first_port - PORTS_PER_NODE, first_port + PORTS_PER_NODE):
-                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                    # With SO_REUSEADDR, this would succeed on a port that reserve_ports holds.
-                    with socket.socket(type=kind) as probe:
-                        probe.bind(("127.0.0.1", port))
-            return first_port
+    """Return a port with PORTS_PER_NODE free ports on each side, which other test workers avoid."""
+    if len(RESERVATIONS) == MAX_RESERVATION_COUNT:
+        RESERVATIONS.pop(0).close()
+    RESERVATIONS.append(contextlib.ExitStack())
+    return RESERVATIONS[-1].enter_context(reserve_ports(2 * PORTS_PER_NODE)) + PORTS_PER_NODE
 
 
 def load_tls_contexts(directory, node):

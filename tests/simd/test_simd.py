@@ -11,8 +11,10 @@ from polefuse.simd.arrays import (
     get_block_rows,
     load_vector,
     prefetch_rows,
+    scatter_vector,
+    store_vector,
 )
-from polefuse.simd.blocks import allocate_rows, load_fields, store_block
+from polefuse.simd.blocks import allocate_rows, load_fields, load_rows, store_block
 from polefuse.simd.functions import compute_angle, compute_direction, compute_exp, compute_log
 from polefuse.simd.vectors import (
     LANE_COUNT,
@@ -97,3 +99,25 @@ def test_reductions_of_a_loaded_vector():
         return sum_lanes(vector), pack_mask(vector > 3), find_lowest_bit(pack_mask(vector > 99))
 
     assert reduce_values(np.arange(-1, 20, dtype=np.int16)) == (120, 0xFFF0, 64)
+
+
+@pytest.mark.parametrize(
+    "access_lanes",
+    [
+        lambda array, start: sum_lanes(load_vector(array, start)),
+        lambda array, start: store_vector(array, start, load_vector(array, 0)),
+        lambda array, start: sum_lanes(gather_vector(array, start + get_lane_indices())),
+        lambda array, start: scatter_vector(
+            array, start + get_lane_indices(), load_vector(array, 0)
+        ),
+        lambda array, start: sum_lanes(load_rows(array, start + get_lane_indices(), 1)[0]),
+    ],
+)
+def test_bounds_check_covers_every_lane(access_lanes):
+    function = numba.njit(boundscheck=True)(access_lanes)
+    # The view's base is longer on both sides, so an unchecked access is harmless.
+    array = np.ones((3 * LANE_COUNT, 1), np.float32)[LANE_COUNT : 2 * LANE_COUNT]
+    function(array, 0)
+    for start in (-1, 1):
+        with pytest.raises(IndexError):
+            function(array, start)

@@ -2,6 +2,7 @@ import sys
 
 import pytest
 
+from polefuse.errors import InputError
 from polefuse.simulation.real import ports
 from tests.server import cluster
 
@@ -23,6 +24,14 @@ def test_ports_lie_below_the_ephemeral_range_if_possible(
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux keeps the ports reserved")
 def test_find_free_port_skips_reserved_ports(monkeypatch):
     with ports.reserve_ports(2 * cluster.PORTS_PER_NODE) as first_port:
-        monkeypatch.setattr(cluster, "UNUSED_PORTS", [first_port + cluster.PORTS_PER_NODE])
-        with pytest.raises(ValueError, match="empty range"):
+        monkeypatch.setattr(ports, "_list_first_ports", lambda _: [first_port])
+        with pytest.raises(InputError, match="found no"):
             cluster.find_free_port()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux keeps the ports reserved")
+def test_find_free_port_reserves_its_ports_before_a_node_listens(monkeypatch):
+    port = cluster.find_free_port()
+    monkeypatch.setattr(ports, "_list_first_ports", lambda _: [port])
+    with pytest.raises(InputError, match="found no"), ports.reserve_ports(1):
+        pass

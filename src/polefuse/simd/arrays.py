@@ -1,4 +1,7 @@
-"""Moves vectors from and to contiguous arrays. Indices are flat, and are not bounds-checked."""
+"""Moves vectors from and to contiguous arrays. Indices are flat.
+
+Like Numba's own indices, they are bounds-checked only with NUMBA_BOUNDSCHECK=1.
+"""
 
 from typing import Any
 
@@ -37,12 +40,38 @@ def emit_data_pointer(context: Any, builder: Any, array_type: Any, array: Any) -
     return context.make_array(array_type)(context, builder, array).data
 
 
+def emit_bounds_check(
+    context: Any, builder: Any, array_type: Any, array: Any, indices: Any, item_bytes: int = 0
+) -> None:
+    """Raise IndexError unless each of indices names an item of array, if bounds checks are on.
+
+    indices is an int32 vector, or the first of LANE_COUNT consecutive ones. An item has item_bytes,
+    or else the size of an element.
+    """
+    if not context.enable_boundscheck:
+        return
+    fields = context.make_array(array_type)(context, builder, array)
+    count = fields.nitems
+    if item_bytes:
+        count = builder.udiv(builder.mul(count, fields.itemsize), count.type(item_bytes))
+    if isinstance(indices.type, ir.VectorType):
+        # As unsigned numbers, negative indices are the highest.
+        name = f"llvm.vector.reduce.umax.v{LANE_COUNT}i32"
+        highest = builder.zext(emit_call(builder, name, cgutils.int32_t, indices), count.type)
+    else:
+        last = builder.add(indices, indices.type(LANE_COUNT - 1))
+        highest = builder.select(builder.icmp_unsigned(">", indices, last), indices, last)
+    with cgutils.if_unlikely(builder, builder.icmp_unsigned(">=", highest, count)):
+        context.call_conv.return_user_exc(builder, IndexError, ("a lane is out of bounds",))
+
+
 @define_intrinsic
 def load_vector(typing_context: Any, array: Any, start: Any) -> Any:
     """Return array.flat[start : start + LANE_COUNT], for float32, int32 or int16 elements."""
     result = promote_types(array.dtype)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        emit_bounds_check(context, builder, array, *values[:2])
         address = builder.gep(emit_data_pointer(context, builder, array, values[0]), [values[1]])
         stored_type = ir.VectorType(context.get_data_type(array.dtype), LANE_COUNT)
         vector = builder.load(builder.bitcast(address, stored_type.as_pointer()), align=1)
@@ -56,6 +85,7 @@ def store_vector(typing_context: Any, array: Any, start: Any, vector: Any) -> An
     """Set array.flat[start : start + LANE_COUNT], for float32 or int32 elements."""
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        emit_bounds_check(context, builder, array, *values[:2])
         address = builder.gep(emit_data_pointer(context, builder, array, values[0]), [values[1]])
         builder.store(values[2], builder.bitcast(address, values[2].type.as_pointer()), align=1)
 
@@ -68,6 +98,7 @@ def gather_vector(typing_context: Any, array: Any, indices: Any) -> Any:
     result = promote_types(array.dtype)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        emit_bounds_check(context, builder, array, *values[:2])
         data = emit_data_pointer(context, builder, array, values[0])
         vector = LLVM_TYPES[result](None)
         for lane in map(cgutils.int32_t, range(LANE_COUNT)):
@@ -86,6 +117,7 @@ def scatter_vector(typing_context: Any, array: Any, indices: Any, vector: Any) -
     vector = promote_types(array.dtype)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        emit_bounds_check(context, builder, array, *values[:2])
         data = emit_data_pointer(context, builder, array, values[0])
         for lane in map(cgutils.int32_t, range(LANE_COUNT)):
             index, element = (builder.extract_element(value, lane) for value in values[1:])

@@ -15,7 +15,7 @@ from numba import types
 from numba.core import cgutils
 from numba.core.typing.templates import AbstractTemplate, AttributeTemplate, infer_global
 
-from polefuse.simd.arrays import emit_data_pointer
+from polefuse.simd.arrays import emit_bounds_check, emit_data_pointer
 from polefuse.simd.transposition import WORD_BYTES, WORDS_TYPE, emit_transposition
 from polefuse.simd.vectors import (
     FLOAT_TYPE,
@@ -126,6 +126,7 @@ def _emit_transfer(
     data = emit_data_pointer(context, builder, array, values[0])
     data = builder.gep(builder.bitcast(data, cgutils.voidptr_t), [cgutils.intp_t(block.start)])
     row_bytes = _get_size(block.element)
+    emit_bounds_check(context, builder, array, values[0], values[1], row_bytes)
     emit_transposition(builder, data, row_bytes, values[1], values[2], block.word_count, is_store)
 
 
