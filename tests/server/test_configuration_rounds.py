@@ -52,7 +52,9 @@ class LossyCluster:
             self.restart_node(node)
 
     def restart_node(self, node):
-        self.stores[node] = ConfigurationStore(self.path / str(node), node, INITIAL)
+        self.stores[node] = ConfigurationStore(
+            self.path / str(node), node, INITIAL, self.path / f"host-{node}"
+        )
 
     def run_command(self):
         self.command_count += 1
@@ -210,34 +212,34 @@ def test_edited_file_runs_no_sector_and_yields_to_a_lower_decided_revision(tmp_p
     edited = replace(INITIAL, site=replace(replace_two_members(SITE), revision=9))
     with pytest.raises(InputError, match="site revision 9 was edited by hand"):
         merge_configurations(INITIAL, edited)
-    store = ConfigurationStore(tmp_path, SPARES[0], edited)
+    store = ConfigurationStore(tmp_path, SPARES[0], edited, tmp_path)
     (worker,) = build_worker_configurations(store.configuration, SITE.get_node(SPARES[0]), None)
     assert worker.site.sectors == ()
     store.adopt_configuration(INITIAL)
     assert store.configuration == INITIAL
     store.save_configuration()
-    assert ConfigurationStore(tmp_path, SPARES[0], edited).configuration == INITIAL
+    assert ConfigurationStore(tmp_path, SPARES[0], edited, tmp_path).configuration == INITIAL
 
 
 @pytest.mark.parametrize("stored", [INITIAL, change_budget(INITIAL, 5)])
 @pytest.mark.parametrize("text", ['"heading_deg":9', '"revision":', '"node":'])
 def test_damaged_file_is_neither_used_nor_replaced_until_a_peer_answers(tmp_path, stored, text):
-    ConfigurationStore(tmp_path, 0, stored)
+    ConfigurationStore(tmp_path, 0, stored, tmp_path)
     path = tmp_path / "configuration.json"
     content = bytearray(path.read_bytes())
     content[content.index(text.encode()) + len(text)] ^= 4
     path.write_bytes(content)
     for _ in range(2):
-        store = ConfigurationStore(tmp_path, 0, INITIAL)
+        store = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path)
         assert (store.configuration, store.is_verified) == (INITIAL, False)
     store.adopt_configuration(stored)
     store.save_configuration()
-    store = ConfigurationStore(tmp_path, 0, INITIAL)
+    store = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path)
     assert (store.configuration, store.is_verified) == (stored, True)
 
 
 def test_conflict_of_the_sites_does_not_delay_a_revocation(tmp_path):
-    store = ConfigurationStore(tmp_path, 0, change_budget(INITIAL, 5))
+    store = ConfigurationStore(tmp_path, 0, change_budget(INITIAL, 5), tmp_path)
     access = seal_revision(AccessList(revoked_poles=frozenset({1})), INITIAL.access)
     with pytest.raises(InputError, match="already has other content"):
         store.adopt_configuration(replace(change_budget(INITIAL, 6), access=access))
@@ -245,10 +247,10 @@ def test_conflict_of_the_sites_does_not_delay_a_revocation(tmp_path):
 
 
 def test_vote_is_never_durable_before_its_base(tmp_path):
-    store, base = ConfigurationStore(tmp_path, 0, INITIAL), change_budget(INITIAL, 5)
+    store, base = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path), change_budget(INITIAL, 5)
     store.adopt_configuration(base)
     store.record_vote(Proposal(base.compute_checksum(), (7, 0)))
-    restarted = ConfigurationStore(tmp_path, 0, INITIAL)
+    restarted = ConfigurationStore(tmp_path, 0, INITIAL, tmp_path)
     assert restarted.record_vote(Proposal(base.compute_checksum(), (1, 0))).promised == (7, 0)
 
 
@@ -262,3 +264,36 @@ def test_acceptor_refuses_a_step_that_replaces_two_members():
     successor = replace(INITIAL, site=seal_revision(replace_two_members(SITE), SITE))
     with pytest.raises(InputError, match="only one replica"):
         validate_successor(INITIAL, successor)
+
+
+def empty_data_directory(cluster, node):
+    for path in (cluster.path / str(node)).iterdir():
+        path.unlink()
+    cluster.restart_node(node)
+
+
+def test_vote_outlives_the_data_directory(tmp_path):
+    cluster, first = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
+    assert ConfigurationProposer(cluster, INITIAL, MEMBERS[1:]).decide_successor(first) == first
+    empty_data_directory(cluster, MEMBERS[1])
+    proposer = ConfigurationProposer(cluster, INITIAL, MEMBERS[:2])
+    assert proposer.decide_successor(change_budget(INITIAL, 6)) == first
+
+
+def test_node_that_lost_later_revisions_votes_only_with_all_others(tmp_path, monkeypatch):
+    monkeypatch.setattr(time, "sleep", lambda _: None)
+    cluster, base, other = ReliableCluster(tmp_path, 0), INITIAL, change_budget(INITIAL, 7)
+    for budget_mbit_s in (5, 6):
+        proposer = ConfigurationProposer(cluster, base, MEMBERS[1:])
+        base = proposer.decide_successor(change_budget(base, budget_mbit_s))
+        cluster.push_configuration(list(map(SITE.get_node, MEMBERS[1:])), base)
+    empty_data_directory(cluster, MEMBERS[1])
+    for _ in range(2):
+        with pytest.raises(ClusterError, match=r"has lost a later revision.*nothing was changed"):
+            ConfigurationProposer(cluster, INITIAL, MEMBERS[:2]).decide_successor(other)
+        cluster.restart_node(MEMBERS[1])
+    # Once no node has the later revisions, they do not block the site.
+    empty_data_directory(cluster, MEMBERS[2])
+    assert ConfigurationProposer(cluster, INITIAL, MEMBERS).decide_successor(other) == other
+    last = change_budget(other, 8)
+    assert ConfigurationProposer(cluster, other, MEMBERS[:2]).decide_successor(last) == last

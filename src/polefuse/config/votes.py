@@ -27,12 +27,14 @@ class Proposal(Record, frozen=True):
     successor: Configuration | None = None
 
 
-class Vote(Record, frozen=True):
+class Vote(Record, frozen=True, omit_defaults=True):
     """A node's durable state in the round that follows the configuration with base_checksum."""
 
     base_checksum: str
     promised: Ballot = (0, 0)
     accepted: Proposal | None = None
+    # The node has voted in a later round and then lost its disk, so accepted may be missing.
+    is_incomplete: bool = False
 
 
 def list_voters(site: Site) -> list[Node]:

@@ -19,6 +19,12 @@ from polefuse.config.revisions import (
 from polefuse.config.site import Record
 from polefuse.config.votes import Proposal, Vote, cast_vote
 from polefuse.errors import InputError
+from polefuse.server.configuration_vote import (
+    HostVote,
+    save_host_vote,
+    select_vote,
+    update_host_vote,
+)
 from polefuse.server.disk_reserve import DiskReserve
 from polefuse.server.logs import log_error, log_warning
 
@@ -64,10 +70,14 @@ class ConfigurationStore:
             another node or an administrator offers a configuration.
     """
 
-    def __init__(self, directory: Path, node: int, installed: Configuration) -> None:
+    def __init__(
+        self, directory: Path, node: int, installed: Configuration, host_directory: Path
+    ) -> None:
         self._node = node
         self._path = directory / "configuration.json"
         self._vote_path = directory / "configuration-vote.json"
+        key = bytes(directory.absolute()) + f" {installed.site.compute_identity()} {node}".encode()
+        self._host_path = host_directory / "votes" / hash_content(key)
         self._reserve = DiskReserve(directory)
         self._saved: Configuration | None = None
         self.configuration = installed
@@ -81,6 +91,7 @@ class ConfigurationStore:
             )
         # It is kept if it is for another configuration, which the node may yet fetch again.
         self._vote = _load_optional_file(self._vote_path, Vote) or Vote("")
+        self._host_vote = _load_optional_file(self._host_path, HostVote) or HostVote(0, Vote(""))
         self._checksum = self.configuration.compute_checksum()
         try:
             self.save_configuration()
@@ -120,7 +131,7 @@ class ConfigurationStore:
 
     def record_vote(self, proposal: Proposal) -> Vote:
         """Return this node's durable answer to proposal."""
-        current = self._vote if self._vote.base_checksum == self._checksum else Vote(self._checksum)
+        current = select_vote(self.configuration, self._checksum, self._vote, self._host_vote)
         vote = cast_vote(self.configuration, current, proposal)
         if vote is not current:
             self.is_verified = True  # The proposer's base is the newest configuration it knows.
@@ -128,6 +139,8 @@ class ConfigurationStore:
             self.save_configuration()
             self._replace_file(self._vote_path, vote)
             self._vote = vote
+            self._host_vote = update_host_vote(self._host_vote, self.configuration, vote)
+            save_host_vote(self._host_path, self._host_vote)
         # Only a promise has to report the accepted proposal, which is as large as the site.
         return vote if proposal.successor is None else Vote(vote.base_checksum, vote.promised)
 

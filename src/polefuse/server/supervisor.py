@@ -225,7 +225,7 @@ def run_node(
         signal.signal(stop_signal, lambda *_: sys.exit(0))
     raise_descriptor_limit()
     cache_result_types()
-    get_cache_directory()  # Without one, every replica would fail to start.
+    cache_directory = get_cache_directory()
     directory = SiteDirectory(site_directory)
     installed = Configuration(directory.load_site(), directory.load_access())
     installed_node = installed.site.get_node(node)
@@ -234,7 +234,7 @@ def run_node(
     locked_directory = DataDirectory(data_directory)
     locked_directory.acquire_lock()
     locked_directory.distribute_restored_marker()
-    store = ConfigurationStore(data_directory, installed_node.id, installed)
+    store = ConfigurationStore(data_directory, installed_node.id, installed, cache_directory)
     configuration = store.configuration
     local_node = _select_node(configuration, installed_node)
     site_bundle = directory.resolve_bundle(configuration.site)

@@ -82,6 +82,11 @@ class ConfigurationProposer:
     def _run_ballot(self, proposed: Configuration) -> None:
         ballot = (self._highest_number + 1, secrets.randbits(52))
         promises = self._collect_votes(Proposal(self._base_checksum, ballot))
+        if len(promises) < len(self._weights):
+            # A voter that has not answered may hold the change that these nodes have lost.
+            for node in [node for node, vote in promises.items() if vote.is_incomplete]:
+                del promises[node]
+                self._refusals[node] = "has lost a later revision and needs the current site files"
         if not self._is_quorum(promises) or self._newest != self._base:
             return
         accepted = {
