@@ -6,9 +6,7 @@ from aiohttp import test_utils
 
 from polefuse.adapters.fleet import _build_application
 from polefuse.config.access import derive_pole_keys
-from polefuse.config.site import Node
 from polefuse.config.site_directory import write_site_directory
-from polefuse.server.dashboard.endpoints import build_security_policy
 from tests.config.sites import build_nodes, build_test_site
 from tests.known_issues.marks import mark_known_issue
 
@@ -29,8 +27,3 @@ def test_adapter_metrics_need_a_token():
             return (await client.get("/metrics")).status
 
     assert asyncio.run(fetch_status()) == 401
-
-
-@mark_known_issue("a host source cannot name an IPv6 address, so the policy allows the scheme")
-def test_dashboard_of_an_ipv6_site_cannot_connect_to_every_host():
-    assert "https:;" not in build_security_policy([Node(0, "a", "2001:db8::1")])

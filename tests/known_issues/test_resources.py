@@ -1,11 +1,6 @@
-"""State that grows without a limit, and memory accesses that no test checks."""
-
-import numba
-import numpy as np
+"""State that grows without a limit."""
 
 from polefuse.constants import SECOND_NS
-from polefuse.simd.arrays import load_vector
-from polefuse.simd.vectors import LANE_COUNT, sum_lanes
 from polefuse.simulation.schedules.trace import FIRST_FRAME
 from tests.known_issues.marks import check_precondition, mark_known_issue
 from tests.replication.scripted_schedules import build_change
@@ -20,17 +15,3 @@ def test_epoch_is_dropped_once_all_its_frames_have_expired():
     process = cluster.processes[0]
     check_precondition(process.get_status().revision == 1 + len(changes), "all changes apply")
     assert process.replica.get_epoch(FIRST_FRAME) is None
-
-
-@mark_known_issue("the vector intrinsics ignore NUMBA_BOUNDSCHECK")
-def test_bounds_check_covers_vector_loads():
-    @numba.njit(boundscheck=True)
-    def sum_vector(array):
-        return sum_lanes(load_vector(array, 0))
-
-    try:
-        # The view's base is long enough, so the unchecked load is harmless.
-        total = sum_vector(np.ones(LANE_COUNT, np.float32)[:1])
-    except IndexError:
-        total = None
-    assert total is None

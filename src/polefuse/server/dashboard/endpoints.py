@@ -1,6 +1,8 @@
 """Serves the dashboard's files. They hold no site data, so they need no token."""
 
+import contextlib
 import hashlib
+import ipaddress
 import json
 import re
 from collections.abc import Callable, Iterable
@@ -83,6 +85,19 @@ def build_security_policy(nodes: Iterable[Node]) -> str:
     return _POLICY_TEMPLATE.format(sources=" ".join(sorted(set(map(_format_policy_source, nodes)))))
 
 
+def _build_connection_allowlist(nodes: Iterable[Node]) -> str:
+    """Return the Connection-Allowlist header, whose URL patterns can name every host of nodes."""
+    patterns = set()
+    for node in nodes:
+        host = node.host
+        with contextlib.suppress(ValueError):
+            host = f"[{ipaddress.IPv6Address(host)}]".replace(":", r"\:")
+        with contextlib.suppress(UnicodeError):  # A malformed host is unreachable anyway.
+            scheme = node.get_api_url().partition(":")[0]
+            patterns.add(json.dumps(f"{scheme}://{host.encode('idna').decode()}:*"))
+    return f"(response-origin {' '.join(sorted(patterns))})"
+
+
 class DashboardEndpoints:
     """Holds the files in memory, so that a stalled disk cannot block the event loop."""
 
@@ -100,6 +115,7 @@ class DashboardEndpoints:
             raise web.HTTPNotFound
         headers = {
             "Cache-Control": "no-cache",
+            "Connection-Allowlist": _build_connection_allowlist(self._get_nodes()),
             "Content-Security-Policy": build_security_policy(self._get_nodes()),
             "ETag": file.entity_tag,
             "Referrer-Policy": "no-referrer",

@@ -1,0 +1,21 @@
+# L22 and K15: the dashboard's policy, the adapter's metrics and the root key
+
+**Found by** reviewer models that read the manual and this journal.
+
+## The dashboard could connect to any host on IPv6 sites (fixed)
+
+A host source of a Content-Security-Policy cannot name an IPv6 address, so the policy allowed the whole scheme. The page now also has a
+`Connection-Allowlist` header, whose URL patterns can. Chromium 156 enforces it; a browser that does not is as open as before. It costs nothing.
+The test is `tests/dashboard/test_connections.py`.
+
+## The adapter's `/metrics` needs no token (open)
+
+It tells anyone on the signal network the controllers' addresses and whether each is in fail-safe. The listener has no certificate, so asking for
+the subscriber token would send a secret that reads every result in clear text, which is worse than the leak. A separate token would stop every
+existing Prometheus from scraping the adapters, and with it their alerts, to hide less than the SNMPv1 packets on that network show. It was left as it is.
+
+## Every node can derive every pole key (open)
+
+The keys in the poles' files are derived from one root key, which every node of an existing site has on its disk. No change of the nodes can take that
+knowledge back: it needs another derivation, and a new key file on every pole. With three nodes it would gain nothing, since each hosts every sector. It was not
+attempted. A root rotation ends a stolen node's keys.
