@@ -10,9 +10,16 @@ A detector that rounds its output, or holds a stopped object, repeats its list w
 
 The agent treated an equal checksum as a repeat, whatever the time. That is right for feature tokens, which hold sensor noise, and
 the manual promises it. For a bundle that reads detections, a new stated time now makes a new image. Dropping the checksum
-altogether would have lost the detection of a hung detector that stamps new times on an old list. So the list still counts as a
-repeat if the pole's tracker had one of its objects at over 5 m/s, which cannot stand exactly still one image later. A detector
-that hangs while nothing moves that fast cannot be told from waiting traffic, and is no longer reported.
+altogether would have lost the detection of a hung detector that stamps new times on an old list. The first fix kept the
+checksum only if an object was faster than 5 m/s. A tester model then hung a camera in traffic at 4 m/s
+(`results-frozen-camera-unnoticed-in-slow-traffic`), and got 1,020 false objects in complete results, which 0.2.0 had not.
+
+The rule now looks at each object's last step. One that stands exactly still after an image has moved at most as far as braking at
+8 m/s² allows, or 11 cm of rounding. The list counts as a repeat if two objects exceeded that, by motion or by noise, or one faster
+than 3 m/s. One slow object does not suffice, because some trackers start to hold an object once it is slow.
+
+Both errors remain possible. A detector that hangs with one slow object, or with objects whose noise is below that step, is no longer
+reported; 0.2.0 reported it. A crash whose wreck then has exactly constant values still makes the pole `frozen`.
 
 ## A 2 Hz camera with a delay
 
@@ -27,5 +34,6 @@ with the wrong encoder therefore reported an empty road. The tolerance now appli
 of 0.5. If such a candidate is outweighed by readable ones, the view is sent as truncated. Neither rule fired in 10,800 healthy
 views of each of the standard and field worlds.
 
-**Tests.** `test_waiting_car_with_identical_detections_stays` and `test_delayed_camera_at_the_lowest_rate_gives_every_result` in
+**Tests.** `test_waiting_car_with_identical_detections_stays`, `test_noisy_detector_that_hangs_in_slow_traffic_is_frozen` and
+`test_delayed_camera_at_the_lowest_rate_gives_every_result` in
 `tests/pole/test_sensors.py`, and `test_likely_object_with_an_unreadable_token_is_not_an_empty_road` in `tests/pole/test_views.py`.

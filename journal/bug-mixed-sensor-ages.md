@@ -37,6 +37,10 @@ Three more cases of the same kind were fixed with it:
   omits it. A tester model found this too (`excluded-sensor-is-empty-road`), with cameras that never started. The sensors of a
   fitted bundle are therefore blind until their first image.
 
+The first fix took the sensor of any invalid line for a real, blind one. A tester model showed that one line with a wrong name then
+flagged every result until a restart (`results-invalid-line-incomplete-until-restart`). A sensor without a valid line is now blind
+only while its invalid lines recur within 1 s.
+
 A pole that is merely silent does not set the flag. That is P6 and P7 as promised: a result lacks what no connected pole sees.
 
 **Tests.** `tests/pole/test_sensors.py` runs detectors with known truth through real agents and replicas in virtual time. Its tests

@@ -71,12 +71,16 @@ def test_invalid_detection_is_named_and_makes_the_sensor_blind(change):
     assert encoder.encode_frame(1) is NoView.BLIND
 
 
-def test_invalid_line_leaves_the_previous_image_valid_and_names_a_new_sensor():
-    encoder = DetectionEncoder(BUNDLE, 0)
+def test_invalid_line_has_no_effect_and_a_sensor_with_only_such_lines_is_blind_meanwhile():
+    encoder, invalid_line = DetectionEncoder(BUNDLE, 0), b'{"sensor": "radar", "detections": [{}]}'
     encoder.submit_image([PERSON])
     encoder.encode_frame(0)
-    encoder.read_lines([b'{"detections": [{}]}', b'{"sensor": "radar", "detections": [{}]}'])
-    assert encoder.encode_frame(1) == {"camera": NoView.NO_NEW_IMAGE, "radar": NoView.BLIND}
+    encoder.read_lines([b'{"detections": [{}]}', invalid_line])
+    assert encoder.encode_frame(1) is NoView.NO_NEW_IMAGE
+    encoder.read_lines([invalid_line])
+    outputs = [encoder.encode_frame(frame) for frame in range(2, 14)]
+    assert [output["radar"] for output in outputs[:11]] == [NoView.BLIND] * 10 + [NoView.UNUSED]
+    assert outputs[11] is NoView.NO_NEW_IMAGE
 
 
 def test_excluded_sensor_is_no_evidence_of_an_empty_road():

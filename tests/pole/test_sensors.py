@@ -148,7 +148,8 @@ def test_unused_sensor_is_not_missed():
 def test_waiting_car_with_identical_detections_stays(rate_hz, deceleration_m_s2):
     def list_cars(time_s):
         remaining_s = max(5 - time_s, 0)
-        return [RoadUser("car", complex(-15 - deceleration_m_s2 * remaining_s**2 / 2, -2))]
+        x_m = -15 - deceleration_m_s2 * remaining_s**2 / 2
+        return [RoadUser("car", complex(x_m, -2)), RoadUser("car", complex(-x_m, 2))]
 
     cluster = DetectorCluster([[Detector(list_cars, rate_hz=rate_hz, noise_m=0)]])
     cluster.run_frames(40)
@@ -159,6 +160,23 @@ def test_waiting_car_with_identical_detections_stays(rate_hz, deceleration_m_s2)
 def test_detector_that_repeats_moving_cars_with_new_times_is_frozen():
     cluster = DetectorCluster([[Detector(lambda time_s: CARS(min(time_s, 5)), noise_m=0)]])
     assert cluster.run_frames(25)[-1].abstain_reasons[0]
+    assert cluster.get_status().frozen_poles == (0,)
+
+
+@pytest.mark.parametrize("rate_hz", [5, 10])
+@pytest.mark.parametrize("speed_m_s", [0, 2.5, 4])
+def test_noisy_detector_that_hangs_in_slow_traffic_is_frozen(speed_m_s, rate_hz):
+    cluster = DetectorCluster([[Detector(build_cars(speed_m_s, 20), rate_hz=rate_hz)]])
+    encode_images, views = cluster.filter_view, []
+
+    def repeat_first_view(*arguments):
+        if (view := encode_images(*arguments)) is NoView.NO_NEW_IMAGE:
+            return view
+        views.append(view)
+        return views[0]._replace(capture_ns=view.capture_ns)
+
+    cluster.filter_view = repeat_first_view
+    assert cluster.run_frames(15)[-1].abstain_reasons[0]
     assert cluster.get_status().frozen_poles == (0,)
 
 

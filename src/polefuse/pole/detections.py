@@ -37,6 +37,7 @@ from polefuse.pole.encoder import (
 )
 
 _LOG_INTERVAL_S: Final = 10.0
+_INVALID_SENSOR_FRAMES: Final = 10
 
 logger = logging.getLogger(__name__)
 
@@ -129,6 +130,8 @@ class DetectionEncoder:
     def __init__(self, bundle: ModelBundle, pole: int) -> None:
         self._pole, self._lock = pole, threading.Lock()
         self._inputs: dict[str, SensorImage | NoView] = {}  # of every sensor so far
+        # Whether it has had several invalid images, and for how many more frames they count.
+        self._invalid_sensors: dict[str, tuple[bool, int]] = {}
         self._stamping_sensors: set[str] = set()  # their lines have stated a time
         self._fitted_sensors: dict[str, NoView] = {}  # their output before their first image
         self.set_bundle(bundle)
@@ -178,7 +181,7 @@ class DetectionEncoder:
         If DEFAULT_SENSOR is the only one, return its output alone.
         """
         with self._lock:
-            inputs = self._fitted_sensors | self._inputs
+            inputs = self._age_invalid_sensors() | self._fitted_sensors | self._inputs
             for sensor, item in inputs.items():
                 if isinstance(item, SensorImage):
                     self._inputs[sensor] = NoView.NO_NEW_IMAGE
@@ -204,20 +207,38 @@ class DetectionEncoder:
         sensor: str,
         is_line: bool = False,
     ) -> None:
-        """An invalid image leaves the previous one valid, and its sensor blind if there is none."""
+        """An invalid image raises InputError, and leaves the previous one valid."""
         sensor = sensor.strip().lower() or DEFAULT_SENSOR
-        is_stamped = is_line and capture_ns is not None
-        item: SensorImage | NoView | None = None
-        try:
-            if detections is None:
-                item = NoView.BLIND
-            else:
-                capture_ns = time.time_ns() if capture_ns is None else capture_ns
-                item = SensorImage(sensor, capture_ns, _convert_detections(detections))
-        finally:
-            with self._lock:
-                # One name beyond the limit makes the agent report it.
-                if sensor in self._inputs or len(self._inputs) <= MAX_SENSORS_PER_POLE:
-                    self._inputs[sensor] = item or self._inputs.get(sensor, NoView.BLIND)
-                    if is_stamped:
-                        self._stamping_sensors.add(sensor)
+        item: SensorImage | NoView = NoView.BLIND
+        if detections is not None:
+            try:
+                converted = _convert_detections(detections)
+            except InputError:
+                self._record_invalid_image(sensor)
+                raise
+            item = SensorImage(
+                sensor, time.time_ns() if capture_ns is None else capture_ns, converted
+            )
+        with self._lock:
+            # One name beyond the limit makes the agent report it.
+            if sensor in self._inputs or len(self._inputs) <= MAX_SENSORS_PER_POLE:
+                self._inputs[sensor] = item
+                if is_line and capture_ns is not None:
+                    self._stamping_sensors.add(sensor)
+
+    def _record_invalid_image(self, sensor: str) -> None:
+        with self._lock:
+            invalid = self._invalid_sensors
+            if sensor in invalid or len(invalid) + len(self._inputs) < MAX_SENSORS_PER_POLE:
+                invalid[sensor] = sensor in invalid, _INVALID_SENSOR_FRAMES
+
+    def _age_invalid_sensors(self) -> dict[str, NoView]:
+        """Return the outputs of sensors without a valid image: blind while invalid ones recur."""
+        outputs = {}
+        for sensor, (is_recurring, frame_count) in list(self._invalid_sensors.items()):
+            if is_recurring:
+                outputs[sensor] = NoView.BLIND if frame_count else NoView.UNUSED
+            self._invalid_sensors[sensor] = is_recurring, frame_count - 1
+            if not frame_count:
+                del self._invalid_sensors[sensor]
+        return outputs

@@ -30,7 +30,7 @@ class Image:
     capture_ns: int  # on the group clock, like arrival_ns
     arrival_ns: int
     is_readable: bool = True
-    has_fast_object: bool = False
+    must_change: bool = False  # see TrackedView.changing_mask
     lacks_objects: bool = False  # the agent has no token for one that the encoder reported
     is_repeated: bool = False
     is_sent: bool = False

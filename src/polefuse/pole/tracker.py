@@ -40,9 +40,13 @@ _SATURATION_RANGE_M: Final = 50.0
 _SATURATION_CONFIDENCE: Final = 0.6
 LIKELY_SALIENCE: Final = 0.5
 _TOLERATED_UNREADABLE_SALIENCE: Final = 1.0  # in total, of candidates below LIKELY_SALIENCE
-# An object with this speed cannot be at exactly the same position in the next image.
-_FAST_SPEED_M_S: Final = 5.0
-_MIN_FAST_VIEW_COUNT: Final = 3
+# An object that stands exactly still after an image has moved at most this far before it: by
+# braking, or by the rounding of a detector's output.
+_MAX_DECELERATION_M_S2: Final = 8.0
+_MAX_ROUNDING_STEP_M: Final = 0.11
+# One slower object may exceed that step, since some detectors hold an object once it is slow.
+_FAST_SPEED_M_S: Final = 3.0
+_MIN_CHANGING_VIEW_COUNT: Final = 3
 _NO_IMAGE: Final = -1.0  # replaces the elapsed time of a sensor that a view lacks
 
 # The covariance of position and speed along one axis.
@@ -55,6 +59,8 @@ _TRACK: Final = np.dtype(
         ("objectness_log_ratio", "f8"),  # a moving average
         ("unseen_s", "f8"),
         ("is_missed", "?"),  # in the previous view
+        ("cannot_stop", "?"),  # its newest step is too long for a stop
+        ("measured_m", "c16"),  # the newest
         ("has_position", "?"),
         ("position_m", "c16"),  # x + iy
         ("velocity_m_s", "c16"),
@@ -121,7 +127,7 @@ class TrackedView(NamedTuple):
     sources: Records  # [TOKENS_PER_POLE], TOKEN_SOURCE
     unreadable_mask: int = 0  # the token head cannot read the tokens with most of the salience
     truncated_mask: int = 0  # a likely object has no readable token
-    fast_mask: int = 0  # an object exceeds _FAST_SPEED_M_S
+    changing_mask: int = 0  # the next image of a working sensor cannot be identical
 
 
 @internal_kernel
@@ -222,7 +228,9 @@ def _update_track(track: Record, detection: Record) -> None:
     probabilities = track.class_probabilities
     for index, probability in enumerate(detection.class_probabilities):
         probabilities[index] += _CLASS_SMOOTHING * (probability - probabilities[index])
-    track.unseen_s = 0.0
+    max_step_m = max(_MAX_DECELERATION_M_S2 * track.unseen_s**2 / 2, _MAX_ROUNDING_STEP_M)
+    track.cannot_stop = abs(position_m - track.measured_m) > max_step_m
+    track.unseen_s, track.measured_m = 0.0, position_m
 
 
 @internal_kernel
@@ -237,6 +245,7 @@ def _start_track(track: Record, detection: Record) -> None:
     track.sensor, track.objectness_log_ratio = detection.sensor, 0.0
     track.unseen_s, track.has_position = 0.0, detection.has_position
     track.position_m, track.velocity_m_s = detection.position_m, 0j
+    track.measured_m, track.cannot_stop = detection.position_m, False
     _reset_axis(track.radial, detection.radial_m2)
     _reset_axis(track.tangential, detection.tangential_m2)
     _correct_speed(track, detection)
@@ -352,15 +361,16 @@ def _find_unreadable_sensors(
 def _describe_sources(
     sources: Records, tracks: Records, tokens: Records, elapsed_s: NDArray[np.float64]
 ) -> int:
-    """Fill the zeroed sources, and return the mask of the sensors that see a fast object."""
-    fast_mask = 0
+    """Fill the zeroed sources, and return TrackedView.changing_mask."""
+    changing_mask = single_mask = 0
     for index, track in enumerate(tracks):
         sources[index].sensor = track.sensor
         sources[index].is_held = elapsed_s[track.sensor] == _NO_IMAGE and track.unseen_s == 0
-        is_confirmed = tokens[index].view_count >= _MIN_FAST_VIEW_COUNT
-        if is_confirmed and abs(track.velocity_m_s) > _FAST_SPEED_M_S:
-            fast_mask |= 1 << track.sensor
-    return fast_mask
+        if track.cannot_stop and tokens[index].view_count >= _MIN_CHANGING_VIEW_COUNT:
+            bit = 1 << track.sensor
+            changing_mask |= bit if abs(track.velocity_m_s) > _FAST_SPEED_M_S else bit & single_mask
+            single_mask |= bit
+    return changing_mask
 
 
 @internal_kernel
@@ -432,10 +442,10 @@ def _track_tokens(
         for column in range(token_bits.shape[1]):
             ordered_bits[index, column] = token_bits[row, column]
     sources = np.zeros(len(tracks), TOKEN_SOURCE)
-    fast_mask = _describe_sources(sources, tracks, tokens, elapsed_s)
+    changing_mask = _describe_sources(sources, tracks, tokens, elapsed_s)
     unreadable_mask, lost_mask = _find_unreadable_sensors(measurements, detections, salience, rows)
     truncated_mask = -1 if _is_saturated(tokens) else lost_mask
-    return ordered_bits, tokens, sources, unreadable_mask, truncated_mask, fast_mask
+    return ordered_bits, tokens, sources, unreadable_mask, truncated_mask, changing_mask
 
 
 class TokenTracker:

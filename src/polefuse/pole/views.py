@@ -208,7 +208,7 @@ class ViewMonitor:
             return False
         # Feature tokens hold sensor noise. A list of detections may not change while traffic waits.
         is_list = reported_ns is not None and bool(self.tracker.bundle.sensor_parameters)
-        return image.has_fast_object or not is_list
+        return image.must_change or not is_list
 
     def _track_unsent_images(self, frame_ns: int) -> TrackedView | None:
         """Return one view, so that no sensor's new image displaces another's unsent one."""
@@ -226,6 +226,6 @@ class ViewMonitor:
         view = self.tracker.track_view(capture_times_ns, encoded, rows, row_sensors)
         for index, image in images.items():
             image.is_readable = not view.unreadable_mask >> index & 1
-            image.has_fast_object = bool(view.fast_mask >> index & 1)
+            image.must_change |= bool(view.changing_mask >> index & 1)
             image.lacks_objects = bool((view.truncated_mask | dropped_mask) >> index & 1)
         return view
