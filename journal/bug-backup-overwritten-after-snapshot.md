@@ -18,7 +18,9 @@ deleted by the source's durable expiry frame, and before the copy, so that a ful
 - A source is also refused if it has a `restored` marker, lacks a frame or an epoch of the backup, or has
   another outcome for the backup's newest frame.
 - The command exits 1 if the backup lacks a frame: the source is damaged, still rebuilding, or running
-  without saving. A running node must save one frame during the run, which needs no clock.
+  without saving. A running node must save a frame during the run, and that frame must be current by the
+  machine's clock. Without the second condition, a tester model got exit 0 from a node that resumed after a pause
+  (backup-of-paused-node-exits-0).
 - It copies the bundles, and a node saves every bundle that it needs in its data directory.
 - It covers the sectors that the stored configuration assigns to the node, and reports one that is absent.
 

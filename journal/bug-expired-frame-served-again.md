@@ -12,15 +12,17 @@ that the replica knows. It knew neither those of its absence nor those that the 
 following the service then asks whether the frame would have expired had the service continued: until now if
 it reaches no confirmed peer, and otherwise for the 3 s that a disk may lack. If so, it answers 503.
 
-The frames that `site restore` declares lost count as served. They count only up to the administrator's
-clock, and once a new frame has been served, so a restore with wrong clocks on the nodes expires nothing early.
-Frames that are lost for want of a witness do not count, because a start with clocks ahead produces those too.
+The host record keeps the highest expiry frame, and a directory that is behind it adopts that, up to its own newest frame.
+
+**What failed.** We first counted the frames that `site restore` declares lost as served, up to the administrator's clock. A tester
+model then restored a site whose nodes and command shared a clock 40 days ahead (restore-with-clocks-ahead-deletes-history), and
+all history was deleted. No clock plays a part now.
 
 **What no node can know.** A lone node has not heard of a shorter period that was set in its absence. Machines
-that return from unmarked snapshots cannot tell that from a power failure, in which nothing expired. Refusing
-both cases would take every read from a lone node, and the oldest results after every outage.
+that return from unmarked snapshots cannot tell that from a power failure, in which nothing expired. Backups on
+new machines cannot tell a long service from a long outage, or from wrong clocks. Refusing these cases would take every read from a lone node, and the oldest results after every outage.
 
-**Cost.** A lone node withholds as much of its oldest history as it has been alone. A restore from a backup
-that is N days old expires its oldest N days, even if the site was down for that time; the backup keeps them.
+**Cost.** A lone node withholds as much of its oldest history as it has been alone. The frames that expired in
+the last 0.6 s before a failure may be in no host record.
 
 **Test.** `tests/replication/test_retention.py`.

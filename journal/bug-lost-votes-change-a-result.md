@@ -10,7 +10,7 @@ model found the last on real nodes.
 | K3: a delivered frame reread as `outage`, although a member remembered it as served. | Only the poles' reports were checked. | Such a frame is lost. A gap that is still undecided is no longer merged into the served frames. |
 | K3: all machines were back within 0.2 s, and proposed a live frame again. | Nothing but a node's start-up time prevented it. | A new proposal needs two processes that have run since before the frame. |
 | K9: `site bootstrap` from an old `admin/` started a second history on unmounted nodes. | Only a file in `admin/` said that the sector was new. | A replica ignores that permit if its host record shows a history. On new machines, earlier frames still read 404. |
-| After a restore, a returning original answered 200 and its peers 410. | Each read its own disk. | A frame that any member remembers as served is lost only if all three say so. |
+| After a restore, a returning original answered 200 and its peers 410. | Each read its own disk. | A frame that any member remembers as served is lost only if no reachable replica has it. |
 
 The permit of `site restore` now ends 30 s after the command. It had lasted as long as the process, and would have
 given up any old frame that later became unreadable on all three disks for a moment.
@@ -25,7 +25,9 @@ rule would turn true outages into lost frames whenever a pole misses a grant.
 K1 and K2 end as lost frames, not as other outcomes: no remaining disk or record differs from one after a power failure in which the poles
 rebooted too. In K8, one copy's vote is also what a proposal that lost leaves, so adopting it would be K3 again.
 
-A returning original's results are not copied to its peers, so they have one copy, and read 503 while it is down.
+A returning original's results are not copied to its peers, so they have one copy, and read 410 while it is down. We first
+answered 503 then. A tester model showed that this stopped every export across such lost frames while any node was down
+(lost-frames-503-with-one-node-down).
 
 **Cost.** A frame of K7 needs `site restore` even if the remaining vote was right. After a power failure, an undelivered proposal
 waits 2 s for the poles. The two planted faults that these rules turn into lost frames now run without witnesses; without the

@@ -105,7 +105,7 @@ def test_results_of_a_disk_that_returns_after_a_restore_read_alike_on_all_replic
     run_until(cluster, 35)
     assert [read_frame(cluster, node, frame).outcomes for node in NODES] == [[outcome]] * 3
     run_until(cluster, 48)
-    assert read_frame(cluster, 1, frame).status is ReadStatus.UNKNOWN
+    assert read_frame(cluster, 1, frame).status is ReadStatus.LOST  # A replay can continue.
 
 
 @pytest.mark.parametrize("members", [(0, 1, 3), (0, 3, 4)])

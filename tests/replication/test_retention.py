@@ -17,7 +17,13 @@ from tests.replication.test_clock_steps import (
     restore_site,
     take_backups,
 )
-from tests.replication.test_recovery import DAY_S, build_cluster, read_frame, run_cluster
+from tests.replication.test_recovery import (
+    DAY_S,
+    build_cluster,
+    get_status_at,
+    read_frame,
+    run_cluster,
+)
 
 
 @pytest.mark.parametrize(
@@ -62,3 +68,14 @@ def test_restore_serves_no_frame_that_expired_after_the_backups(step_s):
     assert ReadStatus.EXPIRED in statuses
     assert ReadStatus.FOUND not in statuses
     assert read_frame(cluster, 0, retained_frame).status is ReadStatus.FOUND
+
+
+def test_restore_expires_nothing_when_every_clock_is_ahead():
+    faults = *build_restart(10), *build_steps(10.5, 100, 3 * DAY_S)
+    cluster = build_cluster(*faults, is_single_fault=False, retention_frames=300)
+    for node, backup in enumerate(take_backups(cluster, 9)):
+        install_backup(cluster, 10.5, node, backup)
+    for index in range(10):
+        restore_site(cluster, 12 + index / 5, step_s=3 * DAY_S)
+    assert get_status_at(cluster, 18, 0).is_ready
+    assert read_frame(cluster, 0, get_frame(2 * SECOND_NS)).status is ReadStatus.FOUND

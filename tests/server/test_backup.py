@@ -12,6 +12,7 @@ import pytest
 from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.site_directory import get_bundle_path
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.frame_set import FrameSet
@@ -189,9 +190,12 @@ def test_backup_of_a_rebuilding_replica_is_incomplete(tmp_path):
 def test_running_node_must_save_a_frame_during_the_backup(paths, monkeypatch):
     data, backup = paths
     monkeypatch.setattr(DataDirectory, "is_locked", lambda _: True)
+    monkeypatch.setattr(time, "time_ns", lambda: LATER_ENTRIES[-1].start * FRAME_PERIOD_NS)
     [problem] = back_up_node(data, backup, timeout_s=0).problems
     assert f"saves no results from frame {OUTAGE.stop} on" in problem
-    monkeypatch.setattr(time, "sleep", lambda _: save_entries(data, LATER_ENTRIES))
+    # After a pause, a node first saves the frames that it had learned before.
+    batches = [LATER_ENTRIES[3:], LATER_ENTRIES[:3]]
+    monkeypatch.setattr(time, "sleep", lambda _: save_entries(data, batches.pop()))
     assert back_up_node(data, backup).problems == []
     assert read_listed_entries(backup) == ALL_ENTRIES
 

@@ -46,6 +46,7 @@ def restore_records(
         elif not isinstance(record, FingerprintRecord):
             acceptor.restore_record(record)
     learner.restore_spans(acceptor.list_accepted_spans())
+    learner.restore_expiry(completion.host_expiry_frame)
     losses.add_confirmations(completion.host_confirmations)
     if completion.is_copy or not epochs.items:
         losses.declare_all_votes_lost()

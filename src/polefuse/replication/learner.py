@@ -94,6 +94,12 @@ class Learner:
         self.service = ServiceRecord(self.stored.bounds if served_bounds is None else served_bounds)
         self._raise_highest_frame()
 
+    def restore_expiry(self, expiry_frame: int) -> None:
+        """Adopt the expiry that a later state of this disk had, for the frames that it has seen."""
+        self.expiry_frame = max(self.expiry_frame, min(expiry_frame, self._fence.highest_frame + 1))
+        self.stored.add_range(0, self.expiry_frame)
+        self._adopt_stored_frames()
+
     def restore_spans(self, accepted_spans: list[Span]) -> None:
         """Learn again those of the accepted_spans of the vote log that its manifest lists."""
         for span in accepted_spans:
@@ -297,9 +303,7 @@ class Learner:
                 # Each frame is served by two members, so one of any two knows of it.
                 summaries = self._membership.get_current_summaries().values()
                 if any(summary.losses.is_confirmed for summary in summaries):
-                    lost_stop = max(self.service.lost.bounds, default=0)
-                    known_stop = max(self.service.stop_frame + MAX_UNSAVED_FRAMES, lost_stop)
-                    current_frame = min(current_frame, known_stop)
+                    current_frame = min(current_frame, self.service.stop_frame + MAX_UNSAVED_FRAMES)
                 if frame < self.service.compute_expiry(retention_frames, current_frame):
                     return True
         return frame < self.expiry_frame

@@ -4,7 +4,6 @@ import functools
 import itertools
 from dataclasses import dataclass, field
 
-from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
@@ -98,7 +97,10 @@ class Reader:
             node for node in self._membership.list_reachable_peers() if node not in read.asked_nodes
         ]
         is_exhausted = not peers and read.failure_count == len(read.asked_nodes)
-        if is_exhausted or self._timeline.now.monotonic_ns >= read.expiry_ns:
+        has_ended = is_exhausted or self._timeline.now.monotonic_ns >= read.expiry_ns
+        if has_ended and read.lost_stops:
+            self._answer_read(read, ReadStatus.LOST, [], min(read.lost_stops.values()))
+        elif has_ended:
             self._learner.advance_expiry()  # The peers may lack the frame because it has expired.
             self._answer_read(read, self._classify_frame(read.start) or ReadStatus.UNKNOWN, [])
         elif peers:
@@ -145,8 +147,6 @@ class Reader:
         if read.start not in served:
             later_edges = (edge for edge in served.bounds if edge > read.start)
             self._answer_read(read, ReadStatus.LOST, [], min([stop, *later_edges]))
-        elif len(read.lost_stops) == REPLICA_COUNT:
-            self._answer_read(read, ReadStatus.LOST, [], min(read.lost_stops.values()))
         else:
             read.failure_count += 1
             self._continue_read(read)

@@ -77,8 +77,6 @@ class Reconfigurer:
         ):
             self._fence.reset_frame(max(learner.damaged.bounds, default=0) - 1)
         losses.accept_losses()
-        for start, stop in losses.list_uncertain_ranges(learner.find_undecided_frames()):
-            learner.service.lost.add_range(start, min(stop, permit_frame or MAX_FRAME))
 
     def found_sector(self) -> None:
         """Found it if all three members are empty: two may be a lost disk and a new node."""

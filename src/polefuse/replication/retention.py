@@ -14,13 +14,11 @@ class ServiceRecord:
     """frames holds the unexpired frames for which some replica proposed an outcome in time.
 
     A restart with clocks that are a week ahead looks like an outage of a week, so the time between
-    those frames does not count towards retention. The frames in lost do, once a served frame
-    follows them: an administrator has accepted their loss, and they may have been served.
+    those frames does not count towards retention.
     """
 
     def __init__(self, bounds: Iterable[int] = ()) -> None:
         self.frames = FrameSet(bounds)
-        self.lost = FrameSet()
 
     def merge_bounds(self, bounds: list[int]) -> None:
         """Add the frames of another replica's record."""
@@ -35,8 +33,7 @@ class ServiceRecord:
     def compute_expiry(self, retention_frames: int, stop_frame: int) -> int:
         """Return the first retained frame, had the service continued until stop_frame."""
         frames = FrameSet(self.frames.bounds)
-        for start, stop in [*self.lost.list_ranges(), (self.stop_frame, stop_frame)]:
-            frames.add_range(start, min(stop, stop_frame))
+        frames.add_range(self.stop_frame, stop_frame)
         for start, stop in reversed(frames.list_ranges()):
             if stop - start > retention_frames:
                 return stop - 1 - retention_frames

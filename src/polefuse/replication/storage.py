@@ -30,6 +30,7 @@ from polefuse.replication.storage_requests import (
     LoadVotes,
     LogRecord,
     LossRecord,
+    ManifestRecord,
     ReadHistory,
     ScrubHistory,
     StorageCompletion,
@@ -114,7 +115,8 @@ class Storage:
     def complete_votes(self, requests: list[StorageRequest]) -> list[StorageCompletion]:
         """Return the completions of the requests of encode_votes."""
         self._vote_log.complete_append()
-        self._update_host_record([])
+        appends = (request for request in requests if isinstance(request, WriteVotes))
+        self._update_host_record([record for request in appends for record in request.records])
         return list(map(StorageCompletion, requests))
 
     def _execute_request(self, request: StorageRequest) -> StorageCompletion:
@@ -190,6 +192,7 @@ class Storage:
             corrupt_record_count=damaged_file_count,
             is_copy=self._is_copy,
             host_first_frame=host.first_frame if is_followed and not self._is_copy else MAX_FRAME,
+            host_expiry_frame=host.expiry_frame if is_followed else 0,
             had_history=host.history_id != NO_HISTORY,
             host_confirmations=host.confirmations if is_followed else [],
         )
@@ -224,7 +227,9 @@ class Storage:
         self._has_written_host_record = True
         host.position = max(host.position, self._vote_log.position)
         for record in written:
-            if isinstance(record, LossRecord):
+            if isinstance(record, ManifestRecord):
+                host.expiry_frame = max(host.expiry_frame, record.expiry_frame)
+            elif isinstance(record, LossRecord):
                 # The replica withdraws a confirmation only if an administrator has discarded it.
                 kept = [item for item in host.confirmations if item not in self._confirmations]
                 host.confirmations = keep_newest_confirmations(kept + record.confirmations)

@@ -216,6 +216,7 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     is_copy: bool = False  # of a LoadVotes: the files are a copy of the replica's directory
     # Of a LoadVotes: the HostRecord shows that the files were not rolled back since this frame.
     host_first_frame: int = MAX_FRAME
+    host_expiry_frame: int = 0  # of a LoadVotes: that of the HostRecord
     had_history: bool = False  # of a LoadVotes: a directory with a history has run on this machine
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.

@@ -78,7 +78,8 @@ class OutageWitnesses:
         """Return whether the members cannot have forgotten a result of frame in a restart."""
         start_frames = [item.start_frame for item in self._list_reports(epoch)]
         # Nothing precedes the first served frame: a snapshot from before it holds no history.
-        has_served = self._learner.service.frames.overlaps(0, frame + 1)
+        learner = self._learner
+        has_served = learner.expiry_frame > 0 or learner.service.frames.overlaps(0, frame + 1)
         return frame >= _find_majority_frame(start_frames) or not has_served
 
     def choose_outcome(

@@ -11,6 +11,7 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config.files import SECRET_DIRECTORY_MODE, SECRET_MODE, replace_file
 from polefuse.config.site_directory import get_bundle_path
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import create_directory
 from polefuse.errors import InputError
 from polefuse.replication.frame_set import FrameSet
@@ -39,6 +40,7 @@ class _SectorJob:
     source_path: Path
     output_path: Path
     is_running: bool
+    start_frame: int  # of the run, by this machine's clock
     copied_bytes: int = 0
     problem: str | None = None
     _copied_bounds: list[int] | None = None
@@ -63,8 +65,9 @@ class _SectorJob:
     def _describe_gap(self, source: SavedReplica, held: FrameSet) -> str | None:
         if self._first_stop_frame is None:
             self._first_stop_frame = source.stop_frame
-        # Unlike a clock, a frame that is saved during the run proves that the replica is current.
-        if self._required_stop_frame is None and source.stop_frame > self._first_stop_frame:
+        # The clock may be slow, and a node that was paused first saves old frames.
+        current_frame = max(self._first_stop_frame, self.start_frame - MAX_UNSAVED_FRAMES)
+        if self._required_stop_frame is None and source.stop_frame > current_frame:
             self._required_stop_frame = source.stop_frame
         first_frame = source.epochs[0].first_frame
         stop_frame = self._required_stop_frame or source.stop_frame - MAX_UNSAVED_FRAMES
@@ -113,7 +116,8 @@ def _back_up_directory(
     # The directory of a replica that has left the node is of no use to a restore.
     if assignment := read_assignment(source.path):
         paths = [source.get_sector_path(sector.id) for sector in assignment.sectors]
-    jobs = [_SectorJob(path, output.path / path.name, is_running) for path in paths]
+    start_frame = time.time_ns() // FRAME_PERIOD_NS
+    jobs = [_SectorJob(path, output.path / path.name, is_running, start_frame) for path in paths]
     for job in jobs:
         verify_continuation(job.source_path, job.output_path)
     for job in jobs:
