@@ -1,10 +1,9 @@
 """Abstains although evidence had arrived, and abstains with a false reason."""
 
-from polefuse.constants import MILLISECOND_NS
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.sector.cluster import list_fused_poles, start_cluster
+from tests.sector.cluster import start_cluster
 from tests.sector.shared_workers import SharedWorkers
 from tests.simulation.test_virtual_run import compute_report
 
@@ -19,15 +18,6 @@ def test_overload_of_connected_nodes_is_not_saved_as_an_outage():
     outcomes = [cluster.outcomes.get(frame) for cluster in workers.clusters for frame in frames]
     reasons = {unpack_outcome(packed).abstain_reasons[0] for packed in outcomes if packed}
     assert AbstainReason.OUTAGE not in reasons
-
-
-@mark_known_issue("an owner that is the only receiver closes at 120 ms, even without any upload")
-def test_network_stall_that_ends_well_before_the_deadline_leaves_no_frame_without_tokens():
-    cluster = start_cluster()
-    del cluster.replicas[2]
-    cluster.run_frames(30.9)
-    cluster.filter_uplink = lambda _: 130 * MILLISECOND_NS
-    assert all(list_fused_poles([outcome]) for outcome in cluster.run_frames(5))
 
 
 @mark_known_issue("an intersection with few grants can lose all of three frames' uploads")

@@ -11,18 +11,6 @@ from tests.sector.cluster import start_cluster
 from tests.sector.shared_workers import SharedWorkers
 from tests.sector.test_ownership import run_overload
 from tests.sector.test_shedding import run_at_frame_share
-from tests.simulation.test_virtual_run import compute_report
-
-# The budget binds, so every frame closes as late as its plan allows.
-DISTANT_SITE = {
-    "model": {"bundle": "dense"},
-    "site": {"intersections": 8, "budget_mbit_s": 2},
-    "cluster": {"zones": 3, "zone_round_trip_ms": 60},
-}
-
-
-def build_pause(node, at_s, duration_s=1):
-    return {"kind": "pause_node", "node": node, "at_s": at_s, "duration_s": duration_s}
 
 
 def list_late_frames(workers, frames):
@@ -34,26 +22,6 @@ def list_late_frames(workers, frames):
         for frame in frames
         if (latency_ns := cluster.latencies_ns.get(frame)) is None or latency_ns > DEADLINE_NS
     ]
-
-
-@mark_known_issue("the second replica takes over, and the client does not follow the third")
-def test_pause_of_a_distant_primary_soon_after_a_return_is_on_time():
-    restart = {"kind": "kill_node", "node": 2, "at_s": 2, "duration_s": 0.5}
-    for at_s in (5, 5.05):
-        report = compute_report(
-            DISTANT_SITE | {"duration_s": 7, "events": [restart, build_pause(0, at_s)]}
-        )
-        assert report.deadline_miss_count == 0
-
-
-@mark_known_issue("the second replica takes over, and the client does not follow the third")
-def test_pause_of_a_distant_primary_after_a_receiver_was_excluded_is_on_time():
-    cut = {"kind": "partition_node", "node": 2, "from": "poles", "at_s": 1, "duration_s": 0.5}
-    for at_s in (2.5, 2.55):
-        report = compute_report(
-            DISTANT_SITE | {"duration_s": 4, "events": [cut, build_pause(0, at_s)]}
-        )
-        assert report.deadline_miss_count == 0
 
 
 @mark_known_issue("an overloaded member delays its takeover by 250 ms")

@@ -388,3 +388,11 @@ def test_primary_without_credentials_does_not_own_frames_until_it_has_them():
     replica.set_can_own(True)
     assert not any(item.abstain_reasons[:2].any() for item in cluster.run_frames(80))
     assert cluster.owner_node == primary
+
+
+def test_network_stall_that_ends_well_before_the_deadline_leaves_no_frame_without_tokens():
+    cluster = start_cluster()
+    del cluster.replicas[2]
+    cluster.run_frames(30.9)
+    cluster.filter_uplink = lambda _: 130 * MILLISECOND_NS
+    assert all(list_fused_poles([outcome]) for outcome in cluster.run_frames(5))

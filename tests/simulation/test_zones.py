@@ -89,3 +89,33 @@ def test_real_nodes_experience_the_round_trip_and_the_loss(tmp_path):
             return is_delayed and any(worker.peer_loss_count for worker in status.workers)
 
         wait_until(is_link_degraded, timeout_s=60)
+
+
+# The budget binds, so every frame closes as late as its plan allows.
+DISTANT_SITE = {
+    "model": {"bundle": "dense"},
+    "site": {"intersections": 8, "budget_mbit_s": 2},
+    "cluster": {"zones": 3, "zone_round_trip_ms": 60},
+}
+
+
+def build_pause(node, at_s, duration_s=1):
+    return {"kind": "pause_node", "node": node, "at_s": at_s, "duration_s": duration_s}
+
+
+def test_pause_of_a_distant_primary_soon_after_a_return_is_on_time():
+    restart = {"kind": "kill_node", "node": 2, "at_s": 2, "duration_s": 0.5}
+    for at_s in (5, 5.05):
+        report = compute_report(
+            DISTANT_SITE | {"duration_s": 7, "events": [restart, build_pause(0, at_s)]}
+        )
+        assert report.deadline_miss_count == 0
+
+
+def test_pause_of_a_distant_primary_after_a_receiver_was_excluded_is_on_time():
+    cut = {"kind": "partition_node", "node": 2, "from": "poles", "at_s": 1, "duration_s": 0.5}
+    for at_s in (2.5, 2.55):
+        report = compute_report(
+            DISTANT_SITE | {"duration_s": 4, "events": [cut, build_pause(0, at_s)]}
+        )
+        assert report.deadline_miss_count == 0

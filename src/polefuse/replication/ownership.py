@@ -167,7 +167,7 @@ class Ownership:
         self._distant_nodes = {node for node, item in round_trips_ns.items() if item > limit_ns}
         cold_nodes = [node for node, warm_frame in warm_frames.items() if frame < warm_frame]
         # The third member learns a takeover half a round trip before the standby. Across a long
-        # link, it must therefore be one of the first two members, which subscribers follow.
+        # link, frames can close later if it is one of the first two, which subscribers follow.
         followed_nodes = self._membership.epochs.get_members(frame)[:-1]
         nodes = followed_nodes if self._timing.are_peers_distant else self._distant_nodes
         self.avoided_nodes = [*nodes, *cold_nodes, *cold_nodes]

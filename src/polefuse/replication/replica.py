@@ -256,9 +256,17 @@ class Replica:
         if frame not in self._learner.known:
             self._takeovers.expect_close(frame, close_offset_ns, receivers)
 
-    def compute_latest_close_offset_ns(self, receivers: tuple[int, ...]) -> int:
+    def compute_latest_close_offset_ns(self, owner_node: int, receivers: tuple[int, ...]) -> int:
         """Return the last close, from capture, that leaves receivers the time to take over."""
-        return self._timing.latest_close_offset_ns if len(receivers) > 1 else NEVER_NS
+        if len(receivers) < 2:
+            return NEVER_NS
+        standby_node = next(node for node in receivers if node != owner_node)
+        return self._timing.compute_latest_close_offset_ns(owner_node, standby_node)
+
+    @property
+    def latest_proposal_offset_ns(self) -> int:
+        """The last close, from capture, from which an owner commits on time."""
+        return self._timing.latest_proposal_offset_ns
 
     def get_round_trip_ns(self, node: int) -> int:
         """Return the measured round trip to node; 0 unless it is a reachable peer."""

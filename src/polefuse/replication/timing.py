@@ -6,7 +6,7 @@ Nothing here affects safety. journal/two-step-takeover.md gives the measurements
 from collections import deque
 from typing import Final
 
-from polefuse.constants import DEADLINE_NS, LATEST_CLOSE_NS, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.membership import Membership
 from polefuse.replication.worker_load import LoadLevel, WorkerLoad
@@ -31,16 +31,15 @@ class FrameTiming:
 
     Attributes:
         round_trips_ns: By reachable member, and at most MAX_ROUND_TRIP_NS.
-        latest_close_offset_ns: The last close that leaves any member the time for a takeover.
     """
 
     def __init__(self, membership: Membership, load: WorkerLoad) -> None:
         self.round_trips_ns: dict[int, int] = {}
         self.nearest_round_trip_ns = self.farthest_round_trip_ns = 0
-        self.latest_close_offset_ns = LATEST_CLOSE_NS
         self._membership, self._load = membership, load
         self._queue_ns = 0  # that the newest heartbeats of all peers spent in queues
         self._circuit_ns = 0  # the one-way delays of all three links
+        self._transit_ns = 0  # from a close until the third member learns its takeover
         self._median_ns = self._high_ns = _MIN_WORK_NS
         self._durations_ns = deque([_MIN_WORK_NS] * _SAMPLE_COUNT, _SAMPLE_COUNT)
 
@@ -62,6 +61,11 @@ class FrameTiming:
             round_trip_ns > DISTANT_ROUND_TRIP_NS
             and self.farthest_round_trip_ns < MAX_ROUND_TRIP_NS
         )
+
+    @property
+    def latest_proposal_offset_ns(self) -> int:
+        """The last close from which an owner commits on time with the vote of either peer."""
+        return _LATEST_DECISION_NS - self.farthest_round_trip_ns - 2 * _MIN_WORK_NS
 
     @property
     def is_overloaded(self) -> bool:
@@ -99,8 +103,14 @@ class FrameTiming:
             links_ns += peer.summary.health.round_trips_ns
         self._circuit_ns = sum(links_ns) // 4
         # A relay, the owner's Accept and a Promise form a circuit, and the last Accept goes back.
-        transit_ns = self._circuit_ns + max(links_ns, default=0) // 2
-        self.latest_close_offset_ns = _LATEST_DECISION_NS - transit_ns - 3 * _MIN_WORK_NS
+        self._transit_ns = self._circuit_ns + max(links_ns, default=0) // 2
+
+    def compute_latest_close_offset_ns(self, owner_node: int, standby_node: int) -> int:
+        """Return the last close from which a takeover reaches the subscribers on time."""
+        transit_ns = self._transit_ns
+        if self._is_standby_awaited(owner_node, standby_node):
+            transit_ns += max(self._circuit_ns - sum(self.round_trips_ns.values()) // 2, 0)
+        return _LATEST_DECISION_NS - transit_ns - 3 * _MIN_WORK_NS
 
     def compute_takeover_offset_ns(
         self, close_offset_ns: int, owner_node: int, timeout_ns: int
@@ -112,9 +122,10 @@ class FrameTiming:
         owner_ns = self.round_trips_ns.get(owner_node, 0)
         third_ns = sum(self.round_trips_ns.values()) - owner_ns
         work_ns = max(self._median_ns - owner_ns, _MIN_WORK_NS)
-        # Phase 1 and half of phase 2, at the end of which the third member publishes. The promise
+        # Phase 1, and phase 2 as far as the first replica that subscribers follow. The promise
         # and a first fusion, which seeds the slots, each add about the work of a usual frame.
-        latest_ns = _LATEST_DECISION_NS - 3 * third_ns // 2 - 3 * work_ns
+        hop_count = 3 + self._is_standby_awaited(owner_node, self._membership.node)
+        latest_ns = _LATEST_DECISION_NS - hop_count * third_ns // 2 - 3 * work_ns
         earliest_ns = close_offset_ns + self._circuit_ns - third_ns + 3 * work_ns // 2
         return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self._backlog_ns)
 
@@ -123,3 +134,7 @@ class FrameTiming:
         if self.farthest_round_trip_ns > DISTANT_ROUND_TRIP_NS:
             return self._backlog_ns
         return max(self._high_ns, self.farthest_round_trip_ns + _MIN_WORK_NS) + self._backlog_ns
+
+    def _is_standby_awaited(self, owner_node: int, standby_node: int) -> bool:
+        """The third member learns a takeover first, but subscribers do not follow the last one."""
+        return {owner_node, standby_node} == {*self._membership.epochs.get_members(MAX_FRAME)[:-1]}

@@ -11,13 +11,16 @@ from polefuse.wire.plan import Plan
 
 # A receiver's batch can be this late, because its worker may be fusing another sector.
 _RELAY_TIMEOUT_NS: Final = 15 * MILLISECOND_NS
+# The longest wait for a first upload, from capture.
+_MAX_WAIT_NS: Final = 2 * FRAME_PERIOD_NS
 
 
 class CloseTimer:
     """The close of the frame of collection by the replica on node. Times are on the group clock.
 
     delays_ns holds the one-way delay to each other receiver whose uploads this replica awaits.
-    relayed_batches_ns is a live view of each peer's newest relayed batch.
+    relayed_batches_ns is a live view of each peer's newest relayed batch. An owner that closes
+    after latest_offset_ns from capture cannot commit on time.
     """
 
     def __init__(
@@ -27,9 +30,11 @@ class CloseTimer:
         plan: Plan,
         delays_ns: Mapping[int, int],
         relayed_batches_ns: Mapping[int, int],
+        latest_offset_ns: int,
     ) -> None:
         self._node, self.collection, self.plan = node, collection, plan
-        self._has_standby = collection.owner_node == node and bool(delays_ns)
+        self._latest_proposal_ns = collection.capture_ns + min(latest_offset_ns, _MAX_WAIT_NS)
+        self._is_stalled = False  # no upload had arrived at the planned close
         self._delays_ns, self._relayed_batches_ns = delays_ns, relayed_batches_ns
         self._first_batch_ns = collection.batch_ns
         is_owner = collection.owner_node == node  # Only an owner leaves time for a takeover.
@@ -75,9 +80,12 @@ class CloseTimer:
         needs_decision = pipeline.needs_decision(collection, self.plan)
         # If the uplink was already down, a standby has no uploads either.
         may_lack_evidence = needs_decision if source_count else not is_abstaining
-        if self._has_standby and not nodes and may_lack_evidence:
-            # It may be unable to receive, and its abstains must not precede a takeover.
-            latest_ns = collection.capture_ns + 2 * FRAME_PERIOD_NS
+        is_alone = collection.owner_node == self._node and not nodes
+        if is_alone and (may_lack_evidence or self._is_stalled):
+            # If it cannot receive, its abstains must not precede a takeover. If it is the only
+            # receiver, no takeover could fuse the uploads that a network stall delays.
+            self._is_stalled |= time_ns >= latest_ns and not self._delays_ns
+            latest_ns = max(latest_ns, self._latest_proposal_ns)
         if time_ns >= latest_ns:
             return True
         if not needs_decision and pipeline.is_nearly_complete(collection, self.plan, share):

@@ -1,5 +1,6 @@
 """Closes the frames that replication asks for, and proposes their outcomes and plans."""
 
+from functools import partial
 from typing import Final
 
 from polefuse.config.site import Sector
@@ -173,7 +174,12 @@ class FrameProposer:
                 if peer not in (node, collection.owner_node)
             }
             self._close_timer = CloseTimer(
-                node, collection, plan, delays_ns, self._ingest.relayed_batches_ns
+                node,
+                collection,
+                plan,
+                delays_ns,
+                self._ingest.relayed_batches_ns,
+                self._replica.latest_proposal_offset_ns,
             )
         return self._close_timer
 
@@ -269,7 +275,7 @@ class FrameProposer:
             pipeline,
             next_owner.node,
             mode,
-            self._replica.compute_latest_close_offset_ns,
+            partial(self._replica.compute_latest_close_offset_ns, next_owner.node),
         )
         return outcome, encode_frame_plan(plan), next_owner
 
