@@ -2,9 +2,6 @@
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.limits import SEGMENT_FRAMES
-from polefuse.replication.storage import Storage
-from polefuse.replication.storage_requests import WriteHistory
 from polefuse.simulation.schedules.accidents import AccidentCluster
 from polefuse.simulation.schedules.checkers import index_first_deliveries
 from polefuse.simulation.schedules.compound_accidents import (
@@ -12,14 +9,13 @@ from polefuse.simulation.schedules.compound_accidents import (
     draw_destroyed_node,
     generate_compound_accident,
 )
-from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
+from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import get_frame
 from tests.known_issues.marks import check_precondition, mark_known_issue
 from tests.replication.scripted_schedules import build_fault
 from tests.replication.test_recovery import build_cluster, read_frame
-from tests.replication.test_segment_copy import ENTRIES, RebuildCluster
 from tests.sector.cluster import start_cluster
-from tests.sector.test_snapshots import restart_nodes
+from tests.sector.test_snapshots import restart_nodes, roll_back_nodes
 
 NODES = (0, 1, 2)
 
@@ -41,6 +37,7 @@ def list_outcomes(cluster, start_s, stop_s):
 
 @mark_known_issue("the poles' grants end within the tolerance of a true outage")
 def test_unmarked_snapshots_just_before_the_grants_end_change_no_result():
+    assert roll_back_nodes(served_frame_count=2) == {ReadStatus.LOST}
     for seed in (71000007, 71000565):
         assert AccidentCluster(generate_compound_accident(seed)).find_violations() == {}
 
@@ -98,11 +95,3 @@ def test_results_of_a_replacement_disk_are_not_declared_lost_without_a_restore()
     cluster.disks[1].restore_snapshot({})
     run_until(cluster, 60)
     assert {read_frame(cluster, 2, frame).status for frame in outcomes} == {ReadStatus.UNKNOWN}
-
-
-@mark_known_issue("a segment that the manifest lacks is copied by messages if its file exists")
-def test_replica_that_lost_its_vote_files_does_not_rebuild_frame_by_frame(monkeypatch):
-    cluster = RebuildCluster(monkeypatch, ENTRIES, Schedule(1))
-    Storage(cluster.disks[2]).execute_requests([WriteHistory(ENTRIES)])
-    cluster.run_until_caught_up()
-    assert cluster.count_frames_copied_by_messages() < SEGMENT_FRAMES

@@ -124,3 +124,19 @@ def test_restore_gives_up_a_damaged_frame_whose_voters_have_left(members):
     assert {read_frame(cluster, node, frame).status for node in members} == {ReadStatus.LOST}
     assert read_frame(cluster, 3, frame + 1).status is ReadStatus.FOUND
     assert not any(cluster.processes[node].get_status().missing_frame_count for node in members)
+
+
+@pytest.mark.parametrize("absent_node", NODES)
+@pytest.mark.parametrize("failure_s", [8, 8.25, 8.5, 8.75])
+def test_two_nodes_reread_all_but_the_last_result_after_a_power_failure(absent_node, failure_s):
+    faults = [
+        build_fault(failure_s, 1 + 100 * (node == absent_node), FaultKind.CRASH, node)
+        for node in NODES
+    ]
+    cluster = build_cluster(*faults, is_single_fault=False)
+    run_until(cluster, failure_s)
+    deliveries = sorted(index_first_deliveries(cluster.environment.trace).items())
+    run_until(cluster, failure_s + 10)
+    for frame, delivery in deliveries[-20:-1]:
+        answer = read_frame(cluster, (absent_node + 1) % len(NODES), frame)
+        assert answer.outcomes == [delivery.decision.outcome]

@@ -1,12 +1,14 @@
 """Scripted schedules. run_cluster applies every checker; each test adds what is specific to it."""
 
 import gc
+import re
 from types import FunctionType
 
 import pytest
 
 from polefuse.constants import DEADLINE_NS, SECOND_NS
 from polefuse.replication.interface import ReadStatus
+from polefuse.replication.vote_log import VOTE_FILE_NAMES
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
@@ -123,7 +125,10 @@ def test_outage_of_days_is_filled_in_seconds_and_a_few_kilobytes():
     cluster = build_cluster(*faults, is_single_fault=False)
     assert get_status_at(cluster, resume_s + 2, 2).missing_frame_count == 0
     assert read_frame(cluster, 2, get_frame(DAY_S * SECOND_NS)).outcomes == [OUTAGE_OUTCOME]
-    assert sum(map(len, cluster.disks[2].take_snapshot().values())) < 20_000
+    files = cluster.disks[2].take_snapshot()
+    # Zeros pad each vote to the end of a disk block, however long the outage was.
+    votes = [re.sub(b"\0{256,}", b"", files.pop(name)) for name in VOTE_FILE_NAMES]
+    assert sum(map(len, [*files.values(), *votes])) < 20_000
     assert_on_time(run_cluster(cluster), resume_s + 1, resume_s + 2)
 
 

@@ -166,6 +166,20 @@ def test_whole_segments_come_from_both_peers_and_only_the_rest_by_messages(build
     assert sorted(request.nodes[0] for request in requests) == [0, 0, 1, 1]
 
 
+@pytest.mark.parametrize("corrupt_frames", [[], [STOP - 100]])
+def test_replica_that_lost_its_vote_files_keeps_its_segments(build_cluster, corrupt_frames):
+    cluster = build_cluster(ENTRIES, Schedule(1))
+    disk, name = cluster.disks[2], f"history-{START:014d}.data"
+    open_files(disk).write_entries(ENTRIES)
+    for frame in corrupt_frames:
+        corrupt_frame(disk, frame)
+    size = disk.get_size(name)
+    cluster.run_until_caught_up()
+    assert cluster.count_frames_copied_by_messages() == 50 + 100 * len(corrupt_frames)
+    assert read_history(copy_synced_files(disk), START - 50) == ENTRIES
+    assert disk.get_size(name) == size
+
+
 def test_messages_copy_everything_if_no_segment_can_be_fetched(build_cluster):
     cluster = build_cluster(ENTRIES, Schedule(1), is_blocked=True)
     cluster.run_until_caught_up()

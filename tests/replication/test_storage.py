@@ -180,6 +180,33 @@ def test_power_loss_during_a_write_keeps_the_synced_votes(is_checkpoint):
         assert load_records(disk) in ([SealRecord(1)], [SealRecord(1), SealRecord(2)])
 
 
+class BlockTearingDisk(MemoryDisk):
+    """While is_tearing is set, a write fails and destroys every block of 4 KiB that it touches."""
+
+    is_tearing = False
+
+    def overwrite(self, name, offset, data):
+        if self.is_tearing:
+            start, stop = offset - offset % 4096, offset + len(data)
+            super().overwrite(name, start, b"\xaa" * (stop + -stop % 4096 - start))
+            raise OSError("the power failed")
+        super().overwrite(name, offset, data)
+
+
+@pytest.mark.parametrize("is_checkpoint", [False, True])
+@pytest.mark.parametrize("vote_count", range(4))
+def test_write_that_destroys_whole_blocks_keeps_the_synced_votes(is_checkpoint, vote_count):
+    for member_count in (0, *range(3700, 4110, 7), 70_000):
+        disk = BlockTearingDisk()
+        storage = open_storage(disk)
+        votes = [SealRecord(frame, (1,) * member_count) for frame in range(vote_count + 1)]
+        for vote in votes:
+            execute_request(storage, WriteVotes([vote], is_checkpoint=vote is votes[0]))
+        disk.is_tearing = True
+        assert execute_request(storage, WriteVotes([SealRecord(9)], is_checkpoint)).error
+        assert load_records(disk) == votes
+
+
 def test_history_reads_across_segments_outages_and_write_order(file_system):
     storage = Storage(file_system)
     entries = [*build_entries(FRAME - 3, FRAME + 3), HistoryEntry(FRAME + 3, FRAME + 10**7, b"out")]
@@ -258,9 +285,9 @@ def test_changed_or_truncated_record_is_detected(payload, position, mask):
 def test_newer_storage_format_is_refused_and_kept():
     disk = MemoryDisk()
     disk.append(
-        "votes-1.data", b"\x03\x01\0\0\0" + zlib.crc32(b"x", 3).to_bytes(4, "little") + b"x"
+        "votes-1.data", b"\x04\x01\0\0\0" + zlib.crc32(b"x", 4).to_bytes(4, "little") + b"x"
     )
-    with pytest.raises(InputError, match="storage format 3"):
+    with pytest.raises(InputError, match="storage format 4"):
         load_records(disk)
     assert count_bytes(disk) == 10
 

@@ -1,5 +1,6 @@
 """A backup holds all that a restore needs, and no run makes it hold less."""
 
+import errno
 import itertools
 import os
 import shutil
@@ -101,6 +102,26 @@ def test_update_copies_only_new_results_and_drops_expired_ones(paths):
     save_entries(data, [], [0, SEGMENT_FRAMES + 50], expiry_frame=SEGMENT_FRAMES)
     assert back_up_node(data, backup).problems == []
     assert not list(backup.glob(f"*/{SEGMENT}.*"))
+    assert read_listed_entries(backup) == LATER_ENTRIES[50:]
+
+
+def test_full_backup_disk_is_freed_of_expired_results(paths, monkeypatch):
+    data, backup = paths
+    append = LocalFileSystem.append
+
+    def append_unless_full(file_system, name, content):
+        if list(backup.glob(f"*/{SEGMENT}.*")):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        append(file_system, name, content)
+
+    save_entries(data, LATER_ENTRIES[:-5], logged=LATER_ENTRIES[-5:])
+    with monkeypatch.context() as patch:
+        patch.setattr(LocalFileSystem, "append", append_unless_full)
+        with pytest.raises((OSError, InputError), match="No space"):
+            back_up_node(data, backup)
+    save_entries(data, LATER_ENTRIES[-5:], expiry_frame=SEGMENT_FRAMES)
+    monkeypatch.setattr(LocalFileSystem, "append", append_unless_full)
+    assert back_up_node(data, backup).problems == []
     assert read_listed_entries(backup) == LATER_ENTRIES[50:]
 
 

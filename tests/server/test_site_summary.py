@@ -58,3 +58,9 @@ def test_survivors_must_reach_each_other(cut_links):
 @pytest.mark.parametrize("running_ids", [[], [0]])
 def test_site_with_a_stopped_sector_survives_no_loss(running_ids):
     assert summarize_replicas(build_replicas(running_ids))[1] == []
+
+
+def test_corrupt_records_are_noted():
+    damaged = {1: build_replica_status(1, MEMBERS, corrupt_record_count=7)}
+    [note] = summarize_replicas(build_replicas(MEMBERS) | damaged)[0].notes
+    assert note.startswith("node n1 has found 7 corrupt record(s)")

@@ -87,10 +87,9 @@ class HistoryFiles:
             byte_count += sum([len(entry.outcome) for entry in entries])
         return start, byte_count
 
-    def require_absent_segment(self, frame: int) -> None:
-        """Raise FileExistsError if the segment of frame has records, which nothing may replace."""
-        if self._directory.get_size(name := f"{_get_segment(frame)}.data"):
-            raise FileExistsError(f"{name} exists")
+    def has_segment(self, frame: int) -> bool:
+        """Return whether the segment of frame has records, which nothing may replace."""
+        return self._directory.get_size(f"{_get_segment(frame)}.data") > 0
 
     def stage_entries(self, copy_id: str, entries: list[HistoryEntry]) -> None:
         """Append entries of one frame each durably to the staged files of copy_id."""
@@ -100,13 +99,20 @@ class HistoryFiles:
     def install_segment(self, request: InstallSegment) -> None:
         """Execute request. Its staged files are gone afterwards, also if it fails."""
         outage_frame_count = sum(entry.stop - entry.start for entry in request.outages)
+        segment = _get_segment(request.start)
         try:
-            if outage_frame_count < request.stop - request.start:
-                self.require_absent_segment(request.start)
+            if request.is_present:
+                # After a failed fsync, also in an earlier process, the rows are only cached.
+                self._select_segment(segment)
+                rows = self._load_rows(segment, request.start, request.stop)
+                self._append_rows(f"{segment}.index", sorted(set(rows)))
+            elif outage_frame_count < request.stop - request.start:
+                if self.has_segment(request.start):
+                    raise FileExistsError(f"{segment}.data exists")
                 # As in an append, a record is durable before its index row.
                 for extension in (".data", ".index"):
                     name = f"{STAGED_PREFIX}{request.copy_id}{extension}{STAGED_SUFFIX}"
-                    self._directory.rename(name, _get_segment(request.start) + extension)
+                    self._directory.rename(name, segment + extension)
             self.write_entries(request.outages, skip_existing=True)
         except OSError:
             self.delete_staged_files(request.copy_id)
@@ -139,13 +145,17 @@ class HistoryFiles:
         rows = self._load_rows(segment, entries[0].start, entries[-1].stop)
         return {entry: row for row in rows for entry in self._read_rows(segment, [row], 0)}
 
-    def _append_to_segment(
-        self, segment: str, entries: list[HistoryEntry], skip_existing: bool, suffix: str = ""
-    ) -> None:
+    def _select_segment(self, segment: str) -> None:
+        """Close the files of the segment that was written before segment."""
         if segment != self._open_segment:
             self._directory.close(f"{self._open_segment}.data")
             self._directory.close(f"{self._open_segment}.index")
             self._open_segment = segment
+
+    def _append_to_segment(
+        self, segment: str, entries: list[HistoryEntry], skip_existing: bool, suffix: str = ""
+    ) -> None:
+        self._select_segment(segment)
         data_name, index_name = f"{segment}.data{suffix}", f"{segment}.index{suffix}"
         offset = self._directory.get_size(data_name)
         record_format = self._directory.get_record_format(data_name)
@@ -163,9 +173,12 @@ class HistoryFiles:
             records.append(record)
             rows.append((entry.start, entry.stop, offset, len(record)))
             offset += len(record)
-        torn_row_padding = bytes(-self._directory.get_size(index_name) % _INDEX_ROW.itemsize)
         self._directory.append(data_name, b"".join(records))
         self._directory.sync(data_name)
+        self._append_rows(index_name, rows)
+
+    def _append_rows(self, index_name: str, rows: list[_Row]) -> None:
+        torn_row_padding = bytes(-self._directory.get_size(index_name) % _INDEX_ROW.itemsize)
         self._directory.append(index_name, torn_row_padding + np.array(rows, _INDEX_ROW).tobytes())
         self._directory.sync(index_name)
 

@@ -108,13 +108,11 @@ class Learner:
                 self.known.add_range(span.start, span.stop)
 
     def save_logged_frames(self) -> None:
-        """Write logged with the next vote, or else with the next call.
+        """Write logged if no vote carries it.
 
         After a power failure of all members, any two can then read the frames that it lists.
         """
         self._writer.flush_manifest()
-        if self.logged.bounds != self._saved_logged_bounds:
-            self._writer.defer_manifest(self.build_manifest())
 
     def build_manifest(self) -> ManifestRecord:
         """Return the record from which restore_manifest rebuilds this state."""
@@ -154,6 +152,8 @@ class Learner:
 
     def advance_stream(self) -> list[Decision]:
         """Return the next decisions in frame order. A missing frame blocks only while live."""
+        if self.logged.bounds != self._saved_logged_bounds:
+            self._writer.defer_manifest(self.build_manifest())  # The next vote records them.
         if self.stream_frame == NO_FRAME:
             if self.newest_frame < self._timeline.get_first_live_frame():
                 return []

@@ -16,6 +16,7 @@ import msgspec
 
 from polefuse.replication.file_system import FileSystem
 from polefuse.replication.framing import (
+    DISK_BLOCK_BYTES,
     HEADERLESS_FORMAT,
     RECORD_HEADER_BYTES,
     STORAGE_FORMAT_VERSION,
@@ -27,11 +28,15 @@ from polefuse.replication.values import NO_HISTORY
 IDENTITY_FILE_NAME: Final = "identity"
 _FILE_HEADER: Final = struct.Struct("<QIHq")  # site, sector, node, history
 FILE_HEADER_BYTES: Final = RECORD_HEADER_BYTES + _FILE_HEADER.size
-# Every release can verify this record, and so can tell another format from corruption.
-_HEADER_FORMAT: Final = RecordFormat(STORAGE_FORMAT_VERSION, STORAGE_FORMAT_VERSION)
+# Format 3 changed only the payloads of vote files, so records still have this version.
+_RECORD_VERSION: Final = 2
+# Every release can verify a header, and so can tell another format from corruption.
+_HEADER_FORMATS: Final = {
+    bytes([version]): RecordFormat(version, version)
+    for version in range(_RECORD_VERSION, STORAGE_FORMAT_VERSION + 1)
+}
 # With these, a drive reports a bad sector, and a file system a wrong checksum (EUCLEAN is 117).
 _DAMAGE_ERRNOS: Final = frozenset((errno.EIO, errno.EBADMSG, errno.EILSEQ, errno.ENODATA, 117))
-_BLOCK_BYTES: Final = 4096
 # Stands for an unreadable byte. Unlike a zero, it starts no valid end of the vote log.
 _FILLER: Final = b"\xff"
 # The files of a copy in progress, which nothing reads and any later run may delete.
@@ -57,12 +62,17 @@ class MisplacedFileError(OSError):
         super().__init__(f"file {name} is misplaced: {cause}; move it out of the data directory")
 
 
+def _decode_header(data: bytes) -> memoryview | None:
+    header_format = _HEADER_FORMATS.get(data[:1])
+    return header_format.decode_record(data) if header_format else None
+
+
 def read_location(file_system: FileSystem, *names: str) -> ReplicaLocation | None:
     """Return the location in the first intact header of the files names."""
     for name in names:
         with contextlib.suppress(OSError):
             data = file_system.read(name, 0, FILE_HEADER_BYTES)
-            if (payload := _HEADER_FORMAT.decode_record(data)) is not None:
+            if (payload := _decode_header(data)) is not None:
                 return ReplicaLocation(*_FILE_HEADER.unpack(payload)[:-1])
     return None
 
@@ -94,7 +104,7 @@ class ReplicaDirectory:
         self._file_system = file_system
         self._location = location or ReplicaLocation()
         seed = zlib.crc32(_FILE_HEADER.pack(*self._location, 0))
-        self.record_format = RecordFormat(STORAGE_FORMAT_VERSION, seed)  # of new files
+        self.record_format = RecordFormat(_RECORD_VERSION, seed)  # of new files
         self._headerless_prefixes: dict[str, bytes] = {}  # the first bytes, by file name
         self._verified_names: set[str] = set()
         self._misplaced_names: set[str] = set()
@@ -114,8 +124,8 @@ class ReplicaDirectory:
         for name in self.list_files(prefix):
             data = self._read_file(name, 0, FILE_HEADER_BYTES)
             # The first byte of an index is part of a frame number, not a format version.
-            has_header = data[:1] == bytes([STORAGE_FORMAT_VERSION]) and (
-                name.endswith(".data") or _HEADER_FORMAT.decode_record(data) is not None
+            has_header = data[:1] in _HEADER_FORMATS and (
+                name.endswith(".data") or _decode_header(data) is not None
             )
             if data and not has_header:
                 self._headerless_prefixes[name] = data
@@ -199,7 +209,8 @@ class ReplicaDirectory:
 
     def _read_blocks(self, name: str, offset: int, size: int) -> list[_Block]:
         stop = min(offset + size, self._file_system.get_size(name))
-        edges = [*range(offset - offset % _BLOCK_BYTES + _BLOCK_BYTES, stop, _BLOCK_BYTES), stop]
+        first_edge = offset - offset % DISK_BLOCK_BYTES + DISK_BLOCK_BYTES
+        edges = [*range(first_edge, stop, DISK_BLOCK_BYTES), stop]
         blocks = [
             _Block(start, end - start, self._read_if_readable(name, start, end - start))
             for start, end in itertools.pairwise([offset, *edges])
@@ -226,7 +237,8 @@ class ReplicaDirectory:
             self._file_system.delete(staged_name)
 
     def _encode_header(self) -> bytes:
-        return _HEADER_FORMAT.encode_record(_FILE_HEADER.pack(*self._location, self.history_id))
+        header_format = _HEADER_FORMATS[bytes([STORAGE_FORMAT_VERSION])]
+        return header_format.encode_record(_FILE_HEADER.pack(*self._location, self.history_id))
 
     def _get_header_bytes(self, name: str) -> int:
         return FILE_HEADER_BYTES if name in self._verified_names else self.verify_file(name)
@@ -236,7 +248,7 @@ class ReplicaDirectory:
         self._verified_names.discard(name)
         data = self._read_file(name, 0, FILE_HEADER_BYTES)
         header_bytes, cause = FILE_HEADER_BYTES, None
-        if (payload := _HEADER_FORMAT.decode_record(data)) is not None:
+        if (payload := _decode_header(data)) is not None:
             if (cause := self._compare_header(payload)) is None:
                 self._verified_names.add(name)
         elif data:

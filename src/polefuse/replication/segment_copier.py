@@ -81,7 +81,9 @@ class SegmentCopier:
             self._retry_ns = self._timeline.now.monotonic_ns + SEGMENT_RETRY_INTERVAL_NS
         elif isinstance(request, FetchSegment):
             stop, outages = completion.intact_stop, completion.entries
-            installation = InstallSegment(request.copy_id, request.start, stop, outages)
+            installation = InstallSegment(
+                request.copy_id, request.start, stop, outages, completion.is_present
+            )
             self._outbox.effects.storage_requests.append(installation)
             if (expiry_frame := self._learner.durable_manifest.expiry_frame) > request.start:
                 # The segment has expired during its copy, and may have missed its deletion.

@@ -23,12 +23,19 @@ def read_batch(
 
 
 def stage_segment(
-    files: HistoryFiles, request: FetchSegment, fetch_batch: FetchBatch
+    files: HistoryFiles,
+    request: FetchSegment,
+    fetch_batch: FetchBatch,
+    throttle_read: Callable[[int], None] = lambda _: None,
 ) -> StorageCompletion:
-    """Execute request. Where one source fails or has a corrupt record, the next one continues."""
+    """Execute request. Where one source fails or has a corrupt record, the next one continues.
+
+    A segment that files already has is only verified. throttle_read gets the bytes of each batch.
+    """
     if request.is_first:
         files.delete_staged_files()
-    files.require_absent_segment(request.start)
+    if files.has_segment(request.start):
+        return _verify_segment(files, request, throttle_read)
     frame, segment_stop = request.start, request.start + SEGMENT_FRAMES
     outages: list[HistoryEntry] = []
     nodes, errors = list(request.nodes), list[str]()
@@ -50,6 +57,21 @@ def stage_segment(
     if frame == request.start:
         return StorageCompletion(request, "; ".join(errors))
     return StorageCompletion(request, entries=outages, intact_stop=frame)
+
+
+def _verify_segment(
+    files: HistoryFiles, request: FetchSegment, throttle_read: Callable[[int], None]
+) -> StorageCompletion:
+    frame, outages = request.start, list[HistoryEntry]()
+    while frame < request.start + SEGMENT_FRAMES:
+        if not (entries := read_batch(files, frame, request.stop)):
+            break
+        outages += [entry for entry in entries if entry.stop > entry.start + 1]
+        frame = entries[-1].stop
+        throttle_read(sum(len(entry.outcome) for entry in entries))
+    if frame == request.start:
+        raise FileExistsError(f"the segment of frame {frame} exists, and lacks that frame")
+    return StorageCompletion(request, entries=outages, intact_stop=frame, is_present=True)
 
 
 def _check_batch(entries: Sequence[HistoryEntry], frame: int, request: FetchSegment) -> None:

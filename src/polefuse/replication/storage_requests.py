@@ -188,6 +188,7 @@ class InstallSegment(msgspec.Struct, frozen=True):
     start: int
     stop: int
     outages: list[HistoryEntry]
+    is_present: bool = False  # Nothing was staged, since the segment already holds the frames.
 
 
 # A node executes these in its history processes, outside the order of their lane.
@@ -221,3 +222,4 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.
     host_confirmations: list[tuple[int, int]] = msgspec.field(default_factory=list)
+    is_present: bool = False  # of a FetchSegment: the local segment already holds the frames

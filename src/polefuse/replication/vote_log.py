@@ -2,7 +2,8 @@
 
 Two files alternate, and are overwritten in place, so that a vote changes no file system metadata
 that it must wait for. Each starts with a checkpoint and continues with batches. Every batch states
-its generation, which tells it from the stale batches behind it.
+its generation, which tells it from the stale batches behind it. A batch is padded to the end of a
+disk block, so a torn write damages no block that holds an earlier vote.
 """
 
 import errno
@@ -11,15 +12,24 @@ from typing import Final
 
 import msgspec
 
-from polefuse.replication.framing import RECORD_HEADER_BYTES, RecordFormat
+from polefuse.replication.framing import DISK_BLOCK_BYTES, RECORD_HEADER_BYTES, RecordFormat
 from polefuse.replication.open_directory import ReplacedFilesError
 from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaDirectory
 from polefuse.replication.storage_requests import LogRecord
 
+
+class _Batch(msgspec.Struct, array_like=True, gc=False):
+    generation: int
+    records: list[LogRecord]
+    padding: bytes = b""  # absent before storage format 3
+
+
 VOTE_FILE_PREFIX: Final = "votes-"
 VOTE_FILE_NAMES: Final = (f"{VOTE_FILE_PREFIX}0.data", f"{VOTE_FILE_PREFIX}1.data")
 _encode_batch: Final = msgspec.msgpack.Encoder().encode
-_decode_batch: Final = msgspec.msgpack.Decoder(tuple[int, list[LogRecord]]).decode
+_decode_batch: Final = msgspec.msgpack.Decoder(_Batch).decode
+# From this size on, the length prefix of the padding has a constant size.
+_MIN_PADDING: Final = bytes(256)
 # Follows the last batch. A file whose batches end without it is torn or corrupt.
 _END_MARKER: Final = bytes(RECORD_HEADER_BYTES)
 # A batch that extends its file also allocates the new size divided by this.
@@ -86,7 +96,7 @@ class VoteLog:
 
     def encode_append(self, records: list[LogRecord]) -> tuple[int, bytes] | None:
         """Return the offset and the data of an append, or None if it needs append_records."""
-        data = self._encode_batch(self._generation, records) + _END_MARKER
+        data = self._encode_batch(self._generation, self._offset, records) + _END_MARKER
         name, offset = self.locate_append()
         if self._append_error is not None or self._offset + len(data) > self._sizes[name]:
             return None
@@ -110,12 +120,18 @@ class VoteLog:
         self._write_batch(generation, 0, records)
         self._generation, self._append_error = generation, None
 
-    def _encode_batch(self, generation: int, records: list[LogRecord]) -> bytes:
-        return self._directory.record_format.encode_record(_encode_batch((generation, records)))
+    def _encode_batch(self, generation: int, offset: int, records: list[LogRecord]) -> bytes:
+        """Return a batch that ends at a block boundary if it is written at offset."""
+        encoded = msgspec.Raw(_encode_batch(records))
+        payload_offset = FILE_HEADER_BYTES + offset + RECORD_HEADER_BYTES
+        end_offset = payload_offset + len(_encode_batch((generation, encoded, _MIN_PADDING)))
+        padding = _MIN_PADDING + bytes(-end_offset % DISK_BLOCK_BYTES)
+        payload = _encode_batch((generation, encoded, padding))
+        return self._directory.record_format.encode_record(payload)
 
     def _write_batch(self, generation: int, offset: int, records: list[LogRecord]) -> None:
         name = VOTE_FILE_NAMES[generation % 2]
-        batch = self._encode_batch(generation, records)
+        batch = self._encode_batch(generation, offset, records)
         end_offset = offset + len(batch)
         padding = _END_MARKER
         if not offset:
@@ -138,10 +154,10 @@ def _decode_file(data: bytes, record_format: RecordFormat) -> tuple[int, list[Lo
     """Return the generation of the first batch, its records, and the offset at which they end."""
     file_generation, offset, records = 0, 0, []
     while (payload := record_format.decode_record(data, offset)) is not None:
-        generation, batch = _decode_batch(payload)
-        if offset and generation != file_generation:
+        batch = _decode_batch(payload)
+        if offset and batch.generation != file_generation:
             break
-        file_generation = generation
-        records.extend(batch)
+        file_generation = batch.generation
+        records.extend(batch.records)
         offset += RECORD_HEADER_BYTES + len(payload)
     return file_generation, records, offset

@@ -40,6 +40,7 @@ class VoteWriter:
         self._outbox = outbox
         self._pending: deque[_PendingWrite] = deque()
         self._deferred_manifest: ManifestRecord | None = None
+        self._has_voted = False  # since the latest call of flush_manifest
 
     @property
     def can_vote(self) -> bool:
@@ -60,7 +61,7 @@ class VoteWriter:
         """Append records; send reply to nodes once they and all earlier ones are durable."""
         if records and self._deferred_manifest is not None:
             records.append(self._deferred_manifest)
-            self._deferred_manifest = None
+            self._deferred_manifest, self._has_voted = None, True
         request = WriteVotes(records, False, is_deferrable)
         self._pending.append(_PendingWrite(request, self._timeline.now.monotonic_ns, nodes, reply))
         self._outbox.effects.storage_requests.append(request)
@@ -74,8 +75,9 @@ class VoteWriter:
         self._deferred_manifest = manifest
 
     def flush_manifest(self) -> None:
-        """Write a deferred manifest that no vote has carried."""
-        if self._deferred_manifest is not None and self.can_vote:
+        """Write a deferred manifest unless a vote has carried one since the previous call."""
+        has_voted, self._has_voted = self._has_voted, False
+        if self._deferred_manifest is not None and self.can_vote and not has_voted:
             manifest, self._deferred_manifest = self._deferred_manifest, None
             self.write_record(manifest)
 

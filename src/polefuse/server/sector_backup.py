@@ -5,6 +5,7 @@ and its vote log is the source's, with a manifest of the frames that the backup 
 """
 
 import contextlib
+import errno
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
@@ -151,6 +152,16 @@ class SectorBackup:
 
     def update_files(self) -> None:
         """Copy the frames that the backup lacks. It can be restored at every moment."""
+        try:
+            self._copy_frames()
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            # The writes that precede this deletion in _copy_frames need space too.
+            self._backup.history.delete_segments(self._source.manifest.expiry_frame)
+            self._copy_frames()
+
+    def _copy_frames(self) -> None:
         source, backup = self._source, self._backup
         replace_file(backup.path / RESTORED_MARKER_NAME, b"", SECRET_MODE)
         replace_file(backup.path / _SOURCE_FILE_NAME, _identify_source(source.path), SECRET_MODE)

@@ -190,6 +190,12 @@ def _describe_maintenance(nodes: Sequence[NodeStatus]) -> Iterator[str]:
     ):
         if poles:
             yield f"{len(poles):,} pole(s) use the previous {subject}, such as {sorted(poles)[:10]}"
+    for node in nodes:
+        if count := sum(item.replication.corrupt_record_count for item in node.sectors):
+            yield (
+                f"node {node.name} has found {count:,} corrupt record(s) since its start, and "
+                "copies them from its peers; replace its disk if that number keeps growing"
+            )
 
 
 def _describe_sector_problems(sector: SectorTopology, state: SectorStatus) -> Iterator[str]:

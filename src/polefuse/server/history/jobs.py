@@ -146,8 +146,11 @@ class JobExecutor:
                 self._write_lock.acquire()
                 write_start_s = time.monotonic()
 
+        def throttle_read(byte_count: int) -> None:
+            self._pacer.wait_after_batch(time.monotonic(), byte_count)
+
         with contextlib.ExitStack() as stack:
-            return stage_segment(files, request, fetch_batch)
+            return stage_segment(files, request, fetch_batch, throttle_read)
 
     def _open_files(self, replica: ReplicaFiles) -> HistoryFiles:
         replica.path.stat()  # open_file_system would create a directory that has been removed.

@@ -21,7 +21,7 @@ from polefuse.replication.storage_requests import (
 )
 from polefuse.replication.values import Configuration, Epoch, HistoryEntry
 from polefuse.simulation.memory_disk import DiskSnapshot, MemoryDisk
-from polefuse.simulation.schedules.checkers import check_agreement, find_violations
+from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
 from polefuse.simulation.schedules.environment import ObservedDisk
 from polefuse.simulation.schedules.schedule import (
@@ -182,9 +182,9 @@ class AccidentCluster(Cluster):
             yield from self._find_losses(0, None)
 
     def check_erased_results(self) -> Iterator[str]:
-        """A result that a traceless accident has erased gets no other outcome."""
+        """The results that a traceless accident has erased pass every checker too."""
         if self._accident.is_traceless:
-            yield from check_agreement(self.environment.trace)
+            yield from find_violations(self.environment.trace).values()
 
     def check_foreign_files(self) -> Iterator[str]:
         """A misplaced file is neither changed nor deleted."""
