@@ -37,7 +37,7 @@ def list_outcomes(cluster, start_s, stop_s):
 
 @mark_known_issue("the poles' grants end within the tolerance of a true outage")
 def test_unmarked_snapshots_just_before_the_grants_end_change_no_result():
-    assert roll_back_nodes(served_frame_count=2) == {ReadStatus.LOST}
+    assert roll_back_nodes(served_frame_count=8, drops_grants=True) == {ReadStatus.LOST}
     for seed in (71000007, 71000565):
         assert AccidentCluster(generate_compound_accident(seed)).find_violations() == {}
 

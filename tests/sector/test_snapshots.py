@@ -27,7 +27,7 @@ def restart_nodes(cluster, nodes=NODES, reboots_machines=True, reboots_poles=Fal
     return frames
 
 
-def roll_back_nodes(served_frame_count, keeps_host_records=True, **options):
+def roll_back_nodes(served_frame_count, keeps_host_records=True, drops_grants=False, **options):
     """Return the statuses of the frames that were delivered after the snapshots."""
     cluster = start_cluster()
     saved_frames = set(cluster.outcomes)
@@ -35,7 +35,11 @@ def roll_back_nodes(served_frame_count, keeps_host_records=True, **options):
         (disk, disk.take_snapshot(), disk.read_host_record()) for disk in cluster.disks.values()
     ]
     first_frame = cluster.frame + 1
+    filter_downlink = cluster.filter_downlink
+    if drops_grants:
+        cluster.filter_downlink = lambda _: None
     cluster.run_frames(served_frame_count)
+    cluster.filter_downlink = filter_downlink
     frames = [frame for frame in cluster.outcomes if frame >= first_frame]
     for disk, files, host_record in snapshots:
         disk.roll_back_volume(files)
