@@ -12,3 +12,6 @@ ever had, which could block every later `add-node`, and an unknown zone in `zone
 
 `tests/config/test_configuration.py` has the refusals, and `test_stored_malformed_host_is_only_unreachable` in
 `tests/server/test_invalid_changes.py` starts real nodes with such a host. The fix costs nothing.
+
+A tester model noticed the same mistake in `polefuse mqtt`, where a malformed `--broker` ended in a traceback. It now gets the same check, which
+`tests/cli/test_mqtt_options.py` shows.

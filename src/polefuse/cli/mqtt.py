@@ -12,7 +12,7 @@ from polefuse.cli.client_options import SiteOption, TokenFileOption, UrlsOption,
 from polefuse.cli.extras import require_extra
 from polefuse.client import Client
 from polefuse.config.files import load_client_tls
-from polefuse.config.site import MAX_PORT, is_loopback_host
+from polefuse.config.site import MAX_PORT, is_loopback_host, validate_host
 from polefuse.errors import InputError
 
 _MAX_INTERSECTION_COUNT = 100
@@ -53,6 +53,7 @@ def run_command(
         raise InputError(
             f"--topic-prefix {topic_prefix!r} must not contain + or #, or start with $"
         )
+    validate_host(host, "--broker")
     tls_context = load_client_tls(broker_ca) if broker_ca else None
     password = os.environ.get("POLEFUSE_MQTT_PASSWORD")
     if password and username is None:

@@ -345,14 +345,19 @@ def _validate_host(node: Node) -> None:
 
 def validate_new_host(node: Node) -> None:
     """Raise InputError if no resolver accepts node's host. A stored site may hold such a host."""
+    validate_host(node.host, f"node {node.name}: host")
+
+
+def validate_host(host: str, key: str) -> None:
+    """Raise InputError if no resolver accepts host, which is the value of key."""
     try:
-        last_label = node.host.encode("idna").rstrip(b".").rpartition(b".")[2]
+        last_label = host.encode("idna").rstrip(b".").rpartition(b".")[2]
     except UnicodeError:
         last_label = b""
-    if not _parse_ip_address(node.host) and (not last_label or last_label.isdigit()):
+    if not _parse_ip_address(host) and (not last_label or last_label.isdigit()):
         raise InputError(
-            f"node {node.name}: host = {node.host!r} is neither an IP address nor a name with 1 to "
-            "63 characters between its dots"
+            f"{key} = {host!r} is neither an IP address nor a name with 1 to 63 characters between "
+            "its dots"
         )
 
 
