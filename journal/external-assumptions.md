@@ -93,7 +93,7 @@ that one upload is forged.
 ## Open
 
 - No manual page promises that a torn write spares the earlier bytes of its disk block. The vote log
-  assumes it, and [says so](../docs/internals/replication.md#assumptions).
+  [no longer assumes it](bug-torn-write-destroys-votes.md).
 - Resuming one memory snapshot of a running pole twice would repeat nonces.
 - Pole key files, fitted bundles and exports are not synced. Each can be produced again.
 - The runbook's root steps ran in four Debian 12 chroots with a network namespace each. Debian lacked
