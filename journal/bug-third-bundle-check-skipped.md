@@ -6,3 +6,9 @@ This covers `third-bundle-check-skipped` and `retire-ignores-added-pole`. A test
 - `retire-pole-keys` knew only of silent poles in the epoch in force. A pole that was added while a node was down was in none, and was locked out. A primary now also reports the poles with a key of which it knows no boot.
 
 `tests/server/test_unconfirmed_changes.py` shows both. `--force` overrides either refusal.
+
+## third-bundle-locks-out-unheard-pole
+
+A tester model of that fix restarted all nodes while a pole with the first bundle was offline. The new primary had never heard which bundle it had, so it was
+not lagging, and a third bundle locked it out. The check now counts unheard poles, as `retire-pole-keys` does. A sector with a dead pole therefore needs `--force`.
+The test is `test_third_bundle_is_refused_while_a_pole_has_not_named_its_bundle`.

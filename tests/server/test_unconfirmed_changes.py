@@ -54,6 +54,12 @@ def test_third_bundle_is_refused_without_an_answer_of_the_primary(cluster):
         roll_out_bundle(administrator, pack_bundle("detections"), cluster.site.sectors, force=False)
 
 
+def test_third_bundle_is_refused_while_a_pole_has_not_named_its_bundle(cluster):
+    cluster.run_command("site", "set-bundle", "dense")
+    completed = cluster.run_command("site", "set-bundle", "detections", expected_status=1)
+    assert "are silent" in completed.stderr
+
+
 def test_running_node_that_is_retiring_cannot_be_declared_destroyed(cluster):
     def interrupt_command(message):
         raise InterruptedError

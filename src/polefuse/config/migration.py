@@ -26,10 +26,11 @@ def plan_next_step(current: Site, target: Site, migrating_ids: Container[int] = 
         )
         for item in target.sectors
     )
-    # A removed node stays listed while it still runs a replica.
+    # A removed node stays listed while it still runs a replica, but must get no other.
     used_ids = {item.node for sector in sectors for item in sector.replicas + sector.retiring}
     leaving_ids = used_ids - {node.id for node in target.nodes}
-    nodes = target.nodes + tuple(node for node in current.nodes if node.id in leaving_ids)
+    leaving = (replace(node, drained=True) for node in current.nodes if node.id in leaving_ids)
+    nodes = (*target.nodes, *leaving)
     removed_node_ids = tuple(item for item in target.removed_node_ids if item not in leaving_ids)
     step = replace(
         target,

@@ -29,7 +29,7 @@ def roll_out_bundle(
     """Make archive the model of sectors, and return the file that their poles need.
 
     A sector also accepts the model that it used before. Without force, the command fails if a pole
-    still uses the one before that.
+    may still use the one before that.
     """
     bundle_hash = upload_bundle(administrator, archive)
     states = administrator.fetch_primary_states()
@@ -41,10 +41,10 @@ def roll_out_bundle(
                 f"the primary of sector {sector.name} did not answer, so its poles may still lack "
                 f"bundle {sector.bundle_hashes[0]}; repeat the command, or pass --force"
             )
-        if state.lagging_bundle_poles:
+        if poles := sorted({*state.lagging_bundle_poles, *state.unheard_poles}):
             raise ClusterError(
-                f"poles {list(state.lagging_bundle_poles[:10])} of sector {sector.name} still lack "
-                f"bundle {sector.bundle_hashes[0]}; install it, or pass --force to lock them out"
+                f"poles {poles[:10]} of sector {sector.name} are silent or still lack bundle "
+                f"{sector.bundle_hashes[0]}; install it, or pass --force to lock them out"
             )
     site_hash = (
         "" if all(item.bundle_hashes for item in sectors) else _preserve_site_bundle(administrator)
