@@ -13,7 +13,13 @@ from msgspec.structs import replace
 from polefuse.adapters.mqtt import BridgeSettings, publish_results
 from polefuse.adapters.outbox import Outbox
 from tests.adapters.fixtures import build_client, build_object, build_result, run_program
-from tests.adapters.test_protocol_limits import HOST, is_listening
+from tests.adapters.test_protocol_limits import (
+    HOST,
+    copy_stream,
+    generate_results,
+    is_listening,
+    read_bridge_state,
+)
 from tests.server.cluster import find_free_port, wait_until
 
 
@@ -129,3 +135,25 @@ def test_batches_grow_again_after_the_round_trip_has_risen():
         return event_count
 
     assert asyncio.run(send_batches()) >= 100
+
+
+def test_bridge_for_many_intersections_comes_online_over_a_distant_link(port):
+    async def proxy_connection(reader, writer):
+        broker_reader, broker_writer = await asyncio.open_connection(HOST, port)
+        answers = asyncio.create_task(copy_stream(broker_reader, writer))
+        while data := await reader.read(1 << 16):
+            asyncio.get_running_loop().call_later(0.5, broker_writer.write, data)
+        answers.cancel()
+
+    async def read_first_state():
+        proxy = await asyncio.start_server(proxy_connection, HOST, 0)
+        proxy_port = proxy.sockets[0].getsockname()[1]
+        settings = BridgeSettings(HOST, proxy_port, "test", 0, None, None, None)
+        client = build_client(generate_results)
+        bridge = asyncio.create_task(publish_results(client, range(100), settings))
+        state = await read_bridge_state(port)
+        bridge.cancel()
+        await asyncio.wait([bridge])
+        return state
+
+    assert asyncio.run(read_first_state()) == b"online"

@@ -139,6 +139,8 @@ async def _run_session(
         will=will,
         keepalive=_KEEPALIVE_S,
         timeout=_OPERATION_TIMEOUT_S,
+        # Under a limit, the statuses of many intersections would take more round trips than that.
+        max_inflight_messages=0,
     ) as broker:
         broker.pending_calls_threshold = sys.maxsize  # Outbox limits them.
         topics = {f"{settings.topic_prefix}/{key}/status" for key in intersections}
