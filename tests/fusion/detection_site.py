@@ -41,8 +41,14 @@ class Case(NamedTuple):
     delays_s: tuple = (0.0,)
     fields: tuple = ()  # of OPTIONAL_FIELDS
     miss_probability: float = 0.0  # per detection
+    clutter_probability: float = 0.0  # that an image has a false detection at a random position
     green_s: float = 12.0
     bundle: str = "detections"
+    # The poles take these sets of sensors in turn. A radar always measures the radial speed.
+    sensor_names: tuple = (("camera",),)
+    radar_rate_factor: float = 1.3  # relative to the pole's rate
+    camera_range_m: float = _SENSOR_RANGE_M  # if it is shorter, a radar must cover the rest
+    speed_noise_m_s: float = 0.15
 
 
 class Sensor(NamedTuple):
@@ -114,7 +120,7 @@ class DetectionSite(Cluster):
         )
         super().__init__(case.bundle, budget_mbit_s=0.4 * len(rows) + 0.4, world=self)
         self._encoders = [DetectionEncoder(self.bundle, pole) for pole in self.settings.pole_ids]
-        self._image_indices = [None] * len(self.sensors)
+        self._image_indices = {}
         self.run_until(self.convert_time(0))
 
     def convert_time(self, time_s):
@@ -131,12 +137,14 @@ class DetectionSite(Cluster):
         is_in_field = abs(math.degrees(cmath.phase(local_m))) <= self.case.field_deg / 2
         return is_in_field and abs(local_m) < _SENSOR_RANGE_M
 
-    def _detect_users(self, sensor, users, time_s):
+    def _detect_users(self, sensor, name, users, time_s):
         case, random, detections = self.case, self._random, []
         rotation = cmath.rect(1, -sensor.heading_rad)
         for user in users:
             position_m = user.get_position(time_s)
             if position_m is None or not self.is_in_view(sensor, position_m):
+                continue
+            if name == "camera" and abs(position_m - sensor.position_m) > case.camera_range_m:
                 continue
             if case.miss_probability and random.random() < case.miss_probability:
                 continue
@@ -146,26 +154,38 @@ class DetectionSite(Cluster):
             detection["class"] = CLASS_NAMES[user.class_index]
             if "heading" in case.fields:
                 detection["heading_rad"] = cmath.phase(user.direction * rotation) + 0.1 * noise[2]
-            if "speed" in case.fields:
+            if "speed" in case.fields or name == "radar":
                 later_m = user.get_position(time_s + 0.01) or position_m
                 speed_m_s = 100 * (abs(later_m - sensor.position_m) - abs(local_m))
-                detection["radial_speed_m_s"] = speed_m_s + 0.15 * noise[3]
+                detection["radial_speed_m_s"] = speed_m_s + case.speed_noise_m_s * noise[3]
             if "size" in case.fields:
                 sizes_m = CLASS_SIZES_M[:, user.class_index] * np.exp(0.07 * noise[4:])
                 detection["length_m"], detection["width_m"] = sizes_m
             detections.append(detection)
+        if case.clutter_probability and random.random() < case.clutter_probability:
+            bearing_rad = math.radians(case.field_deg) * random.uniform(-0.5, 0.5)
+            local_m = cmath.rect(random.uniform(3, _SENSOR_RANGE_M), bearing_rad)
+            detection = {
+                "x_m": local_m.real,
+                "y_m": local_m.imag,
+                "score": random.uniform(0.3, 0.9),
+            }
+            detections.append(detection | {"class": str(random.choice(CLASS_NAMES))})
         return detections
 
     def _capture_frame(self):
         for pole, agent in self.agents.items():
             sensor, encoder = self.sensors[pole], self._encoders[pole]
             newest_s = self.get_time_s(self.frame) - sensor.delay_s
-            index = math.floor((newest_s - sensor.phase_s) * sensor.rate_hz)
-            if index != self._image_indices[pole] and not self.is_stalled:
-                self._image_indices[pole], time_s = index, sensor.phase_s + index / sensor.rate_hz
-                users = self.users[pole // self.case.pole_count]
-                detections = self._detect_users(sensor, users, time_s)
-                encoder.submit_image(detections, self.convert_time(time_s))
+            for name in self.case.sensor_names[pole % len(self.case.sensor_names)]:
+                rate_hz = sensor.rate_hz * (self.case.radar_rate_factor if name == "radar" else 1)
+                index = math.floor((newest_s - sensor.phase_s) * rate_hz)
+                if index != self._image_indices.get((pole, name)) and not self.is_stalled:
+                    self._image_indices[pole, name] = index
+                    time_s = sensor.phase_s + index / rate_hz
+                    users = self.users[pole // self.case.pole_count]
+                    detections = self._detect_users(sensor, name, users, time_s)
+                    encoder.submit_image(detections, self.convert_time(time_s), name)
             frame = agent.get_nearest_frame(self.read_clocks(pole))
             self._submit_frame(pole, frame, encoder.encode_frame(frame))
         self.call_later(FRAME_PERIOD_NS, self._capture_frame)

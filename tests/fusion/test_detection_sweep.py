@@ -3,26 +3,27 @@
 import json
 import shutil
 
+import numpy as np
 import pytest
 
 from polefuse.codec.bundle import SHIPPED_DIRECTORY
 from polefuse.codec.sensor_calibration import QUALITY_FEATURE_COUNT
-from polefuse.constants import CLASS_COUNT
+from polefuse.constants import BUS, CAR, CLASS_COUNT, TRUCK
 from tests.fusion.detection_site import OPTIONAL_FIELDS, Case, DetectionSite, draw_case
-from tests.fusion.signal_traffic import STEP_S, RoadUser
+from tests.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser
 
 # The greatest share of the road users in view. Any other kind of error must not occur at all.
 ERROR_LIMITS = {"missed": 0.005, "false": 0.005, "misplaced": 0.01, "turned": 0.005}
+RADAR, CAMERA_AND_RADAR = (("radar",),), (("camera", "radar"),)
+RADAR_OR_CAMERA = (("radar",), ("camera",))
 
 
-def check_site(site, min_count=300):
+def check_site(site, min_count=300, limits=ERROR_LIMITS):
     counts = site.count_errors(site.case.duration_s)
     user_count = counts.pop("road_user")
     assert user_count >= min_count
     excesses = {
-        kind: count
-        for kind, count in counts.items()
-        if count > ERROR_LIMITS.get(kind, 0) * user_count
+        kind: count for kind, count in counts.items() if count > limits.get(kind, 0) * user_count
     }
     assert not excesses, f"of {user_count} road users in {site.case}"
 
@@ -30,6 +31,26 @@ def check_site(site, min_count=300):
 @pytest.mark.parametrize("seed", range(24))
 def test_random_site_publishes_its_traffic(seed):
     check_site(DetectionSite(draw_case(seed)))
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("sensor_names", [RADAR, CAMERA_AND_RADAR, RADAR_OR_CAMERA])
+def test_random_site_with_radars_publishes_its_traffic(sensor_names, seed):
+    check_site(DetectionSite(draw_case(seed, sensor_names=sensor_names)))
+
+
+@pytest.mark.parametrize("direction", [1, 1j])
+@pytest.mark.parametrize("pole_count", [1, 4])
+@pytest.mark.parametrize("sensor_names", [RADAR, CAMERA_AND_RADAR])
+def test_vehicles_without_headings_that_stand_in_adjacent_lanes_are_published(
+    sensor_names, pole_count, direction
+):
+    users = [
+        RoadUser(class_index, direction, 0, [direction * complex(-20, 3.5 * lane - 5)] * 400)
+        for lane, class_index in enumerate([CAR, BUS, CAR, TRUCK])
+    ]
+    case = Case(duration_s=15, pole_count=pole_count, sensor_names=sensor_names)
+    check_site(DetectionSite(case._replace(camera_range_m=25, speed_noise_m_s=0.5), [users]))
 
 
 @pytest.mark.parametrize(
@@ -42,6 +63,62 @@ def test_random_site_publishes_its_traffic(seed):
 )
 def test_road_users_wait_for_two_minutes(case):
     check_site(DetectionSite(case._replace(duration_s=140, green_s=125)))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_missed_and_false_detections_do_not_reach_the_results(seed):
+    case = Case(seed, scores=(0.5, 0.9), miss_probability=0.2, clutter_probability=0.3)
+    check_site(DetectionSite(case))
+
+
+def create_column(speed_m_s, class_index=CAR):
+    """Return vehicles that pass in both directions at a constant speed, 2.5 s apart."""
+    along_m = np.arange(-70, 70, speed_m_s * STEP_S)
+    return [
+        RoadUser(class_index, direction, first_step, list(direction * (along_m - 2j)))
+        for direction, offset in ((1, 0), (-1, 17))
+        for first_step in range(offset, round(30 / STEP_S), round(2.5 / STEP_S))
+    ]
+
+
+@pytest.mark.parametrize("fields", [(), ("heading",), ("speed",)])
+@pytest.mark.parametrize("pole_count", [1, 4])
+@pytest.mark.parametrize(("rate_hz", "speed_m_s"), [(2, 14), (2, 22), (3, 25), (5, 33), (10, 38)])
+def test_vehicles_that_move_far_between_images_are_tracked(rate_hz, speed_m_s, pole_count, fields):
+    case = Case(pole_count=pole_count, rates_hz=(rate_hz,), fields=fields)
+    # Tracking starts at 50 m, so such a vehicle enters the result with two or three images.
+    limits = dict.fromkeys(("missed", "false", "misplaced"), 0.04)
+    check_site(DetectionSite(case, [create_column(speed_m_s)]), limits=limits)
+
+
+def test_fast_vehicle_is_not_advanced_twice_when_a_radial_speed_ends_its_deferral():
+    check_site(DetectionSite(Case(fields=("speed",)), [create_column(38)]), limits={})
+
+
+def test_bus_is_listed_once_its_body_reaches_within_40_m():
+    users = [RoadUser(BUS, 1, 0, [45 + 0j] * 100), RoadUser(CAR, 1, 0, [45j] * 100)]
+    site = DetectionSite(Case(), [users])
+    assert site.run_frames(30)[-1].objects.class_indices.tolist() == [BUS]
+
+
+@pytest.mark.parametrize("rate_hz", [2, 10])
+@pytest.mark.parametrize("fault", ["restart", "stall"])
+def test_results_after_an_outage_are_incomplete_until_they_list_all_road_users(fault, rate_hz):
+    case = Case(outward_count=4, field_deg=120, scores=(0.6, 0.7), rates_hz=(rate_hz,))
+    positions_m = [turn * complex(-14 - 7 * index, -2) for turn in DIRECTIONS for index in range(4)]
+    site = DetectionSite(case, [[RoadUser(CAR, 1, 0, [item] * 600) for item in positions_m]])
+    site.run_frames(30)
+    site.is_stalled, nodes = fault == "stall", list(site.replicas) * (fault == "restart")
+    for node in nodes:
+        del site.replicas[node]
+    site.run_frames(80)
+    site.is_stalled = False
+    for node in nodes:
+        site.start_replica(node, disk=site.disks[node])
+    results = [item for item in site.run_frames(80) if not item.abstain_reasons[0]]
+    counts = [(item.objects.scores >= 0.5).sum() for item in results if not item.is_incomplete[0]]
+    assert set(counts) == {len(positions_m)}
+    assert len(results) - len(counts) < 25
 
 
 def create_standing_users():

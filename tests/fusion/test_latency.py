@@ -46,7 +46,9 @@ def test_braking_car_raises_no_alarm_with_its_delayed_copy(delay_s):
         assert not fused.hazards.is_alarm.any()
 
 
-@pytest.mark.parametrize(("leader_m_s", "shared_pole_count"), [(4, 1), (0, 1), (0, 0)])
+@pytest.mark.parametrize(
+    ("leader_m_s", "shared_pole_count"), [(4, 1), (0, 1), (0, 0), (4, 0), (9, 0)]
+)
 def test_real_rear_end_conflict_raises_an_alarm(leader_m_s, shared_pole_count):
     scene = Scene([])
     follower, leader = Actor(-30 - 2j, leader_m_s + 10 + 0j), Actor(-2j, leader_m_s + 0j)
@@ -54,6 +56,15 @@ def test_real_rear_end_conflict_raises_an_alarm(leader_m_s, shared_pole_count):
     results = [fuse_views(scene, views) for _ in range(15)]
     assert results[-1].hazards.is_alarm.tolist() == [True]
     assert results[-1].hazards.time_to_collision_s[0] > 1
+
+
+def test_car_that_brakes_beyond_the_view_of_its_followers_poles_raises_an_alarm():
+    scene, follower = Scene([]), Actor(-52 - 2j, 12 + 0j)
+    for step in range(32):
+        leader = create_braking_car(step, 0)
+        upstream = [follower] + [leader] * (step < 15)
+        fused = fuse_views(scene, [upstream, upstream, [leader], [leader]])
+    assert fused.hazards.is_alarm.tolist() == [True]
 
 
 def create_pedestrians(step, delay_s, speed_m_s):

@@ -1,7 +1,7 @@
-"""Assigns tokens to slots by what they measure, one pole at a time in row order.
+"""Assigns tokens to slots by what they measure, one sensor at a time, with the poles in row order.
 
-A pole's unexplained tokens start slots before the next pole is examined, so a slot born from one
-pole can be confirmed by another in the same frame.
+A sensor's unexplained tokens start slots before the next sensor is examined, so a slot born from
+one sensor can be confirmed by another in the same frame.
 """
 
 import math
@@ -11,7 +11,8 @@ import numpy as np
 
 from polefuse.fusion.assignment import MIN_PAIR_ODDS, assign_tokens
 from polefuse.fusion.deferral import CLUTTER_EXISTENCE, MAX_DEFERRED_SPEED_M_S
-from polefuse.fusion.grid import SlotGrid, find_neighbours
+from polefuse.fusion.first_steps import compute_step_odds, lacks_velocity
+from polefuse.fusion.grid import SEARCH_SPEED_M_S, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_token_slot
 from polefuse.fusion.likelihoods import compute_pair_odds
@@ -37,21 +38,19 @@ from polefuse.simd.vectors import LANE_COUNT
 _SEARCH_MARGIN_M: Final = 1.0
 _SEARCH_SIGMAS: Final = 4.0
 _MAX_SEARCH_RADIUS_M: Final = 9.0
-# An old view of a fast vehicle lies behind it.
-_SEARCH_SPEED_M_S: Final = 15.0
 _RADAR_SHARE_GAIN: Final = 0.005  # per token
 
 
 @internal_kernel
-def _list_pairs(
-    table: SlotTable, grid: SlotGrid, pole: Record, tokens: RecordArray, pairs: RecordArray
-) -> int:
-    """Write each of the pole's tokens with the slots near it, and return the number of pairs."""
-    count = 0
+def _list_pairs(workspace: Workspace, pole: Record, sensor_index: int) -> int:
+    """Write each token of one sensor with the slots near it, and return the number of pairs."""
+    table, grid, pairs, count = workspace.table, workspace.grid, workspace.candidates, 0
     for row in range(pole.token_start, pole.token_end):
-        token = tokens[row]
+        token = workspace.tokens[row]
+        if token.sensor_index != sensor_index:
+            continue
         radius_m = _SEARCH_MARGIN_M + _SEARCH_SIGMAS * math.sqrt(token.xx_m2 + token.yy_m2)
-        radius_m = min(radius_m, _MAX_SEARCH_RADIUS_M) + _SEARCH_SPEED_M_S * abs(token.age_s)
+        radius_m = min(radius_m, _MAX_SEARCH_RADIUS_M) + SEARCH_SPEED_M_S * abs(token.age_s)
         for neighbour in range(find_neighbours(grid, token.x_m, token.y_m, radius_m, 0.0)):
             pair, slot_index = pairs[count], grid.neighbours[neighbour]
             pair.token_row, pair.slot_index = row, slot_index
@@ -73,6 +72,9 @@ def _score_pairs(table: SlotTable, tokens: RecordArray, pairs: RecordArray) -> i
         store_block(pairs, rows, block)
     count = 0
     for pair in pairs:
+        slot_index = np.int64(pair.slot_index).item()
+        if lacks_velocity(table.slots[slot_index]):
+            pair.odds = max(pair.odds, compute_step_odds(table, slot_index, tokens[pair.token_row]))
         pairs[count] = pair
         count += pair.odds > MIN_PAIR_ODDS
     return count
@@ -90,6 +92,7 @@ def _link_token(table: SlotTable, token: Record) -> None:
             return
     link = get_link(table.links, slot_index, link_index)
     link.token_index, link.missed_frames = token.index, 0.0
+    link.sensor_mask = link.sensor_mask * (link.frame == frame) | 1 << token.sensor_index
     slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     prefetch_rows(table.sensor_tracks, token.track_row, 1)
@@ -109,12 +112,14 @@ def _link_token(table: SlotTable, token: Record) -> None:
 
 
 @internal_kernel
-def _assign_slots(workspace: Workspace, pole: Record) -> None:
+def _assign_slots(workspace: Workspace, pole: Record, sensor_index: int) -> None:
     table, grid, tokens = workspace.table, workspace.grid, workspace.tokens
     pairs, scratch = workspace.candidates, workspace.assignment_values
-    nearby_pairs = pairs[: _list_pairs(table, grid, pole, tokens, pairs)]
+    nearby_pairs = pairs[: _list_pairs(workspace, pole, sensor_index)]
     assign_tokens(table, tokens, pairs[: _score_pairs(table, tokens, nearby_pairs)], scratch)
     for token in tokens[pole.token_start : pole.token_end]:
+        if token.sensor_index != sensor_index:
+            continue
         if token.slot_index == NO_SLOT:
             token.slot_index, token.probability = create_token_slot(table, grid, token), 1.0
         if token.is_repeat:
@@ -126,8 +131,8 @@ def _assign_slots(workspace: Workspace, pole: Record) -> None:
 @internal_kernel
 def associate_pole(workspace: Workspace, pole: Record) -> None:
     """Assign the pole's tokens, unless its weight is 0."""
-    if pole.weight > 0:
-        _assign_slots(workspace, pole)
+    for sensor_index in range(SENSORS_PER_POLE * (pole.weight > 0)):
+        _assign_slots(workspace, pole, sensor_index)
     for token in workspace.tokens[pole.token_start : pole.token_end]:
         pole.slot_indices[token.index] = token.slot_index
         has_radar = token.modality_mask & RADAR_MASK != 0

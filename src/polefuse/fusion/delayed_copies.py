@@ -1,8 +1,8 @@
 """Recognizes a pair of slots that may be one vehicle, seen by poles with different latencies.
 
 Until calibration has found a latency, the late poles keep a second slot on the vehicle's own path.
-That slot seems about to hit the first whenever the vehicle slows down. No pole can see both slots
-in one view, whereas two real vehicles this close nearly always share a view.
+That slot seems about to hit the first whenever the vehicle slows down. The slots are two vehicles
+if a pole has seen both at once, or if the follower is faster than the leader can have been there.
 """
 
 from typing import Final
@@ -18,6 +18,9 @@ _MAX_VIEW_AGE_FRAMES: Final = 10
 # The offset across the path may be this much, plus this share of the offset along it.
 _LATERAL_TOLERANCE_M: Final = 1.5
 _LATERAL_SHARE: Final = 0.15
+_SPEED_TOLERANCE_M_S: Final = 2.5  # for the errors of both speeds, and the decay of the peak
+_MAX_DECELERATION_M_S2: Final = 6.0  # of the leader, before it was tracked
+_MIN_OVERLAP_FRAMES: Final = 5
 
 
 @internal_kernel
@@ -33,12 +36,15 @@ def _is_on_one_path(first_slot: Record, second_slot: Record) -> bool:
     has_moved = get_speed(leader.estimate) > _MIN_SPEED_M_S or leader.travel_m > along_m
     across_m = abs(x_m * vy_m_s - y_m * vx_m_s) / speed_m_s
     is_in_line = across_m < _LATERAL_TOLERANCE_M + _LATERAL_SHARE * along_m
-    return bool(has_moved and is_in_line and along_m < _MAX_DELAY_S * speed_m_s)
+    limit_m2_s2 = (leader.peak_speed_m_s + _SPEED_TOLERANCE_M_S) ** 2
+    limit_m2_s2 += 2 * _MAX_DECELERATION_M_S2 * max(0.0, along_m - leader.travel_m)
+    has_past_speed = get_speed(first if lead_m > 0 else second) ** 2 < limit_m2_s2
+    return bool(has_moved and has_past_speed and is_in_line and along_m < _MAX_DELAY_S * speed_m_s)
 
 
 @internal_kernel
 def _has_shared_view(table: SlotTable, first_index: int, second_index: int) -> bool:
-    """Return whether a pole has last seen both slots in the same recent frame."""
+    """Return whether a pole has both slots in its newest view, or tracked both at once."""
     first, frame = table.slots[first_index], table.counters[0].frame
     for link_index in range(first.link_count):
         other_index = find_link(table.slots[second_index], first.link_pole_rows[link_index])
@@ -46,6 +52,12 @@ def _has_shared_view(table: SlotTable, first_index: int, second_index: int) -> b
             continue
         link = get_link(table.links, first_index, link_index)
         other = get_link(table.links, second_index, other_index)
+        start_age = min(
+            count_frames(link.first_frame, frame), count_frames(other.first_frame, frame)
+        )
+        end_age = max(count_frames(link.frame, frame), count_frames(other.frame, frame))
+        if start_age - end_age >= _MIN_OVERLAP_FRAMES:
+            return True
         # A summary keeps both links of a candidate alive after it has changed slots.
         is_shared = link.alive_frame == other.alive_frame and link.token_index != other.token_index
         if is_shared and count_frames(link.alive_frame, frame) <= _MAX_VIEW_AGE_FRAMES:

@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CLASS_COUNT
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
 from polefuse.fusion.deferral import coast_modes
 from polefuse.fusion.features import describe_slots
 from polefuse.fusion.geometry import (
@@ -38,6 +38,7 @@ from polefuse.fusion.slots import (
     Record,
     X,
     Y,
+    count_frames,
 )
 from polefuse.fusion.unanimity import enforce_existence, enforce_label
 from polefuse.fusion.workspace import Workspace
@@ -64,6 +65,7 @@ MAX_LOG_SIGMA_RATIO: Final = 3.0
 MAX_CORRECTION_SIGMAS: Final = 2.5
 MAX_CLASS_CORRECTION: Final = 4.0
 _MAX_TURN_RAD: Final = 0.05  # of a heading that no sensor measures
+_PEAK_SPEED_DECAY_M_S: Final = 0.05  # per estimate
 
 # Objectness evidence averages 0 over all tokens, most of which are real. With this offset it is
 # about a log-likelihood ratio.
@@ -133,6 +135,8 @@ def _estimate_motion(slot: Block, baseline: Block, output: Block) -> None:
     across, estimate.across_sigma_m_s = _correct_error(baseline, output, SPEED_ACROSS_ERROR)
     x, y = rotate_vector(along, across, slot.cosine, slot.sine)
     estimate.vx_m_s, estimate.vy_m_s = state[VX] + x, state[VY] + y
+    speed_m_s = math.sqrt(estimate.vx_m_s**2 + estimate.vy_m_s**2) - estimate.along_sigma_m_s
+    slot.peak_speed_m_s = max(speed_m_s, slot.peak_speed_m_s - _PEAK_SPEED_DECAY_M_S)
 
     turn_rad, estimate.heading_sigma_rad = _correct_error(baseline, output, HEADING_ERROR)
     # A heading that is derived from motion has a wide deviation at rest, which no token corrects.
@@ -206,7 +210,9 @@ def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_
         predicted_state[column] = slot.state[column]
     for index in slot_indices:
         clear_record(table.sums[index])
-    coast_modes(view_columns(modes), slot.coasted_s)
+    # coasted_s includes this frame if a token has ended the deferral, but the filter predicts it.
+    skipped_s = FRAME_PERIOD_S * max(count_frames(slot.estimate_frame, frame) - frame_count, 0)
+    coast_modes(view_columns(modes), min(slot.coasted_s, skipped_s))
     slot.coasted_s = 0.0
     filter_motion(slot, view_columns(modes), sums, frame, frame_count, parameters)
     store_block(table.modes, indices, modes)

@@ -1,11 +1,13 @@
 """Finds the slots near a point, from one list of positions per intersection."""
 
+import math
 from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.fusion.slots import ENTRY, Record, RecordArray, X, Y
+from polefuse.fusion.first_steps import lacks_velocity
+from polefuse.fusion.slots import ENTRY, VX, VY, Record, RecordArray, X, Y
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import allocate_aligned, load_vector
 from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
@@ -15,7 +17,12 @@ _RADIUS_REDUCTION: Final = 0.75
 _MIN_RADIUS_M: Final = 0.1
 # A slot with an uncertain position is found from further away.
 _REACH_SIGMAS: Final = 3.0
-_MAX_REACH_M: Final = 12.0
+_MAX_REACH_M: Final = 20.0
+_FIRST_STEP_FACTOR: Final = 2.0
+# An old view of a vehicle lies behind it. A search allows for this speed, and a faster slot reaches
+# further.
+SEARCH_SPEED_M_S: Final = 15.0
+_MAX_VIEW_AGE_S: Final = 0.7
 _EXTENT_MARGIN_M: Final = 3.0
 _CHUNK_SIZE: Final = 3 * LANE_COUNT  # one bit per entry fits an int64
 _NO_CHUNK: Final = -1
@@ -35,7 +42,7 @@ class SlotGrid(NamedTuple):
     """Each slot is in the list of its nearest intersection."""
 
     centres_xy_m: NDArray[np.float32]  # [2, intersection], padded to whole vectors with infinity
-    extents_m: NDArray[np.float32]  # [intersection], the largest distance of a listed slot
+    extents_m: NDArray[np.float32]  # [intersection], the largest distance that a slot reaches
     # List i starts at chunk i. The `last` field of the final chunk is the newest chunk in use.
     chunks: RecordArray
     neighbours: NDArray[np.int64]  # [MAX_NEIGHBOURS], written by find_neighbours
@@ -63,7 +70,6 @@ def clear_grid(grid: SlotGrid) -> None:
 def insert_slot(grid: SlotGrid, slot_index: int, slot: Record) -> None:
     """Add a slot that is not in the grid."""
     chunks, row = grid.chunks, slot.intersection_row
-    grid.extents_m[row] = max(grid.extents_m[row], slot.centre_distance_m)
     head = chunks[row]
     chunk = chunks[head.last]
     if chunk.count == _CHUNK_SIZE:
@@ -74,7 +80,13 @@ def insert_slot(grid: SlotGrid, slot_index: int, slot: Record) -> None:
     chunk.x_m[entry], chunk.y_m[entry] = slot.state[X], slot.state[Y]
     chunk.existence[entry], chunk.slot_indices[entry] = slot.estimate.existence, slot_index
     variance_m2 = slot.covariance[ENTRY[X, X]] + slot.covariance[ENTRY[Y, Y]]
-    chunk.reach_m2[entry] = min(_REACH_SIGMAS**2 * variance_m2, _MAX_REACH_M**2)
+    # A slot without a velocity may be a vehicle far above the usual speed. See first_steps.py.
+    variance_m2 *= _FIRST_STEP_FACTOR if lacks_velocity(slot) else 1.0
+    excess_m2_s2 = max(0.0, slot.state[VX] ** 2 + slot.state[VY] ** 2 - SEARCH_SPEED_M_S**2)
+    reach_m2 = _REACH_SIGMAS**2 * variance_m2 + excess_m2_s2 * _MAX_VIEW_AGE_S**2
+    chunk.reach_m2[entry] = min(reach_m2, _MAX_REACH_M**2)
+    extent_m = slot.centre_distance_m + math.sqrt(abs(chunk.reach_m2[entry]))
+    grid.extents_m[row] = max(grid.extents_m[row], extent_m)
     chunk.count += 1
 
 

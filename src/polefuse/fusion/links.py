@@ -60,7 +60,8 @@ def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
         return NO_LINK  # every link has a token in this frame
     slot.link_count = min(slot.link_count + 1, MAX_LINKS)
     slot.link_pole_rows[link_index] = pole_row
-    get_link(table.links, slot_index, link_index).modality_mask = 0
+    link = get_link(table.links, slot_index, link_index)
+    link.first_frame, link.modality_mask, link.sensor_mask = frame, 0, 0
     for sensor_index in range(SENSORS_PER_POLE):
         track: Record = table.sensor_tracks[get_track_row(slot_index, link_index, sensor_index)]
         clear_record(track)

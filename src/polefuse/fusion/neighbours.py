@@ -7,6 +7,7 @@ from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import compress_value, rotate_vector
 from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.motion import TRAILING_DISTANCE_M
 from polefuse.fusion.pair_features import get_motor_probability
 from polefuse.fusion.slots import (
     ENTRY,
@@ -44,6 +45,9 @@ def _measure_body_distance(slot: Record, other: Record) -> float:
     offset_x, offset_y = slot.state[X] - other.state[X], slot.state[Y] - other.state[Y]
     along, across = rotate_vector(offset_x, offset_y, other.cosine, -other.sine)
     length_m, width_m = max(other.estimate.length_m, 0.1), max(other.estimate.width_m, 0.1)
+    if other.has_heading == 0 and other.travel_m < TRAILING_DISTANCE_M:
+        # The box may have any orientation, so only its inscribed circle is certainly occupied.
+        return float(2 * math.sqrt(along**2 + across**2) / width_m)
     return float(2 * max(abs(along) / length_m, abs(across) / width_m))
 
 
@@ -59,13 +63,14 @@ def _is_duplicate_vehicle(slot: Record, other: Record) -> bool:
 
 @internal_kernel
 def _count_shared_poles(table: SlotTable, first_index: int, second_index: int) -> int:
-    """Return how many poles see both slots in this frame, which shows that they are distinct."""
+    """Return how many poles see both slots with one sensor, which proves them distinct."""
     first, frame, count = table.slots[first_index], table.counters[0].frame, 0
     for first_link in range(first.link_count):
         second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
-        is_seen = get_link(table.links, first_index, first_link).alive_frame == frame
-        if is_seen and second_link != NO_LINK:
-            count += get_link(table.links, second_index, second_link).alive_frame == frame
+        link = get_link(table.links, first_index, first_link)
+        if link.alive_frame == frame and second_link != NO_LINK:
+            other = get_link(table.links, second_index, second_link)
+            count += other.alive_frame == frame and link.sensor_mask & other.sensor_mask != 0
     return count
 
 

@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CYCLIST, PEDESTRIAN
+from polefuse.constants import CYCLIST, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
 from polefuse.fusion.unanimity import MIN_CONFIRMED_SCORE
@@ -15,7 +15,8 @@ from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
 from polefuse.simd.arrays import load_vector, store_vector
 from polefuse.simd.vectors import LANE_COUNT, find_lowest_bit, pack_mask
 
-# A result covers 40 m around the centre, plus a margin for position error.
+# A result covers 40 m around the centre, plus a margin for position error. A long vehicle is listed
+# from further away, as soon as its body may reach those 40 m.
 PUBLISHED_RADIUS_M: Final = 41.0
 MIN_OBJECT_SCORE: Final = 0.03
 MIN_HAZARD_SCORE: Final = 0.01
@@ -30,15 +31,16 @@ def select_objects(
 ) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
     """Return the offsets and slot indices of all results. Close intersections share objects."""
     candidates, candidate_count = np.empty(len(slots), np.int32), 0
-    x_m, y_m = (
-        np.empty(len(slots) + LANE_COUNT, np.float32),
-        np.empty(len(slots) + LANE_COUNT, np.float32),
-    )
+    columns = np.empty((3, len(slots) + LANE_COUNT), np.float32)
+    x_m, y_m, radii_m = columns[0], columns[1], columns[2]
     for index, slot in enumerate(slots):
         end = np.uint64(candidate_count)
         candidates[end], x_m[end], y_m[end] = index, slot.estimate.x_m, slot.estimate.y_m
+        diagonal_m = math.sqrt(slot.estimate.length_m**2 + slot.estimate.width_m**2)
+        radii_m[end] = max(PUBLISHED_RADIUS_M, SCORED_RADIUS_M + diagonal_m / 2)
         candidate_count += slot.is_active & (slot.estimate.score >= MIN_OBJECT_SCORE)
     store_vector(x_m, candidate_count, math.inf)
+    store_vector(radii_m, candidate_count, 0.0)
     offsets = np.empty(result_count + 1, np.int64)
     slot_indices = np.empty(candidate_count * result_count, np.int32)
     offsets[0] = count = 0
@@ -46,7 +48,7 @@ def select_objects(
         for start in range(0, candidate_count, LANE_COUNT):
             offset_x = load_vector(x_m, start) - centres_xy_m[0, row]
             offset_y = load_vector(y_m, start) - centres_xy_m[1, row]
-            matches = pack_mask(offset_x**2 + offset_y**2 <= PUBLISHED_RADIUS_M**2)
+            matches = pack_mask(offset_x**2 + offset_y**2 <= load_vector(radii_m, start) ** 2)
             while matches:
                 slot_indices[count] = candidates[start + find_lowest_bit(matches)]
                 matches &= matches - 1

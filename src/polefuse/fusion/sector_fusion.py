@@ -30,6 +30,7 @@ from polefuse.simd.reference import create_reference
 # The ID counter advances by at least this much per intersection and frame, which exceeds the
 # birth rate. A new owner therefore starts above the IDs of its predecessors.
 _IDS_PER_INTERSECTION_FRAME: Final = 8
+_CERTAIN_SCORE: Final = 0.8  # it stays over 0.5 when it is discounted for publication
 _ID_MODULUS: Final = 2**32
 # seed_slots keeps a slot's own state if it is at most this many frames older than the outcome.
 _MAX_RETAINED_AGE_FRAMES: Final = 3
@@ -90,6 +91,14 @@ class SectorFusion:
     def refused_birth_count(self) -> int:
         """The number of unexplained tokens so far that found every slot in use."""
         return int(self._counters["refused_birth_count"])
+
+    def find_unconfirmed(self) -> NDArray[np.bool_]:
+        """Return, per intersection, whether a slot with positive votes still has a low score."""
+        slots = self.table.slots[: self._counters["slot_limit"]]
+        is_pending = slots["is_active"] & (slots["existence_votes"] > 0)
+        is_pending &= slots["is_confirmed"] == 0
+        is_pending &= slots["estimate"]["score"] < _CERTAIN_SCORE
+        return np.isin(np.arange(self._intersection_count), slots["intersection_row"][is_pending])
 
     def fuse_frame(
         self,

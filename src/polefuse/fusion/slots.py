@@ -62,10 +62,12 @@ CLASS_PRIOR: Final = np.array([0.45, 0.06, 0.04, 0.1, 0.35])
 # One pole's support of a slot.
 LINK_DTYPE: Final = np.dtype(
     [
+        ("first_frame", np.int32),  # of the oldest token
         ("frame", np.int32),  # of the newest token
         ("alive_frame", np.int32),  # when the pole was last known to have the candidate
         ("token_index", np.int16),  # of the newest token; used only to read a Coverage
-        ("modality_mask", np.int16),  # of all its tokens
+        ("modality_mask", np.int8),  # of all its tokens
+        ("sensor_mask", np.int8),  # bit i is set if sensor_index i had a token in `frame`
         ("missed_frames", np.float32),  # expected count since alive_frame
     ]
 )
@@ -233,7 +235,8 @@ SLOT_DTYPE: Final = np.dtype(
         *((name, np.int32) for name in ("is_confirmed", "label_index")),
         # A point that the slot pulls behind it, like a rear axle. See motion.py.
         ("trailing_xy_m", np.float32, 2),
-        ("padding", np.int32, 14),
+        ("peak_speed_m_s", np.float32),  # a decaying maximum of its speed
+        ("padding", np.int32, 13),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

@@ -32,6 +32,7 @@ _MAX_FLOOR_LOG_ODDS: Final = 3.0
 # A pole reports a slot until it has missed it in this many images, or is silent for these frames.
 _MAX_MISSED_IMAGES: Final = 2.5
 _MAX_SILENT_FRAMES: Final = 10
+_MIN_PROVEN_VOTES: Final = 2.2  # with fewer, one miss suffices: two false tokens can coincide
 _SEEDED_FRAMES: Final = 5  # a seeded slot waits this long for its first token
 _MIN_LABEL_LEAD: Final = 0.5  # of a token's likeliest class over the next, as a log-likelihood
 _DISSENT_WEIGHT: Final = 5.0  # of a vote for another class
@@ -47,6 +48,7 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
     sums.existence_votes = novelty * select_lanes(
         log_odds > -_QUANTIZATION_MARGIN, positive, negative
     )
+    sums.existence_votes = min(sums.existence_votes, 1.0)  # one token alone confirms nothing
     largest = second = -math.inf
     for index in range(CLASS_COUNT):
         second = max(second, min(largest, token.class_evidence[index]))
@@ -60,10 +62,11 @@ def is_reported(table: SlotTable, slot_index: int) -> bool:
     """Return whether one of the poles that have seen the slot still does."""
     slot, frame = table.slots[slot_index], table.counters[0].frame
     has_report = slot.link_count == 0 and count_frames(slot.birth_frame, frame) <= _SEEDED_FRAMES
+    max_missed = _MAX_MISSED_IMAGES if slot.existence_votes > _MIN_PROVEN_VOTES else 0.5
     for link_index in range(slot.link_count):
         link = get_link(table.links, slot_index, link_index)
         is_recent = count_frames(link.alive_frame, frame) <= _MAX_SILENT_FRAMES
-        has_report |= is_recent and link.missed_frames < _MAX_MISSED_IMAGES
+        has_report |= is_recent and link.missed_frames < max_missed
     return bool(has_report)
 
 

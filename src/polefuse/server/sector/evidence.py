@@ -177,6 +177,11 @@ class ViewReports:
         """Return, per pole, whether some of its sensors can see and others cannot."""
         return self._reports["fault_upload_count"] > 0
 
+    def find_new_images(self, frame: int) -> NDArray[np.bool_]:
+        """Return, per pole, whether its upload of frame held a new image."""
+        reports = self._reports
+        return np.asarray((reports["frame"] == frame) & (reports["state"] == _NEW_IMAGE))
+
     def find_seeing_poles(self) -> NDArray[np.bool_]:
         """Return, per pole, whether it could see when it last uploaded."""
         return self._reports["state"] <= _NO_NEW_IMAGE

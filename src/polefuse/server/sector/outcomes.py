@@ -125,6 +125,11 @@ class DecidedOutcomes:
         results, _ = decode_results_and_hazards(self._result_outcome)
         return np.isin(intersection_ids, results["intersection"][results["incomplete_flag"] != 0])
 
+    def find_results(self, intersection_ids: NDArray[np.int64]) -> NDArray[np.bool_]:
+        """Return, for each of intersection_ids, whether it has a result in result_frame."""
+        results, _ = decode_results_and_hazards(self._result_outcome)
+        return np.isin(intersection_ids, results["intersection"][results["abstain_reason"] == 0])
+
     def list_intersections(self) -> tuple[IntersectionStatus, ...]:
         """Return the status of the intersections of the newest outcome."""
         self.read_outcomes()

@@ -26,6 +26,7 @@ from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.evidence import ViewReports
 from polefuse.server.sector.outcomes import DecidedOutcomes
+from polefuse.server.sector.resumption import Resumptions
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.plan import Plan
@@ -75,6 +76,7 @@ class SectorPipeline:
         self.is_departed = np.zeros(layout.pole_count, np.bool_)
         self.fusion = SectorFusion(layout, bundle)
         self.views = ViewReports(layout, outcomes)
+        self._resumptions = Resumptions(layout)
         self._bundle, self._bundles = bundle, bundles or SectorBundles(bundle)
         # It outlives a planner: its state is dated, and rebuilding it would delay a takeover.
         self._policy = create_policy(policy, layout, bundle, self.fusion.slot_count)
@@ -184,6 +186,8 @@ class SectorPipeline:
             if objects is not None:
                 hazards = outcomes.extract_hazards(self.layout.intersection_ids)
                 self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
+                has_result = outcomes.find_results(self.layout.intersection_ids)
+                self._resumptions.record_results(outcomes.result_frame, has_result)
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
             self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)
             self._closed.clear()
@@ -209,13 +213,16 @@ class SectorPipeline:
     ) -> SectorOutcome:
         layout = self.layout
         evidence = self.views.assess_evidence(frame, self.fusion.pole_weights)
+        is_resuming = self._resumptions.find_incomplete_results(
+            frame, ~evidence.is_missing, self.views.find_new_images, self.fusion.find_unconfirmed
+        )
         return SectorOutcome(
             model_hash=self._bundle.hash,
             phase_ns=layout.phase_ns,
             intersection_ids=layout.intersection_ids,
             abstain_reasons=evidence.is_missing * np.uint8(reason),
             evidence_age_ms=evidence.ages_ms,
-            is_incomplete=evidence.is_truncated | fused.is_incomplete,
+            is_incomplete=evidence.is_truncated | fused.is_incomplete | is_resuming,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(

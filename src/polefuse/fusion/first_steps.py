@@ -1,0 +1,63 @@
+"""Joins the first two sightings of a vehicle, however far it has moved between two images.
+
+A new slot has no velocity, so its predicted position is spread too thinly to win a token against a
+birth. Without this rule, a fast vehicle or a slow camera leaves a trail of standing slots.
+"""
+
+from typing import Final
+
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
+from polefuse.fusion.geometry import rotate_vector
+from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, count_frames
+from polefuse.fusion.tokens import MAX_VARIANCE
+from polefuse.jit import internal_kernel
+
+_MIN_UNKNOWN_M2_S2: Final = 20.0  # the trace of the velocity's covariance
+_MAX_SPEED_M_S: Final = 45.0
+_MAX_INTERVAL_FRAMES: Final = 7
+# The odds for one class at a low speed. They halve at _TYPICAL_SPEED_M_S.
+_STEP_ODDS: Final = 3.0
+_TYPICAL_SPEED_M_S: Final = 30.0
+_MAX_SPEED_ERROR_M_S: Final = 6.0
+# The step may deviate from a measured heading by this much, plus this share of its length.
+_MAX_ACROSS_M: Final = 1.0
+_MAX_ACROSS_SHARE: Final = 0.5
+
+
+@internal_kernel
+def lacks_velocity(slot: Record) -> bool:
+    """Return whether the slot is probably real, and its tokens have not shown its velocity yet."""
+    variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
+    return bool((variance > _MIN_UNKNOWN_M2_S2) & (slot.existence_votes > 0))
+
+
+@internal_kernel
+def compute_step_odds(table: SlotTable, slot_index: int, token: Record) -> float:
+    """Return the odds against a birth that token is its pole's next sighting of the slot."""
+    slot, link_index = table.slots[slot_index], find_link(table.slots[slot_index], token.pole_row)
+    if link_index == NO_LINK or token.objectness + table.parameters[0].object_log_odds < 0:
+        return 0.0
+    link = get_link(table.links, slot_index, link_index)
+    frame_count = count_frames(link.frame, table.counters[0].frame)
+    # A pole that still has the candidate, or has missed it, has had an image in between.
+    if link.alive_frame != link.frame or link.missed_frames >= 1:
+        return 0.0
+    interval_s = (frame_count + 0.5) * FRAME_PERIOD_S
+    x_m, y_m = token.x_m - slot.birth_xy_m[0], token.y_m - slot.birth_xy_m[1]
+    speed_m_s = (x_m * x_m + y_m * y_m) ** 0.5 / interval_s
+    is_possible = speed_m_s < _MAX_SPEED_M_S and frame_count <= _MAX_INTERVAL_FRAMES
+    if token.speed_variance < MAX_VARIANCE:
+        radial_m_s = (x_m * token.unit_x + y_m * token.unit_y) / interval_s
+        error_m_s = abs(radial_m_s - token.radial_speed_m_s)
+        is_possible &= error_m_s < _MAX_SPEED_ERROR_M_S + speed_m_s / 4
+    if token.heading_variance < MAX_VARIANCE:
+        along_m, across_m = rotate_vector(x_m, y_m, slot.cosine, -slot.sine)
+        is_possible &= abs(across_m) < _MAX_ACROSS_M + _MAX_ACROSS_SHARE * abs(along_m)
+    class_ratio = 0.0
+    for index in range(CLASS_COUNT):
+        share = slot.estimate.class_probabilities[index] * (index != PEDESTRIAN)
+        class_ratio += share * token.class_ratios[index]
+    return float(
+        is_possible * class_ratio * _STEP_ODDS / (1 + (speed_m_s / _TYPICAL_SPEED_M_S) ** 2)
+    )

@@ -1,0 +1,61 @@
+"""Marks results as incomplete while an intersection's objects are found again after a gap."""
+
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.config.layout import SectorLayout
+
+# After a shorter gap, the tracked objects are still valid and no new one has come far.
+_MIN_GAP_FRAMES: Final = 10
+# A pole that has sent no image this long after the first result counts as cut off.
+_POLE_TIMEOUT_FRAMES: Final = 25
+# A pole's first uploads have small grants, which may not hold all of its objects.
+_GRANT_RAMP_FRAMES: Final = 4
+# Within this many frames of its first image, a pole at 2 Hz has sent two more.
+_CONFIRMATION_FRAMES: Final = 12
+_NEVER: Final = -(2**40)
+
+
+class Resumptions:
+    """Follows each intersection from its first result after a gap until its poles are heard."""
+
+    def __init__(self, layout: SectorLayout) -> None:
+        self._rows = layout.pole_intersection_rows
+        self._result_frames = np.full(layout.intersection_count, _NEVER)
+        # [pole]: when its intersection resumed, and its first image since then.
+        self._resume_frames = np.full(layout.pole_count, _NEVER)
+        self._image_frames = np.full(layout.pole_count, _NEVER)
+        self._end_frame = _NEVER
+
+    def record_results(self, frame: int, has_result: NDArray[np.bool_]) -> None:
+        """Record the intersections whose objects of frame the fusion has."""
+        self._result_frames[has_result] = frame
+
+    def find_incomplete_results(
+        self,
+        frame: int,
+        has_result: NDArray[np.bool_],
+        find_new_images: Callable[[int], NDArray[np.bool_]],
+        find_unconfirmed: Callable[[], NDArray[np.bool_]],
+    ) -> NDArray[np.bool_]:
+        """Record frame, and return by intersection whether objects may still be missing.
+
+        find_new_images is by pole, and find_unconfirmed by intersection.
+        """
+        is_resumed = has_result & (self._result_frames < frame - _MIN_GAP_FRAMES)
+        self.record_results(frame, has_result)
+        if is_resumed.any():
+            self._resume_frames[is_resumed[self._rows]] = frame
+            self._end_frame = frame + _POLE_TIMEOUT_FRAMES + _CONFIRMATION_FRAMES
+        is_incomplete = np.zeros(len(has_result), np.bool_)
+        if frame < self._end_frame:
+            is_awaited = self._image_frames < self._resume_frames
+            is_awaited &= frame < self._resume_frames + _POLE_TIMEOUT_FRAMES
+            self._image_frames[is_awaited & find_new_images(frame)] = frame
+            periods = np.where(find_unconfirmed(), _CONFIRMATION_FRAMES, _GRANT_RAMP_FRAMES)
+            is_awaited |= frame < self._image_frames + periods[self._rows]
+            is_incomplete[self._rows[is_awaited]] = True
+        return is_incomplete
