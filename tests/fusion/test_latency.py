@@ -59,12 +59,13 @@ def test_real_rear_end_conflict_raises_an_alarm(leader_m_s, shared_pole_count):
 
 
 def test_car_that_brakes_beyond_the_view_of_its_followers_poles_raises_an_alarm():
-    scene, follower = Scene([]), Actor(-52 - 2j, 12 + 0j)
-    for step in range(32):
+    scene, follower = Scene([]), Actor(-60 - 2j, 12 + 0j)
+    for step in range(1, 39):
         leader = create_braking_car(step, 0)
-        upstream = [follower] + [leader] * (step < 15)
+        upstream = [follower] + [leader] * (step < 22)  # their views end at x = -14 m
         fused = fuse_views(scene, [upstream, upstream, [leader], [leader]])
     assert fused.hazards.is_alarm.tolist() == [True]
+    assert not scene.fusion.pole_health.is_stale.any()
 
 
 def create_pedestrians(step, delay_s, speed_m_s):

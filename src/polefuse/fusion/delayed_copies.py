@@ -37,7 +37,9 @@ def _is_on_one_path(first_slot: Record, second_slot: Record) -> bool:
     across_m = abs(x_m * vy_m_s - y_m * vx_m_s) / speed_m_s
     is_in_line = across_m < _LATERAL_TOLERANCE_M + _LATERAL_SHARE * along_m
     limit_m2_s2 = (leader.peak_speed_m_s + _SPEED_TOLERANCE_M_S) ** 2
-    limit_m2_s2 += 2 * _MAX_DECELERATION_M_S2 * max(0.0, along_m - leader.travel_m)
+    birth_xy_m, estimate = leader.birth_xy_m, leader.estimate
+    tracked_m = ((estimate.x_m - birth_xy_m[0]) ** 2 + (estimate.y_m - birth_xy_m[1]) ** 2) ** 0.5
+    limit_m2_s2 += 2 * _MAX_DECELERATION_M_S2 * max(0.0, along_m - tracked_m)
     has_past_speed = get_speed(first if lead_m > 0 else second) ** 2 < limit_m2_s2
     return bool(has_moved and has_past_speed and is_in_line and along_m < _MAX_DELAY_S * speed_m_s)
 

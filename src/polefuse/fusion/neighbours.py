@@ -31,6 +31,7 @@ _MIN_DUPLICATE_PROBABILITY: Final = 0.08
 _MIN_DUPLICATE_EVIDENCE: Final = -40.0
 # With more evidence of being a duplicate, a slot's tokens report the stronger slot's object.
 _MAX_DISTINCT_EVIDENCE: Final = 2.0
+_IMAGE_PERIOD_FRAMES: Final = 6  # of the slowest sensor, with jitter
 _PARALLEL_SINE: Final = 0.25
 
 
@@ -45,8 +46,9 @@ def _measure_body_distance(slot: Record, other: Record) -> float:
     offset_x, offset_y = slot.state[X] - other.state[X], slot.state[Y] - other.state[Y]
     along, across = rotate_vector(offset_x, offset_y, other.cosine, -other.sine)
     length_m, width_m = max(other.estimate.length_m, 0.1), max(other.estimate.width_m, 0.1)
-    if other.has_heading == 0 and other.travel_m < TRAILING_DISTANCE_M:
-        # The box may have any orientation, so only its inscribed circle is certainly occupied.
+    is_concurrent = abs(count_frames(slot.alive_frame, other.alive_frame)) <= _IMAGE_PERIOD_FRAMES
+    if is_concurrent and other.has_heading == 0 and other.travel_m < TRAILING_DISTANCE_M:
+        # Both are reported, and the box's orientation is unknown: use its inscribed circle.
         return float(2 * math.sqrt(along**2 + across**2) / width_m)
     return float(2 * max(abs(along) / length_m, abs(across) / width_m))
 

@@ -43,7 +43,8 @@ _MAX_REFUTATION: Final = 5.0
 _MEMORY_S: Final = 40.0
 _MIN_PERIOD_FRAMES: Final = 3
 _MAX_LANDMARK_AGE_FRAMES: Final = 20
-_MAX_GAP_FRAMES: Final = 15  # between two uploads whose sightings are compared
+# Between two uploads whose sightings are compared. A small budget causes gaps of nearly this length.
+_MAX_GAP_FRAMES: Final = 20
 # Landmarks are held below this score per sighting, for at most this many comparisons.
 _HOLD_SCORE: Final = 1.0
 _MAX_HOLD_COUNT: Final = 3

@@ -15,6 +15,7 @@ from polefuse.fusion.calibration.matching import (
     get_position,
     measure_speed,
 )
+from polefuse.fusion.calibration.priors import find_corrected_members
 from polefuse.fusion.calibration.state import HEADING
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record, RecordArray
@@ -175,6 +176,7 @@ def check_members(
 ) -> None:
     """Update the monitor of each member that has uploaded since group.compared_frame."""
     _find_witnesses(scene, group, monitors)
+    corrected_mask = find_corrected_members(group, group.current.errors)
     full_count = _FULL_EXPOSURE_ROWS
     for member in range(group.member_count):
         full_count = max(full_count, scene.starts[member + 1] - scene.starts[member])
@@ -185,6 +187,8 @@ def check_members(
         row_count = scene.starts[member + 1] - scene.starts[member]
         rate_gain = _RATE_GAIN * (not monitor.is_excluded)
         matched_row_count, shared_count = _count_matched_rows(scene, sector, member, rate_gain)
+        # A wrong correction can turn a view away from all others, so it must keep its matches.
+        shared_count = row_count if corrected_mask >> member & 1 else shared_count
         # A partial upload lacks objects by design. It counts as far as its own tokens are wrong.
         exposure = 1.0 if monitor.is_complete else (row_count - matched_row_count) / full_count
         match_count, miss_count, excess = _count_misses(

@@ -104,7 +104,9 @@ def _compare_members(scene: Record, member: int, other: int, elapsed_s: float) -
     own_gains = other_gains = 0 * lags_s
     for row in range(scene.starts[member], scene.starts[member + (elapsed_s > 0)]):
         speed_m_s = measure_speed(scene, row)
-        if speed_m_s > _MIN_SPEED_M_S:
+        # Outside the other's view, a vehicle and its follower would look like one delayed vehicle.
+        is_shared = (scene.witness_masks[row] | scene.dissent_masks[row]) >> other & 1
+        if speed_m_s > _MIN_SPEED_M_S and is_shared:
             earlier, later = _sum_ratios(scene, row, other, speed_m_s)
             earlier, later = compute_log(earlier), compute_log(later)
             shift = min(speed_m_s * lags_s / _COINCIDENCE_M, 1.0) ** 2
