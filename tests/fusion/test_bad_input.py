@@ -47,8 +47,7 @@ def test_invalid_bundle_parameter_is_named(parameters, message):
         SectorFusion(Scene([]).layout, dataclasses.replace(BUNDLE, fusion_parameters=parameters))
 
 
-# With compact, seeds 1 and 59 leave one pole wrongly corrected, and the other seeds all four.
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, 59])
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 59, 113, 140])
 @pytest.mark.parametrize("bundle_name", ["compact", "dense"])
 def test_random_bytes_give_finite_results_and_fusion_recovers(bundle_name, seed):
     scene, bundle, generator = (
@@ -64,6 +63,7 @@ def test_random_bytes_give_finite_results_and_fusion_recovers(bundle_name, seed)
         fused = scene.fusion.fuse_frame(frame, pole_rows, indices, measurements)
         for array in (*fused.objects, *fused.hazards, *scene.fusion.slots):
             assert np.isfinite(array).all()
+    assert abs(scene.fusion.pole_health.offset_xy_m).max() < 1.5
     assert (scene.advance_frames(70).objects.scores > 0.5).sum() == 1
     health = scene.fusion.pole_health
     assert health.weights.all()

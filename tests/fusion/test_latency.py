@@ -63,7 +63,8 @@ def test_car_that_brakes_beyond_the_view_of_its_followers_poles_raises_an_alarm(
     for step in range(1, 39):
         leader = create_braking_car(step, 0)
         upstream = [follower] + [leader] * (step < 22)  # their views end at x = -14 m
-        fused = fuse_views(scene, [upstream, upstream, [leader], [leader]])
+        downstream = [leader] * (step >= 19)
+        fused = fuse_views(scene, [upstream, upstream, downstream, downstream])
     assert fused.hazards.is_alarm.tolist() == [True]
     assert not scene.fusion.pole_health.is_stale.any()
 

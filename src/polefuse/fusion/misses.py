@@ -86,6 +86,8 @@ def _describe_links(
         link, row = get_link(table.links, slot_index, link_index), slot.link_pole_rows[link_index]
         if link.frame != frame and poles[row].weight > 0:
             is_alive, absence = read_coverage(coverage, poles[row], row, link.token_index)
+            # A candidate whose newest token went to another slot does not keep this one alive.
+            is_alive &= poles[row].slot_indices[link.token_index] == slot_index
             new_coverage = coverage.new_candidates[row]
             miss = _describe_silent_link(context, link, new_coverage, is_alive, absence, frame)
             _add_miss(context, slot, poles[row], miss)

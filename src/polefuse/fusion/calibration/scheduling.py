@@ -87,6 +87,9 @@ _ROUTINE_SEARCH_FRAMES: Final = 6000
 _TYPICAL_RANGE_M: Final = 25.0
 _JUMP_M: Final = 1.5
 _JUMP_S: Final = 0.15
+# Random tokens match by chance under some correction. None is adopted while more than this share of
+# a fused pole's tokens continue no track. That share is under 0.3 for a cluttered sensor.
+_MAX_ANOMALY_RATE: Final = 0.45
 
 
 @kernel
@@ -148,7 +151,7 @@ def _score_scene(scene: Record, group: Record) -> None:
 
 
 @kernel
-def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
+def _compare_group(state: CalibrationState, group: Record, frame: int, is_coherent: bool) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
     sector, trusted_mask = state.sector[0], _load_scene(state, group, frame)
     for member, row in enumerate(group.pole_rows[: group.member_count]):
@@ -156,6 +159,9 @@ def _compare_group(state: CalibrationState, group: Record, frame: int) -> None:
     elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, sector, monitors, trusted_mask, elapsed_s)
     late_mask, lag_s = detect_lag(scene, sector, group, monitors, elapsed_s)
+    if not is_coherent:
+        group.candidate_mask = late_mask = 0
+        group.lag_evidence[:] = 0.0
     if group.candidate_mask:
         _score_scene(scene, group)
     current, interval = group.current, frame - group.updated_frame
@@ -277,6 +283,14 @@ def _check_anomalies(group: Record, poles: RecordArray, frame: int) -> None:
 
 
 @internal_kernel
+def _is_coherent(group: Record, poles: RecordArray) -> bool:
+    is_coherent = True
+    for row in group.pole_rows[: group.member_count]:
+        is_coherent &= poles[row].weight * poles[row].anomaly_rate < _MAX_ANOMALY_RATE
+    return is_coherent
+
+
+@internal_kernel
 def _may_suspend(group: Record, monitors: RecordArray, frame: int) -> bool:
     is_settled = _choose_period(group, monitors, frame) == _SETTLED_PERIOD_FRAMES
     is_settled &= group.current.update_count >= _SUSPENSION_UPDATE_COUNT
@@ -295,6 +309,7 @@ def calibrate_frame(
     slots, poles, tokens = workspace.table.slots, workspace.poles, workspace.tokens
     for group_row, group in enumerate(state.groups):
         _check_anomalies(group, poles, frame)
+        is_coherent = _is_coherent(group, poles)
         period = _choose_period(group, state.monitors, frame)
         is_due = (state.sector[0].frame_count + group_row) % period == 0
         for member, row in enumerate(group.pole_rows[: group.member_count]):
@@ -314,7 +329,7 @@ def calibrate_frame(
             expire_landmarks(monitor, frame)
             add_sightings(monitor, sightings, pole, own_tokens, slots, frame, range_m)
             extend_view(monitor, sightings)
-            if track_motion(state, group, member, frame):
+            if is_coherent and track_motion(state, group, member, frame):
                 state.sector[0].pose_fault_count += 1
                 group.resume_frame, group.alert_end_frame = 0, frame + _ALERT_FRAMES
                 clear_evidence(monitor)
@@ -322,7 +337,7 @@ def calibrate_frame(
             if monitor.moved_excess:
                 group.resume_frame = 0
         if is_due and frame >= group.resume_frame:
-            _compare_group(state, group, frame)
+            _compare_group(state, group, frame, is_coherent)
             _publish_group(state, group, poles)
             if group.updated_frame == frame and _has_disagreement(group, state.monitors):
                 _review_corrections(state, group, frame)
