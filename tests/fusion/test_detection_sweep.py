@@ -8,7 +8,7 @@ import pytest
 
 from polefuse.codec.bundle import SHIPPED_DIRECTORY
 from polefuse.codec.sensor_calibration import QUALITY_FEATURE_COUNT
-from polefuse.constants import BUS, CAR, CLASS_COUNT, TRUCK
+from polefuse.constants import BUS, CAR, CLASS_COUNT, CYCLIST, PEDESTRIAN, TRUCK
 from tests.fusion.detection_site import OPTIONAL_FIELDS, Case, DetectionSite, draw_case
 from tests.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser
 
@@ -119,6 +119,39 @@ def test_results_after_an_outage_are_incomplete_until_they_list_all_road_users(f
     counts = [(item.objects.scores >= 0.5).sum() for item in results if not item.is_incomplete[0]]
     assert set(counts) == {len(positions_m)}
     assert len(results) - len(counts) < 25
+
+
+class DisagreeingSite(DetectionSite):
+    """change_detections takes whether a pole is the first, and its detections."""
+
+    def __init__(self, case, users, change_detections):
+        self._change_detections = change_detections
+        super().__init__(case, [users])
+
+    def _detect_users(self, sensor, *arguments):
+        detections = super()._detect_users(sensor, *arguments)
+        return self._change_detections(sensor is self.sensors[0], detections)
+
+
+@pytest.mark.parametrize(("pole_count", "score"), [(3, 0.7), (4, 0.8), (8, 0.5)])
+def test_low_scores_of_other_poles_do_not_erase_waiting_road_users(pole_count, score):
+    def set_scores(is_first, detections):
+        return [item | {"score": score if is_first else 0.3} for item in detections]
+
+    case = Case(duration_s=15, pole_count=pole_count)
+    check_site(DisagreeingSite(case, create_standing_users(), set_scores))
+
+
+@pytest.mark.parametrize("offset_m", [1.5, 1.5j])
+def test_pedestrian_and_cyclist_that_no_pole_sees_together_are_both_published(offset_m):
+    def hide_user(is_first, detections):
+        return detections[:1] if is_first else detections[1:]
+
+    users = [
+        RoadUser(PEDESTRIAN, 1, 0, [-9 + 9j] * 400),
+        RoadUser(CYCLIST, 1, 0, [-9 + 9j + offset_m] * 400),
+    ]
+    check_site(DisagreeingSite(Case(duration_s=19), users, hide_user))
 
 
 def create_standing_users():

@@ -65,6 +65,7 @@ def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
     for sensor_index in range(SENSORS_PER_POLE):
         track: Record = table.sensor_tracks[get_track_row(slot_index, link_index, sensor_index)]
         clear_record(track)
+        link.streaks[sensor_index] = 0
         track.frame = frame - MAX_LINK_AGE
     return int(link_index)
 

@@ -69,6 +69,7 @@ LINK_DTYPE: Final = np.dtype(
         ("modality_mask", np.int8),  # of all its tokens
         ("sensor_mask", np.int8),  # bit i is set if sensor_index i had a token in `frame`
         ("missed_frames", np.float32),  # expected count since alive_frame
+        ("streaks", np.int16, SENSORS_PER_POLE),  # see unanimity.update_streak
     ]
 )
 
@@ -185,7 +186,7 @@ SUM_DTYPE: Final = np.dtype(
         # See unanimity.py. is_reported is not a sum: it is set just before the estimate.
         *((name, np.float32) for name in ("existence_votes", "is_reported")),
         ("class_votes", np.float32, CLASS_COUNT),
-        ("padding", np.float32),
+        ("negative_votes", np.float32),
     ]
 )
 SUM_WIDTH: Final = SUM_DTYPE.itemsize // 4
@@ -236,7 +237,8 @@ SLOT_DTYPE: Final = np.dtype(
         # A point that the slot pulls behind it, like a rear axle. See motion.py.
         ("trailing_xy_m", np.float32, 2),
         ("peak_speed_m_s", np.float32),  # a decaying maximum of its speed
-        ("padding", np.int32, 13),
+        ("class_votes", np.float32, CLASS_COUNT),  # over its life
+        ("padding", np.int32, 8),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

@@ -7,10 +7,10 @@ also votes on whether its object is real and on its class, and lasting votes bou
 import math
 from typing import Final
 
-from polefuse.constants import CLASS_COUNT
+from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.links import get_link
-from polefuse.fusion.slots import Record, SlotTable, count_frames
+from polefuse.fusion.slots import Record, SlotTable, X, Y, count_frames
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block
 from polefuse.simd.vectors import Vector, select_lanes
@@ -20,8 +20,10 @@ MIN_CONFIRMED_SCORE: Final = 0.52
 # A token that is more probably real than false votes with its log-odds, within this range.
 _POSITIVE_VOTE_RANGE: Final = (1.0, 3.0)
 _QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
-# One sensor that doubts an object does not cancel another that reports it.
 _MAX_NEGATIVE_VOTE: Final = 0.75
+# No sensor can outvote one that has cast no negative vote in this many tokens.
+_STREAK_TOKENS: Final = 8
+_MAX_MISLABEL_DISTANCE_M: Final = 1.0  # between a pedestrian and its report as another class
 _MAX_SURPLUS: Final = 3.0  # of votes, beyond those that confirm a slot or its class
 # These votes confirm a slot that several poles see, or that the network is this certain of.
 _CORROBORATED_VOTES: Final = 4.0
@@ -45,9 +47,8 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
     log_odds, novelty = token.objectness + parameters.object_log_odds, sums.features.novelty
     positive = min(max(log_odds, _POSITIVE_VOTE_RANGE[0]), _POSITIVE_VOTE_RANGE[1])
     negative = max(log_odds, -_MAX_NEGATIVE_VOTE)
-    sums.existence_votes = novelty * select_lanes(
-        log_odds > -_QUANTIZATION_MARGIN, positive, negative
-    )
+    sums.existence_votes = novelty * select_lanes(log_odds > -_QUANTIZATION_MARGIN, positive, 0.0)
+    sums.negative_votes = novelty * select_lanes(log_odds > -_QUANTIZATION_MARGIN, 0.0, negative)
     sums.existence_votes = min(sums.existence_votes, 1.0)  # one token alone confirms nothing
     largest = second = -math.inf
     for index in range(CLASS_COUNT):
@@ -58,16 +59,48 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
 
 
 @internal_kernel
-def is_reported(table: SlotTable, slot_index: int) -> bool:
-    """Return whether one of the poles that have seen the slot still does."""
+def update_streak(link: Record, token: Record, parameters: Record) -> None:
+    """Set the streak of token's sensor to 1, or to minus the positive tokens that it lacks."""
+    streak = link.streaks[token.sensor_index]
+    streak = streak + 1 if streak < -1 else 1
+    is_positive = token.objectness + parameters.object_log_odds > -_QUANTIZATION_MARGIN
+    link.streaks[token.sensor_index] = streak if is_positive else -_STREAK_TOKENS
+
+
+@internal_kernel
+def is_other_road_user(
+    slot: Record, x_m: float, y_m: float, is_pedestrian: bool, parameters: Record
+) -> bool:
+    """Return whether a detector's label and position exclude that it reports the slot's object."""
+    is_far = (x_m - slot.state[X]) ** 2 + (y_m - slot.state[Y]) ** 2 > _MAX_MISLABEL_DISTANCE_M**2
+    has_other_class = is_pedestrian != (slot.estimate.class_probabilities[PEDESTRIAN] > 0.5)
+    return bool(parameters.label_votes < 1 and is_far and has_other_class)
+
+
+@internal_kernel
+def contradicts_label(slot: Record, token: Record, parameters: Record) -> bool:
+    """Return whether token has a clear label, and is_other_road_user holds for it."""
+    lead = math.inf
+    for index in range(CLASS_COUNT):
+        if index != PEDESTRIAN:
+            lead = min(lead, token.class_evidence[PEDESTRIAN] - token.class_evidence[index])
+    is_other = is_other_road_user(slot, token.x_m, token.y_m, lead > 0, parameters)
+    return abs(lead) > _MIN_LABEL_LEAD and is_other
+
+
+@internal_kernel
+def check_reports(table: SlotTable, slot_index: int) -> None:
+    """Set whether a pole still sees the slot. Cancel the negative votes if it has a streak."""
     slot, frame = table.slots[slot_index], table.counters[0].frame
     has_report = slot.link_count == 0 and count_frames(slot.birth_frame, frame) <= _SEEDED_FRAMES
     max_missed = _MAX_MISSED_IMAGES if slot.existence_votes > _MIN_PROVEN_VOTES else 0.5
     for link_index in range(slot.link_count):
         link = get_link(table.links, slot_index, link_index)
         is_recent = count_frames(link.alive_frame, frame) <= _MAX_SILENT_FRAMES
-        has_report |= is_recent and link.missed_frames < max_missed
-    return bool(has_report)
+        if is_recent and link.missed_frames < max_missed:
+            has_report = True
+            table.sums[slot_index].negative_votes *= max(link.streaks[0], link.streaks[1]) <= 0
+    table.sums[slot_index].is_reported = has_report
 
 
 @internal_kernel
@@ -90,6 +123,15 @@ def enforce_label(logits: Block, slot: Block, sums: Block, parameters: Record) -
     slot.label_index = select_lanes(votes > 0, slot.label_index, best_index)
     votes = select_lanes(votes > 0, votes, max(0.0, best - _DISSENT_WEIGHT * (total - best)))
     slot.label_votes = min(votes, parameters.label_votes + _MAX_SURPLUS)
+    # If the sensors disagree, the class is still one that some of them report.
+    ceiling = -math.inf
+    for index in range(CLASS_COUNT):
+        slot.class_votes[index] += sums.class_votes[index]
+        is_voted = slot.class_votes[index] >= parameters.label_votes
+        ceiling = max(ceiling, select_lanes(is_voted, logits[index] - _LABEL_LOG_ODDS, -math.inf))
+    for index in range(CLASS_COUNT):
+        is_limited = (slot.class_votes[index] == 0) & (ceiling > -math.inf)
+        logits[index] = select_lanes(is_limited, min(logits[index], ceiling), logits[index])
     rival = -math.inf
     for index in range(CLASS_COUNT):
         rival = max(rival, select_lanes(slot.label_index == index, -math.inf, logits[index]))
@@ -108,7 +150,7 @@ def enforce_existence(
     penalty lowers that floor, which hazards depend on, but not the floor on the published score.
     """
     required, pole_count = parameters.confirmation_votes, 2 * features.context.recent_pole_count
-    votes = max(0.0, slot.existence_votes + sums.existence_votes)
+    votes = max(0.0, slot.existence_votes + sums.existence_votes + sums.negative_votes)
     is_corroborated = ((pole_count > 1) | (log_odds > _CERTAIN_LOG_ODDS)) & (votes < required)
     is_corroborated &= (votes >= _CORROBORATED_VOTES) & (sums.existence_votes > 0)
     votes = select_lanes(is_corroborated, required + 1, votes)

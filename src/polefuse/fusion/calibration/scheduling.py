@@ -89,7 +89,7 @@ _JUMP_M: Final = 1.5
 _JUMP_S: Final = 0.15
 # Random tokens match by chance under some correction. None is adopted while more than this share of
 # a fused pole's tokens continue no track. That share is under 0.3 for a cluttered sensor.
-_MAX_ANOMALY_RATE: Final = 0.45
+_MAX_ANOMALY_RATE: Final = 0.35
 
 
 @kernel
