@@ -20,7 +20,7 @@ from polefuse.fusion.slots import (
     Y,
     count_frames,
 )
-from polefuse.fusion.unanimity import is_other_road_user
+from polefuse.fusion.unanimity import has_other_label
 from polefuse.jit import internal_kernel
 
 _NEIGHBOUR_RADIUS_M: Final = 8.0
@@ -103,7 +103,7 @@ def _check_duplicate(table: SlotTable, index: int, primary_index: int) -> None:
     scale_m2 = parameters.duplicate_distance_m**2 + 4 * slot.bias_variance_m2
     weight = _compute_similarity(slot, primary) / (1 + (distance_m2 / scale_m2) ** 2)
     is_pedestrian = slot.estimate.class_probabilities[PEDESTRIAN] > 0.5
-    if is_other_road_user(primary, slot.state[X], slot.state[Y], is_pedestrian, parameters):
+    if has_other_label(primary, is_pedestrian, parameters):
         weight = 0.0
     # A slot without tokens may be hidden behind the other.
     weight *= primary.estimate.existence * (slot.alive_frame == table.counters[0].frame)

@@ -68,24 +68,22 @@ def update_streak(link: Record, token: Record, parameters: Record) -> None:
 
 
 @internal_kernel
-def is_other_road_user(
-    slot: Record, x_m: float, y_m: float, is_pedestrian: bool, parameters: Record
-) -> bool:
-    """Return whether a detector's label and position exclude that it reports the slot's object."""
-    is_far = (x_m - slot.state[X]) ** 2 + (y_m - slot.state[Y]) ** 2 > _MAX_MISLABEL_DISTANCE_M**2
+def has_other_label(slot: Record, is_pedestrian: bool, parameters: Record) -> bool:
+    """Return whether one token fixes a class, and the slot's class contradicts is_pedestrian."""
     has_other_class = is_pedestrian != (slot.estimate.class_probabilities[PEDESTRIAN] > 0.5)
-    return bool(parameters.label_votes < 1 and is_far and has_other_class)
+    return bool(parameters.label_votes < 1 and has_other_class)
 
 
 @internal_kernel
 def contradicts_label(slot: Record, token: Record, parameters: Record) -> bool:
-    """Return whether token has a clear label, and is_other_road_user holds for it."""
+    """Return whether token has another label and is too far to be mislabelled."""
     lead = math.inf
     for index in range(CLASS_COUNT):
         if index != PEDESTRIAN:
             lead = min(lead, token.class_evidence[PEDESTRIAN] - token.class_evidence[index])
-    is_other = is_other_road_user(slot, token.x_m, token.y_m, lead > 0, parameters)
-    return abs(lead) > _MIN_LABEL_LEAD and is_other
+    distance_m2 = (token.x_m - slot.state[X]) ** 2 + (token.y_m - slot.state[Y]) ** 2
+    is_clear = abs(lead) > _MIN_LABEL_LEAD and distance_m2 > _MAX_MISLABEL_DISTANCE_M**2
+    return bool(is_clear and has_other_label(slot, lead > 0, parameters))
 
 
 @internal_kernel

@@ -43,7 +43,7 @@ _MAX_REFUTATION: Final = 5.0
 _MEMORY_S: Final = 40.0
 _MIN_PERIOD_FRAMES: Final = 3
 _MAX_LANDMARK_AGE_FRAMES: Final = 20
-# Between two uploads whose sightings are compared. A small budget causes gaps of nearly this length.
+# Between two uploads whose sightings are compared. A small budget causes nearly such gaps.
 _MAX_GAP_FRAMES: Final = 20
 # Landmarks are held below this score per sighting, for at most this many comparisons.
 _HOLD_SCORE: Final = 1.0
