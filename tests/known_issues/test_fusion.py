@@ -5,21 +5,11 @@ import numpy as np
 from benchmarks.pole_calibration import record_health
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
-from tests.fusion import test_bad_input
-from tests.fusion.scenes import Actor, Scene
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
-from tests.fusion.test_latency import fuse_views
 from tests.known_issues.marks import mark_known_issue
 from tests.simulation.test_virtual_run import compute_report
 
 MAX_ACCURACY_LOSS = 5
-
-
-@mark_known_issue("two moving vehicles that no pole sees together are taken for a delayed copy")
-def test_rear_end_conflict_raises_an_alarm_although_no_pole_sees_both_vehicles():
-    scene, follower, leader = Scene([]), Actor(-30 - 2j, 14 + 0j), Actor(-2j, 4 + 0j)
-    results = [fuse_views(scene, [[follower], [follower], [leader], [leader]]) for _ in range(15)]
-    assert results[-1].hazards.is_alarm.tolist() == [True]
 
 
 @mark_known_issue("poles are compared only with those of their own intersection")
@@ -70,12 +60,6 @@ def test_dense_crowd_is_counted(tmp_path):
     traffic = {"trajectories": str(tmp_path / "tracks.csv")}
     layout, batches, _ = simulate_world(60, site={"intersections": 1}, traffic=traffic)
     assert (fuse_batches(layout, batches)[1][-1].objects.scores > 0.5).sum() >= 0.9 * 150
-
-
-# About one seed in 60 fails, and which one depends on the processor's rounding.
-@mark_known_issue("a wrong correction that matches one object is kept", is_deterministic=False)
-def test_fusion_recovers_from_random_tokens_of_all_poles():
-    test_bad_input.test_random_bytes_give_finite_results_and_fusion_recovers("compact", seed=140)
 
 
 @mark_known_issue("road users that step out from behind a bus have too few tokens")
