@@ -18,6 +18,9 @@ The host record keeps the highest expiry frame, and a directory that is behind i
 model then restored a site whose nodes and command shared a clock 40 days ahead (restore-with-clocks-ahead-deletes-history), and
 all history was deleted. No clock plays a part now.
 
+Another tester model saw that rule expire results by the backup's shorter period (restore-expires-by-old-retention). Without it, the old
+period still applied until the new epoch began. A longer period now applies as soon as a replica has the site file.
+
 **What no node can know.** A lone node has not heard of a shorter period that was set in its absence. Machines
 that return from unmarked snapshots cannot tell that from a power failure, in which nothing expired. Backups on
 new machines cannot tell a long service from a long outage, or from wrong clocks. Refusing these cases would take every read from a lone node, and the oldest results after every outage.

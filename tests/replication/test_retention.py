@@ -38,6 +38,16 @@ def test_lower_retention_of_an_outdated_site_file_expires_nothing(fields, expect
     assert group.replica.get_status(group.now).first_retained_frame == expected_frame
 
 
+def test_longer_retention_applies_before_its_epoch():
+    cluster = build_cluster(retention_frames=50)
+    cluster.environment.run_until(10 * SECOND_NS)
+    for process in cluster.processes.values():
+        configuration = process.replica.get_epoch(get_frame(0)).configuration
+        process.replica.set_target(replace(configuration, revision=2, retention_frames=1000))
+    cluster.environment.run_until(20 * SECOND_NS)
+    assert read_frame(cluster, 0, get_frame(5 * SECOND_NS)).status is ReadStatus.FOUND
+
+
 def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down():
     faults = [build_fault(12, 6, FaultKind.CRASH, 2)]
     faults += [build_fault(17.9, 5, FaultKind.CRASH, node) for node in (0, 1)]

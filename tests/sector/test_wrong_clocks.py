@@ -39,7 +39,7 @@ def stop_nodes(nodes, skew_s):
     for node in nodes:
         del cluster.replicas[node]
     cluster.run_frames(150)
-    cluster.skew_ns = skew_s * SECOND_NS
+    cluster.skew_ns = round(skew_s * SECOND_NS)
     return cluster
 
 
@@ -52,7 +52,7 @@ def assert_service_resumes(cluster):
 
 
 @pytest.mark.parametrize("nodes", [(0, 1), (1, 0)])
-@pytest.mark.parametrize("skew_s", STEPS_S)
+@pytest.mark.parametrize("skew_s", [*STEPS_S, -0.9, -0.3, 0.3])
 def test_poles_tell_two_restarted_nodes_which_clock_is_right(skew_s, nodes):
     cluster = stop_nodes((0, 1, 2), skew_s)
     for node in nodes:

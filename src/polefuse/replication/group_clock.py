@@ -5,7 +5,7 @@ from typing import Final
 
 import msgspec
 
-from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, SECOND_NS
 from polefuse.replication.interface import Instant
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS
 from polefuse.replication.messages import Echo, Summary
@@ -109,6 +109,8 @@ class GroupClock:
         if self._anchored is not None:
             self._anchored.follow_wall_clock(now, self.offset_ns)
             own_offset_ns = self._anchored.offset_ns
+        elif self._is_nearer_to_poles(latest_ns := max(self._list_wall_offsets_ns(now))):
+            self.offset_ns = latest_ns  # Two members start with the earlier of their clocks.
         peer_offsets_ns = [
             item.clamp_offset(self.offset_ns, item.held_back_ns or 0)
             for item in self._list_samples(now)
@@ -154,6 +156,12 @@ class GroupClock:
     def _agrees_with_poles(self, offset_ns: int) -> bool:
         errors_ns = (abs(item - offset_ns) for item in self._pole_offsets_ns.values())
         return 2 * sum(error_ns <= _POLE_TOLERANCE_NS for error_ns in errors_ns) > self._pole_count
+
+    def _is_nearer_to_poles(self, offset_ns: int) -> bool:
+        """Return whether most poles agree with offset_ns, and better than with the group clock."""
+        centres_ns = (item + FRAME_PERIOD_NS // 2 for item in self._pole_offsets_ns.values())
+        count = sum(abs(item - offset_ns) < abs(item - self.offset_ns) for item in centres_ns)
+        return 2 * count > self._pole_count and self._agrees_with_poles(offset_ns)
 
     def _list_samples(self, now: Instant) -> list[_Sample]:
         oldest_ns = now.monotonic_ns - _SAMPLE_LIFETIME_NS

@@ -322,8 +322,10 @@ class Learner:
         if (epoch := self._membership.epochs.get_epoch(self.service.stop_frame - 1)) is None:
             return None
         retention_frames, target = epoch.configuration.retention_frames, self._membership.target
-        if trusts_target and target.revision > epoch.configuration.revision:
-            retention_frames = min(retention_frames, target.retention_frames)
+        # A restore or a blocked change must not expire what a longer period keeps.
+        is_longer = target.retention_frames > retention_frames
+        if (trusts_target or is_longer) and target.revision > epoch.configuration.revision:
+            retention_frames = target.retention_frames
         return max(retention_frames, MIN_RETENTION_FRAMES)
 
     def _is_recovering(self, unstored: FrameSet) -> bool:
