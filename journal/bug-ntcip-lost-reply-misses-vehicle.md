@@ -24,3 +24,6 @@ An incomplete result also used to end calls, for up to `fail_safe_s`. It now onl
 standby both write while their releases differ. Stopping takes 3 s if a controller is silent.
 
 **Tests.** `tests/adapters/test_actuator.py`, `test_incomplete_result_ends_no_call`.
+
+A tester model who read this fix saw that an error reply still ended the last write. It is now repeated too, so an adapter whose controller refuses every write
+takes 3 s to stop. The test is `test_final_write_is_repeated_after_an_error_reply`.

@@ -103,6 +103,23 @@ def test_final_write_is_repeated():
     assert asyncio.run(stop_adapter()) == 1
 
 
+def test_final_write_is_repeated_after_an_error_reply():
+    def refuse_request(controller, data, address):
+        del controller.datagram_received
+        reply = data.replace(b"\xa3", b"\xa2", 1)
+        # The error status, which precedes the error index, becomes genErr.
+        reply = reply.replace(b"\x02\x01\x00\x02\x01\x000", b"\x02\x01\x05\x02\x01\x000", 1)
+        controller.transport.sendto(reply, address)
+
+    async def stop_adapter():
+        controller = await start_controller()
+        async with drive_controller(controller):
+            controller.datagram_received = lambda *request: refuse_request(controller, *request)
+        return controller.calls[-1]
+
+    assert asyncio.run(stop_adapter()) == 1
+
+
 def test_lease_ends_soon_after_the_last_accepted_write():
     async def cut_route():
         controller = await start_controller()

@@ -86,7 +86,8 @@ class DetectorActuator:
     async def _write_final_bits(self) -> None:
         bits, start_s = self._bank.get_group_bits(math.inf), time.monotonic()
         while self._resume_s <= time.monotonic() < start_s + _STOP_TIMEOUT_S:
-            if self._write and self._write.bits == bits and not self._write.unanswered_ids:
+            write = self._write
+            if write and write.bits == bits and not (write.unanswered_ids or write.error):
                 return
             await self._update_controller(bits)
 
