@@ -3,6 +3,7 @@ import numpy as np
 from polefuse.results.packing import pack_outcome
 from polefuse.results.tables import HazardTable
 from polefuse.server.sector.outcomes import DecidedOutcomes
+from tests.results.outcomes import build_outcome
 from tests.sector.cluster import start_cluster
 
 
@@ -20,3 +21,13 @@ def test_status_names_the_newest_frame_with_an_alarm():
         )
         outcomes.add_outcome(frame, pack_outcome(outcome._replace(hazards=hazards)), is_own=False)
     assert [item.alarm_frame for item in outcomes.list_intersections()] == [None, 0]
+
+
+def test_totals_keep_the_outcomes_of_a_removed_intersection():
+    outcomes = DecidedOutcomes()
+    for frame, intersection_count in enumerate([3, 3, 2]):
+        outcome = build_outcome(0, intersection_count, object_count=0, token_count=0)
+        outcome.abstain_reasons[1:] = 1
+        outcomes.add_outcome(frame, pack_outcome(outcome), is_own=False)
+    outcomes.read_outcomes()
+    assert (outcomes.result_count, outcomes.abstain_count) == (8, 5)

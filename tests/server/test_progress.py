@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from polefuse.config.site import Replica
 from polefuse.server.admin import progress
 from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.cluster_view import ClusterView
+from polefuse.server.admin.cluster_view import ClusterView, check_move
 from tests.config.sites import build_nodes, build_test_site
 from tests.server.statuses import build_node_status, build_replica_status
 
@@ -108,3 +108,18 @@ def test_other_change_waits_neither_for_a_copy_nor_for_a_full_disk(clock):
     replicas = build_copying_replicas(500, is_ready=False, disk_error="No space left")
     assert wait_for_move(lambda: replicas, moving_ids=()) == 0
     assert clock.now_s == 0
+
+
+def test_former_member_that_is_down_blocks_a_move_only_while_it_votes():
+    replicas = tuple(Replica(node, 0) for node in (1, 3, 4))
+    sector = replace(MOVING_SECTOR, replicas=replicas, retiring=(Replica(2, 0), Replica(0, 0)))
+    site = replace(SITE, nodes=tuple(build_nodes(5, 1)), sectors=(sector,), destroyed_node_ids=(0,))
+
+    def check_with_members(members):
+        nodes = map(site.get_node, sector.node_ids)
+        statuses = {n: build_node_status(n, build_replica_status(n.id, members)) for n in nodes}
+        check_move(site, MOVING_SECTOR, sector, ClusterView(statuses))
+
+    check_with_members((0, 1, 3))
+    with pytest.raises(ClusterError, match="is down"):
+        check_with_members((0, 1, 2))

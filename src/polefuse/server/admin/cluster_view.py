@@ -52,16 +52,18 @@ def check_move(site: Site, previous: Sector | None, sector: Sector, view: Cluste
     previous_replicas = previous.replicas if previous else ()
     if set(sector.replicas) == set(previous_replicas):
         return
+    members = view.get_members(sector.id)
     for replica in sector.retiring:
         name, is_running = site.get_node(replica.node).name, replica.node in view.reachable_ids
         if is_running and replica.node in site.destroyed_node_ids:
             raise ClusterError(f"node {name} is running; remove it without --destroyed")
-        if not is_running and replica.node not in site.destroyed_node_ids:
+        was_retiring = previous is not None and replica in previous.retiring
+        has_left = was_retiring and bool(members) and replica.node not in members
+        if not (is_running or has_left) and replica.node not in site.destroyed_node_ids:
             raise ClusterError(
                 f"node {name} is down; start it or, if it will never run again, "
                 "pass --destroyed to remove-node or replace-node"
             )
-    members = view.get_members(sector.id)
     for replica in sector.replicas:
         status = view.get_sector_status(replica.node, sector.id)
         # The joining replica of a stalled move has no vote, and is therefore not ready.

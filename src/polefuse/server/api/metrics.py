@@ -107,12 +107,12 @@ _SECTOR_METRICS: Final[list[tuple[str, str, Callable[[HostedSectorStatus], float
     (
         "results_total",
         "Published outcomes, abstains included.",
-        lambda sector: sector.state.decided_frame_count * len(sector.state.intersections),
+        lambda sector: sector.state.result_count,
     ),
     (
         "abstains_total",
         "Published abstains.",
-        lambda sector: sum(item.abstain_count for item in sector.state.intersections),
+        lambda sector: sector.state.abstain_count,
     ),
     (
         "economy_frames_total",

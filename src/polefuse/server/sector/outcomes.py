@@ -46,6 +46,8 @@ class DecidedOutcomes:
         self._get_settings = get_settings  # of a frame; None if the layout never changes
         self.newest_frame = NO_FRAME
         self.frame_count = 0
+        # Of the outcomes that read_outcomes has decoded, removed intersections included.
+        self.result_count = self.abstain_count = 0
         # Called by read_outcomes with a frame in which some abstain, and every AbstainReason.
         self.observe_abstains: Callable[[int, list[int]], None] = lambda *_: None
         self._unread: list[tuple[int, bytes]] = []  # frames and outcomes
@@ -152,7 +154,9 @@ class DecidedOutcomes:
             results, hazards = decode_results_and_hazards(outcome)
             self._newest_results = results
             reasons, alarm_flags = results["abstain_reason"].tolist(), hazards["alarm_flag"]
+            self.result_count += len(reasons)
             if any(reasons):
+                self.abstain_count += len(reasons) - reasons.count(0)
                 self.observe_abstains(frame, reasons)
                 self._abstain_counts.update(compress(results["intersection"].tolist(), reasons))
             if not all(reasons) or results["evidence_age_ms"].max() != UNKNOWN_EVIDENCE_AGE_MS:

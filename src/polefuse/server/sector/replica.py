@@ -263,6 +263,8 @@ class SectorReplica:
             counters=replace(self._counters, drop_counts=dict(self._counters.drop_counts)),
             refused_birth_count=self._proposer.refused_birth_count,
             intersections=outcomes.list_intersections(),
+            result_count=outcomes.result_count,
+            abstain_count=outcomes.abstain_count,
             silent_poles=self._list_silent_poles(now) if is_owner else (),
             blind_poles=tuple(blindness_causes),
             blindness_causes=tuple(blindness_causes.values()),

@@ -88,6 +88,8 @@ class SectorStatus(msgspec.Struct, frozen=True):
     blindness_causes: tuple[str, ...] = ()  # of each of blind_poles
     unheard_poles: tuple[int, ...] = ()  # they have a key, even before their epoch, but no boot
     refused_birth_count: int = 0  # objects that found no free slot in this replica's fusion
+    result_count: int = 0  # streamed by this replica, abstains included
+    abstain_count: int = 0
 
     def list_pole_faults(self) -> dict[str, dict[int, str]]:
         """Return by the name of each fault, and then by pole ID, a description for operators."""
