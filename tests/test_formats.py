@@ -18,7 +18,11 @@ from polefuse.codec import bundle
 from polefuse.config.configuration import Configuration
 from polefuse.config.pole_file import PoleFile
 from polefuse.config.votes import Vote
-from polefuse.constants import PEER_PROTOCOL_VERSION, POLE_PROTOCOL_VERSION
+from polefuse.constants import (
+    LEGACY_POLE_PROTOCOL_VERSION,
+    PEER_PROTOCOL_VERSION,
+    POLE_PROTOCOL_VERSION,
+)
 from polefuse.replication import framing, messages, storage_requests
 from polefuse.replication.replica_directory import ReplicaLocation
 from polefuse.replication.storage import Storage
@@ -109,8 +113,8 @@ FORMATS = {
     f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,
     f"peer protocol {PEER_PROTOCOL_VERSION}": lambda: [
         describe_types(messages.Message, RelayMessage, SectorSettings, Configuration, Vote),
-        # Replicas exchange plans and outcomes, and relay what poles send.
-        [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, POLE_PROTOCOL_VERSION],
+        # Replicas exchange plans and outcomes, and relay the plaintext of what poles send.
+        [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, LEGACY_POLE_PROTOCOL_VERSION],
     ],
     f"plan {frame_plan.FORMAT_VERSION}": lambda: describe_types(
         frame_plan.FramePlan, frame_plan.Boot

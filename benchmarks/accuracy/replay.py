@@ -87,7 +87,7 @@ def split_upload(pole: int, grant: Grant, selection: Selection) -> tuple[Upload,
     datagrams = []
     for ordinal, sizes in enumerate(zip(token_counts, payload_bytes, strict=True)):
         summary_bytes = 0 if ordinal else len(selection.summary)
-        wire_bytes = compute_upload_wire_bytes(*sizes, summary_bytes, PROTECTION_NONE)
+        wire_bytes = compute_upload_wire_bytes(*sizes, summary_bytes, PROTECTION_NONE, 0)
         datagrams.append(Datagram(grant.send_offset_ns, pole, ordinal, wire_bytes))
     if grant.protection == PROTECTION_REPEAT:
         offset_ns = grant.send_offset_ns + REPEAT_DELAY_NS

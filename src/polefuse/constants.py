@@ -3,7 +3,8 @@
 from typing import Final
 
 # Programs that differ in one of these cannot work together; tests/test_formats.py guards them.
-POLE_PROTOCOL_VERSION: Final = 3
+POLE_PROTOCOL_VERSION: Final = 4
+LEGACY_POLE_PROTOCOL_VERSION: Final = 3  # nodes accept it too; it differs in the upload cipher
 PEER_PROTOCOL_VERSION: Final = 2  # also covers the configuration and the admin endpoints
 
 MILLISECOND_NS: Final = 1_000_000
@@ -31,6 +32,7 @@ TOKENS_PER_POLE: Final = 64
 MAX_POLES_PER_INTERSECTION: Final = 8
 
 IP_UDP_HEADER_BYTES: Final = 28
+IPV6_EXTRA_HEADER_BYTES: Final = 20
 # Wire bytes include IP_UDP_HEADER_BYTES.
 MAX_DATAGRAM_WIRE_BYTES: Final = 1200
 MAX_HELLO_WIRE_BYTES: Final = 96

@@ -9,6 +9,7 @@ from polefuse.constants import (
     CYCLIST,
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
+    PEDESTRIAN,
 )
 from polefuse.errors import InputError
 from polefuse.planner.candidates import build_candidates, tabulate_decays
@@ -117,9 +118,10 @@ def test_more_valuable_slots_get_more_bytes(fields):
     assert valuable_bytes > plain_bytes
 
 
-def test_cyclist_has_a_higher_priority_than_a_car():
+@pytest.mark.parametrize("vulnerable_class", [CYCLIST, PEDESTRIAN])
+def test_vulnerable_road_user_has_a_higher_priority_than_a_car(vulnerable_class):
     levels = []
-    for class_index in (CAR, CYCLIST):
+    for class_index in (CAR, vulnerable_class):
         sector = StaticSector(1, "dense")
         for variance_m2 in np.geomspace(0.15, 0.6, 10):
             sector.add_slot(0, (0, 0), variance_m2, class_index)
@@ -147,7 +149,7 @@ def test_first_plan_without_slots_grants_wildcards_to_every_intersection():
 def test_distrusted_pole_does_not_count_toward_the_floor():
     sector = StaticSector(1)
     sector.fusion.pole_weights[:3] = 0
-    is_granted = [sector.plan_next_frame(60).byte_limits[3] > 0 for _ in range(30)]
+    is_granted = [sector.plan_next_frame(62).byte_limits[3] > 0 for _ in range(30)]
     assert np.convolve(is_granted, np.ones(3), "valid").min() >= FLOOR_UPLOAD_COUNT
 
 

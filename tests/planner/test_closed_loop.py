@@ -27,7 +27,7 @@ def test_selections_stay_within_grants(policy, bundle, budget_mbit_s):
         for pole, upload in uploads.items():
             indices, rates, summary = upload.selection
             sizes = len(indices), rates.sum(), len(summary), plan.protections[pole]
-            assert compute_upload_wire_bytes(*sizes) <= plan.byte_limits[pole]
+            assert compute_upload_wire_bytes(*sizes, 0) <= plan.byte_limits[pole]
             named_rates = plan.token_rates[pole, indices]
             assert (rates == np.where(named_rates, named_rates, plan.wildcard_rates[pole])).all()
             assert (named_rates == 0).sum() <= plan.wildcard_counts[pole]

@@ -6,6 +6,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 
 from polefuse.server import native_ciphers
 from polefuse.server.native_ciphers import NativeCipher, Operation, decrypt_ccm
+from polefuse.server.sector.address_table import create_address_table, record_address
 from polefuse.server.sector.datagram_batch import iterate_entries
 from polefuse.server.sector.frame_plan import GrantSet
 from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
@@ -26,18 +27,19 @@ def select_library(request, monkeypatch):
         monkeypatch.setattr(native_ciphers, "_openssl", None)
 
 
-def test_ccm_accepts_exactly_what_the_cryptography_package_has_sealed():
+@pytest.mark.parametrize("tag_bytes", [8, 10])
+def test_ccm_accepts_exactly_what_the_cryptography_package_has_sealed(tag_bytes):
     random = Random(1)
     key, output, scratch = random.randbytes(16), np.empty(1200, np.uint8), np.empty(4, np.uint8)
-    cipher = NativeCipher(key, Operation.DECRYPT_CCM)
+    cipher = NativeCipher(key, Operation.DECRYPT_CCM, tag_bytes)
     for _ in range(300):
         nonce, header, body = map(random.randbytes, (12, 2, random.randint(1, 1160)))
-        sealed = AESCCM(key, 8).encrypt(nonce, body, header)
+        sealed = AESCCM(key, tag_bytes).encrypt(nonce, body, header)
         inputs = [np.array(bytearray(item)) for item in (nonce, header, sealed)]
         if is_altered := random.random() < 0.5:
             altered = random.choice(inputs)
             altered[random.randrange(len(altered))] ^= 1 << random.randrange(8)
-        assert decrypt_ccm(cipher.handle, *inputs, output, scratch) != is_altered
+        assert decrypt_ccm(cipher.handle, *inputs, output, scratch, tag_bytes) != is_altered
         assert is_altered or output[: len(body)].tobytes() == body
         if native_ciphers._openssl:
             assert native_ciphers._openssl.ERR_peek_error() == 0
@@ -58,7 +60,10 @@ def test_pole_decodes_the_records_of_compiled_datagrams(sizes):
         drafts.add_records(GrantRecord(frame, 5, 2, (0, 1), b""), grants, {1, 2, 3}, targets)
         expected.append(GrantRecord(frame, 5, 2, (0, 1), content[size : 2 * size]))
     # Row 0 is not selected, row 2 has no address, and row 3 has no session.
-    batch = drafts.seal_batch(sealer, bytearray(b"a" * 32 + b"b" * 32 + bytes(32)))
+    addresses = create_address_table(3)
+    record_address(addresses[0], b"a" * 32)
+    record_address(addresses[1], b"b" * 32)
+    batch = drafts.seal_batch(sealer, addresses)
     records, counters = [], [sealer.reserve_counters(1)]
     for datagram, address, _ in iterate_entries(batch):
         header = parse_downlink_header(datagram)

@@ -32,7 +32,13 @@ def convert_bytes(content):
 def pack_bodies(indices, token_rates, wildcards, summary=b"", protection=0, byte_limit=10**6):
     """Every byte of a token is its index."""
     ordered, ordered_rates, counts = assign_datagrams(
-        np.array(indices, np.int64), token_rates, *wildcards, len(summary), protection, byte_limit
+        np.array(indices, np.int64),
+        token_rates,
+        *wildcards,
+        len(summary),
+        protection,
+        byte_limit,
+        0,
     )
     codes = np.repeat(ordered, ordered_rates).astype(np.uint8)
     buffer, offsets = write_bodies(ordered, ordered_rates, counts, codes, convert_bytes(summary))
@@ -111,7 +117,9 @@ def test_upload_stays_within_grant_and_round_trips(
 @seeded
 @given(st.integers(0, 60), rates, summaries, protections)
 def test_predicted_wire_bytes_are_exact_for_one_rate(token_count, rate, summary, protection):
-    expected = compute_upload_wire_bytes(token_count, token_count * rate, len(summary), protection)
+    expected = compute_upload_wire_bytes(
+        token_count, token_count * rate, len(summary), protection, 0
+    )
     wildcards = (TOKENS_PER_POLE, rate)
     bodies = pack_bodies(
         range(token_count), NO_NAMED_TOKENS, wildcards, summary, protection, expected

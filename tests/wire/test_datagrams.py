@@ -86,7 +86,7 @@ def test_wrong_key_truncation_or_any_flipped_bit_is_rejected(datagram, read_data
 
 
 @seeded
-@given(st.sampled_from([0x10, 0x14, 0x22, 0x32, 0x40, 0x80, 0xFF]), st.binary(max_size=100))
+@given(st.sampled_from([0x10, 0x14, 0x18, 0x22, 0x32, 0x40, 0x80, 0xFF]), st.binary(max_size=100))
 def test_arbitrary_bytes_are_rejected(first_byte, rest):
     datagram = bytes([first_byte]) + rest
     assert read_upload(datagram) is read_hello(datagram) is read_downlink(datagram) is None
@@ -97,6 +97,17 @@ def test_upload_is_bound_to_its_boot_its_node_and_its_whole_frame_number():
     assert read_upload(UPLOAD_DATAGRAM, current_frame=FRAME + FRAME_WINDOW) is None
     assert read_upload(UPLOAD_DATAGRAM, boot_id=BOOT_ID + 1) is None
     assert read_upload(UPLOAD_DATAGRAM, node=NODE + 1) is None
+
+
+@pytest.mark.parametrize(
+    "key", [KEY, PoleKey(bytes(16), [KEY.secret])], ids=["current", "previous"]
+)
+def test_datagrams_that_release_0_2_0_has_sealed_are_accepted(key):
+    hello = "15ffffff0430e2340500000006fde3800000004d686173682bdb4162007c9df1773ed5b0a7"
+    boot_id = read_hello(bytes.fromhex(hello), key).boot_id
+    assert (
+        read_upload(bytes.fromhex("affffe00d02c3dc5870a4ce3c1d31eb89820"), key, boot_id) == UPLOAD
+    )
 
 
 def test_hello_is_bound_to_its_node():

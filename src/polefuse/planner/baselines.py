@@ -74,14 +74,20 @@ def select_settings(choices: list[BaselineSettings], bytes_per_pole: float) -> B
 
 @kernel
 def _admit_tokens(
-    ordered_poles: NDArray[np.int64], rate: int, summary_bytes: NDArray[np.int64], budget_bytes: int
+    ordered_poles: NDArray[np.int64],
+    rate: int,
+    summary_bytes: NDArray[np.int64],
+    budget_bytes: int,
+    extra_header_bytes: int,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Give one token to each of ordered_poles that fits; return token counts and wire bytes."""
     token_counts = np.zeros(len(summary_bytes), np.int64)
     wire_bytes = np.zeros(len(summary_bytes), np.int64)
     for pole in ordered_poles:
         count = token_counts[pole] + 1
-        total = compute_upload_wire_bytes(count, count * rate, summary_bytes[pole], 0)
+        total = compute_upload_wire_bytes(
+            count, count * rate, summary_bytes[pole], 0, extra_header_bytes
+        )
         if total - wire_bytes[pole] <= budget_bytes:
             budget_bytes -= total - wire_bytes[pole]
             token_counts[pole], wire_bytes[pole] = count, total
@@ -134,7 +140,7 @@ class EqualSharePolicy(Policy):
         ordered_poles = poles[(-scores).argsort(axis=None, kind="stable") // TOKENS_PER_POLE]
         plan = allocate_plan(pole_count)
         plan.wildcard_counts[:], plan.byte_limits[:] = _admit_tokens(
-            ordered_poles, rate, summary_bytes, request.budget_bytes
+            ordered_poles, rate, summary_bytes, request.budget_bytes, request.extra_header_bytes
         )
         plan.wildcard_rates[:], plan.hint_lengths[:] = rate, HINT_HEADER_BYTES
         plan.token_rates[is_hazard] = rate

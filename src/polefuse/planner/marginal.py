@@ -164,9 +164,10 @@ class MarginalPolicy(Policy):
         token_count = budget_bytes / (token_bytes + _HEADER_BYTES_PER_TOKEN)
         self._predict_tokens(request, self._decays, token_count, 0.0)
         senders, demands, targets, candidates = self.allocation
+        header_bytes = HEADER_BYTES + request.extra_header_bytes
         prices = Prices(
             budget_bytes,
-            HEADER_BYTES,
+            header_bytes,
             rules.min_token_value / token_bytes,
             self._token_price / token_bytes,
             rules.upload_cost_factor,
@@ -178,6 +179,6 @@ class MarginalPolicy(Policy):
         self._token_price *= (min(price, _MAX_TOKEN_PRICE) / self._token_price) ** _PRICE_SMOOTHING
         record_pending(self._slot_histories, targets)
         record_grants(self._pole_histories, senders, frame)
-        write_limits(plan, senders, (HEADER_BYTES, token_bytes), budget_bytes)
+        write_limits(plan, senders, (header_bytes, token_bytes), budget_bytes)
         write_token_rates(plan, senders, candidates, self._rates, request.tracked_tokens, frame)
         return plan.byte_limits

@@ -44,7 +44,9 @@ def add_other_grants(
         takes_turns = settings.uploads_per_frame < MAX_POLES_PER_INTERSECTION
         is_idle = takes_turns & (probabilities > 0) & (links["is_silent"] | ~is_seeing)
         rate = int(bundle.rates[0])
-        probe_bytes = compute_upload_wire_bytes(1, rate, 1, PROTECTION_NONE)
+        probe_bytes = compute_upload_wire_bytes(
+            1, rate, 1, PROTECTION_NONE, request.extra_header_bytes
+        )
         probes, count = select_probes(links, is_idle, request.frame, share_bytes // probe_bytes)
         token_bytes = share_bytes - count * probe_bytes
         part, expected_bytes = policy.draft_plan(

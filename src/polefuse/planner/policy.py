@@ -22,6 +22,7 @@ class PlanRequest(NamedTuple):
     pole_weights: NDArray[np.float32]  # [pole], the weight of its tokens in fusion
     slots: SlotView
     tracked_tokens: TrackedTokens
+    extra_header_bytes: int  # see polefuse.wire.sizes
 
 
 class Feedback(NamedTuple):

@@ -103,15 +103,14 @@ class SectorPlanner:
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
         self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
-        rate = int(bundle.rates[0])
-        self._probe = rate, compute_upload_wire_bytes(1, rate, 1, PROTECTION_NONE)
+        self._bundle = bundle
         self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
-        is_marginal = isinstance(policy, MarginalPolicy)
-        self._standing_grants = StandingGrants(layout, bundle, self.radio) if is_marginal else None
+        self._standing_grants: StandingGrants | None = None
         self._is_choosing = True  # the newest plan came from the policy, which needs feedback
         self._window: _WindowPlan | None = None
         self._decoded: tuple[FrameBatch, Summaries] | None = None
+        self._set_header_size(0)
 
     def plan_frame(
         self,
@@ -120,11 +119,14 @@ class SectorPlanner:
         is_reachable: NDArray[np.bool_],
         mode: PlanMode = PlanMode.NORMAL,
         other_bundles: BundleUsers | None = None,
+        extra_header_bytes: int = 0,
     ) -> Plan:
         """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes.
 
         The caller must not modify the plan, which may be returned again.
         """
+        if extra_header_bytes != self._extra_header_bytes:
+            self._set_header_size(extra_header_bytes)
         link_bytes = self.radio.limit_budget(max(int(budget_bytes), 0))
         budget_bytes = int(ON_TIME_LINK_FRACTION * link_bytes)
         if not other_bundles:
@@ -210,6 +212,15 @@ class SectorPlanner:
         """Record that the poles of pole_rows have sent a hello."""
         record_hellos(self.radio.links, pole_rows)
 
+    def _set_header_size(self, extra_header_bytes: int) -> None:
+        self._extra_header_bytes, rate = extra_header_bytes, int(self._bundle.rates[0])
+        probe_bytes = compute_upload_wire_bytes(1, rate, 1, PROTECTION_NONE, extra_header_bytes)
+        self._probe = rate, probe_bytes
+        if isinstance(self._policy, MarginalPolicy):
+            self._standing_grants = StandingGrants(
+                self._layout, self._bundle, self.radio, extra_header_bytes
+            )
+
     def _get_pole_weights(self) -> NDArray[np.float32]:
         return self._fusion.pole_weights * self.is_seeing
 
@@ -224,6 +235,7 @@ class SectorPlanner:
             self._get_pole_weights(),
             self._fusion.slots,
             self.tracked_tokens,
+            self._extra_header_bytes,
         )
 
     def _choose_tokens(

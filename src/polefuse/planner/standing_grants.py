@@ -46,13 +46,13 @@ class _Terms(NamedTuple):
     repeat_loss: float
 
 
-def _compute_byte_limit(token_count: int, rate: int) -> int:
+def _compute_byte_limit(token_count: int, rate: int, extra_header_bytes: int) -> int:
     return compute_upload_wire_bytes(
-        token_count, token_count * rate, MAX_SUMMARY_BYTES, PROTECTION_NONE
+        token_count, token_count * rate, MAX_SUMMARY_BYTES, PROTECTION_NONE, extra_header_bytes
     )
 
 
-def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
+def _build_terms(bundle: ModelBundle, mode: PlanMode, extra_header_bytes: int) -> _Terms:
     rules = read_parameters(StandingRules, bundle.planner_parameters)
     header = np.zeros(1, HINT_HEADER)
     header["query_mask"], header["upload_priority"] = _QUERY_MASK, encode_priority(1.0)
@@ -80,8 +80,8 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode) -> _Terms:
     price = value_factor * grant_rules.get_min_token_value(rate)
     header["min_priority"] = encode_priority(price)
     header["base_priority"] = choose_base_priority(price)
-    min_byte_limit = _compute_byte_limit(min_token_count, rate)
-    max_byte_limit = _compute_byte_limit(TOKENS_PER_POLE, rate)
+    min_byte_limit = _compute_byte_limit(min_token_count, rate, extra_header_bytes)
+    max_byte_limit = _compute_byte_limit(TOKENS_PER_POLE, rate, extra_header_bytes)
     if mode == PlanMode.MINIMAL:
         max_byte_limit = min(max_byte_limit, max(MAX_DATAGRAM_WIRE_BYTES, min_byte_limit))
     return _Terms(
@@ -119,9 +119,15 @@ class StandingGrants:
     A silent pole keeps its grant.
     """
 
-    def __init__(self, layout: SectorLayout, bundle: ModelBundle, radio: RadioEstimate) -> None:
+    def __init__(
+        self,
+        layout: SectorLayout,
+        bundle: ModelBundle,
+        radio: RadioEstimate,
+        extra_header_bytes: int,
+    ) -> None:
         self._layout, self._radio = layout, radio
-        self._terms = [_build_terms(bundle, mode) for mode in PlanMode]
+        self._terms = [_build_terms(bundle, mode, extra_header_bytes) for mode in PlanMode]
         self._plan = allocate_plan(layout.pole_count)
         # The inputs of _plan, and the sum of its byte limits.
         self._mode = PlanMode.NORMAL

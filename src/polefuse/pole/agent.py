@@ -5,8 +5,6 @@ import heapq
 from collections import Counter, deque
 from typing import Final, NamedTuple
 
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
-
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.pole_file import PoleFile
 from polefuse.constants import (
@@ -24,7 +22,7 @@ from polefuse.pole.images import PoleView, take_view
 from polefuse.pole.upload_builder import UploadBuilder
 from polefuse.pole.views import EncoderFailure, ViewMonitor
 from polefuse.wire.body import EMPTY_BODY
-from polefuse.wire.crypto import PoleKey, tag_boot_id
+from polefuse.wire.crypto import PoleKey, UploadCipher, tag_boot_id
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     GrantRecord,
@@ -43,7 +41,12 @@ from polefuse.wire.hello import (
     compute_grant_age,
     seal_hello,
 )
-from polefuse.wire.sizes import DATAGRAM_OVERHEAD_BYTES, MAX_DATA_DATAGRAMS, REPEAT_DELAY_NS
+from polefuse.wire.sizes import (
+    DATAGRAM_OVERHEAD_BYTES,
+    MAX_DATA_DATAGRAMS,
+    REPEAT_DELAY_NS,
+    compute_extra_header_bytes,
+)
 from polefuse.wire.upload import REPEAT_ORDINAL, list_uploads, seal_upload, select_receiver
 from polefuse.wire.view_code import FAULT_REPORT_PERIOD, TRUNCATED_FLAG, ViewState
 
@@ -60,7 +63,7 @@ ENCODER_TIMEOUT_NS: Final = 50 * MILLISECOND_NS
 class _Boot(NamedTuple):
     boot_id: int
     key: PoleKey
-    upload_cipher: AESCCM
+    upload_cipher: UploadCipher
 
 
 class _UnspentGrant(NamedTuple):
@@ -83,6 +86,7 @@ class PoleAgent:
         accepted_hashes: By node, the bundles that its newest hello reply listed.
         reply_monotonic_ns: When the newest hello reply arrived, or else when the agent started.
         newest_granted_frame: 0 before the first grant.
+        extra_header_bytes: See polefuse.wire.sizes. The caller updates it when a route changes.
     """
 
     def __init__(
@@ -90,6 +94,7 @@ class PoleAgent:
     ) -> None:
         self.clock = PoleClock(now)
         self.replicas = pole_file.replicas
+        self.extra_header_bytes = compute_extra_header_bytes(item.host for item in self.replicas)
         self.views = ViewMonitor(bundle)
         self.bundles: dict[str, ModelBundle] = {}
         self.bundle_hash = bundle.hash
@@ -303,6 +308,7 @@ class PoleAgent:
         self, builder: UploadBuilder, frame: int, source: PoleView, grant: Grant
     ) -> list[tuple[bytes, int]]:
         """Return each data body of the upload of frame, with its view code."""
+        grant = grant._replace(extra_header_bytes=self.extra_header_bytes)
         capture_ns = self.get_capture_ns(frame)
         is_partly_blind = len(source.sources) > 1 and source.is_partly_blind(capture_ns)
         is_report_due = is_partly_blind and not self._partial_upload_count % FAULT_REPORT_PERIOD
@@ -312,7 +318,8 @@ class PoleAgent:
             bodies = builder.build_bodies(frame, view, grant)
             return [(content, view_code + lag_steps) for content, lag_steps in bodies]
         report = EMPTY_BODY, ViewState.PARTLY_BLIND | TRUNCATED_FLAG
-        byte_limit = grant.byte_limit - DATAGRAM_OVERHEAD_BYTES - len(EMPTY_BODY)
+        report_bytes = DATAGRAM_OVERHEAD_BYTES + grant.extra_header_bytes + len(EMPTY_BODY)
+        byte_limit = grant.byte_limit - report_bytes
         bodies = builder.build_bodies(frame, view, grant._replace(byte_limit=byte_limit))
         if view is None or not bodies:
             return [report] * len(builder.build_bodies(frame, None, grant))

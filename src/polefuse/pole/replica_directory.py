@@ -10,6 +10,7 @@ import msgspec
 
 from polefuse.config.files import SECRET_MODE, replace_file
 from polefuse.config.pole_file import PoleFile, ReplicaAddress, format_pole_file, load_pole_file
+from polefuse.constants import IPV6_EXTRA_HEADER_BYTES
 from polefuse.errors import InputError
 
 _REFRESH_INTERVAL_S: Final = 60.0
@@ -30,6 +31,10 @@ class NodeRoute:
     def __init__(self, endpoints: list[Endpoint]) -> None:
         self.endpoints, self.upload_endpoint = endpoints, endpoints[0]
         self._hello_index, self._is_answered = 0, True
+
+    @property
+    def extra_header_bytes(self) -> int:
+        return IPV6_EXTRA_HEADER_BYTES * any(item[0] == socket.AF_INET6 for item in self.endpoints)
 
     def select_hello_endpoint(self) -> Endpoint:
         """Return the destination of the next hello."""

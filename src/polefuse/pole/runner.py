@@ -205,7 +205,11 @@ class _PoleRunner:
     def _run_network(self) -> None:
         agent = self._agent
         while not self._stop_event.is_set():
+            routes = list(self._directory.routes.values())
             with self._agent_lock:
+                agent.extra_header_bytes = max(
+                    (route.extra_header_bytes for route in routes), default=0
+                )
                 datagrams = agent.poll_datagrams(_read_clocks())
                 deadline_ns = agent.get_deadline_ns()
             for node, datagram in datagrams:

@@ -31,7 +31,7 @@ from polefuse.pole.ranking import (
     describe_token,
 )
 from polefuse.pole.tracker import NO_ROW, TOKEN, TrackedView
-from polefuse.wire.grant import Grant
+from polefuse.wire.grant import Grant, GrantLimits
 from polefuse.wire.sizes import (
     MAX_DATAGRAM_TOKEN_BYTES,
     MAX_SUMMARY_BYTES,
@@ -202,14 +202,14 @@ def _fill_grant(
     indices: NDArray[np.int64],
     values: NDArray[np.float64],
     token_rates: NDArray[np.uint16],
-    limits: tuple[int, int, int, int],
+    limits: GrantLimits,
     frame: int,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
     """Take the ranked tokens that fit; return their indices, their rates and the summary.
 
     The tokens of each age have their own datagrams. Those of the first token have the summary.
     """
-    byte_limit, wildcard_count, wildcard_rate, protection = limits
+    byte_limit, wildcard_count, wildcard_rate, protection, extra_header_bytes = limits
     query_mask, first_bit = header["query_mask"], 8 * get_summary_prefix_bytes(header["ranking"])
     bit_count = first_bit
     for index in range(TOKENS_PER_POLE):
@@ -223,7 +223,11 @@ def _fill_grant(
         first_lag = first_lag if count else lag
         group, first_group, is_first = groups[lag], groups[first_lag], lag == first_lag
         group_bytes = (not is_first) * compute_upload_wire_bytes(
-            group["count"] + 1, group["payload_bytes"] + rate, 0, PROTECTION_NONE
+            group["count"] + 1,
+            group["payload_bytes"] + rate,
+            0,
+            PROTECTION_NONE,
+            extra_header_bytes,
         )
         wire_bytes = later_bytes + group_bytes - group["wire_bytes"]
         wire_bytes += compute_upload_wire_bytes(
@@ -231,6 +235,7 @@ def _fill_grant(
             first_group["payload_bytes"] + is_first * rate,
             (bit_count - is_queried + 7) // 8,
             protection,
+            extra_header_bytes,
         )
         if wire_bytes > byte_limit or is_wildcard > wildcard_count:
             cutoff_value = max(cutoff_value, values[rank])
@@ -264,7 +269,7 @@ def _select_tokens(
     sources: Records,
     hint: NDArray[np.uint8],
     token_rates: NDArray[np.uint16],
-    limits: tuple[int, int, int, int],
+    limits: GrantLimits,
     weights: Weights,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
@@ -273,7 +278,7 @@ def _select_tokens(
     min_value = decode_priority(header["min_priority"]) if header["min_priority"] else 0.0
     count = _sort_by_value(indices, values, min_value)
     if min_value:
-        _, _, wildcard_rate, _ = limits
+        _, _, wildcard_rate, _, _ = limits
         datagram_value = _DATAGRAM_COST * min_value
         count = _count_profitable(
             indices[:count], values, token_rates, wildcard_rate, min_value, datagram_value
@@ -315,7 +320,7 @@ class TokenSelector:
             view.sources,
             hint,
             grant.token_rates,
-            (grant.byte_limit, grant.wildcard_count, grant.wildcard_rate, grant.protection),
+            grant.limits,
             self._weights,
         )
         return Selection(indices, rates, summary.tobytes())

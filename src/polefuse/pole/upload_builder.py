@@ -18,7 +18,7 @@ from polefuse.pole.selection import TokenSelector
 from polefuse.pole.tracker import TrackedView
 from polefuse.pole.views import ViewMonitor
 from polefuse.wire.body import EMPTY_BODY, assign_datagrams, write_bodies
-from polefuse.wire.grant import Grant, pack_grants, parse_grant
+from polefuse.wire.grant import Grant, GrantLimits, pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
@@ -43,12 +43,19 @@ def _encode_bodies(
     selected: NDArray[np.int64],
     summary: NDArray[np.uint8],
     token_rates: NDArray[np.uint16],
-    limits: tuple[int, int, int, int],
+    limits: GrantLimits,
 ) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
     """Return the bodies of the selected token indices within limits, as write_bodies does."""
-    byte_limit, wildcard_count, wildcard_rate, protection = limits
+    byte_limit, wildcard_count, wildcard_rate, protection, extra_header_bytes = limits
     indices, rates, token_counts = assign_datagrams(
-        selected, token_rates, wildcard_count, wildcard_rate, len(summary), protection, byte_limit
+        selected,
+        token_rates,
+        wildcard_count,
+        wildcard_rate,
+        len(summary),
+        protection,
+        byte_limit,
+        extra_header_bytes,
     )
     codes = np.empty(len(token_counts) * MAX_DATAGRAM_TOKEN_BYTES, np.uint8)
     code_bytes = encode_into(tables, token_bits, indices, rates, codes, 0)
@@ -67,7 +74,9 @@ class UploadBuilder:
         Without a view, the one body has no summary, so it says nothing about the road.
         """
         if view is None:
-            wire_bytes = compute_upload_wire_bytes(0, 0, 0, grant.protection)
+            wire_bytes = compute_upload_wire_bytes(
+                0, 0, 0, grant.protection, grant.extra_header_bytes
+            )
             return [Body(EMPTY_BODY, 0)] if wire_bytes <= grant.byte_limit else []
         indices, _, summary = self._selector.select_tokens(frame, view, grant)
         lags = view.sources["lag_steps"][indices]
@@ -80,7 +89,8 @@ class UploadBuilder:
             selected = indices[lags == lag]
             contents = self._encode_tokens(view, selected, summary, grant)
             bodies += [Body(content, lag) for content in contents]
-            sizes = [len(content) + DATAGRAM_OVERHEAD_BYTES for content in contents]
+            fixed_bytes = DATAGRAM_OVERHEAD_BYTES + grant.extra_header_bytes
+            sizes = [len(content) + fixed_bytes for content in contents]
             wildcard_count = grant.wildcard_count - int((grant.token_rates[selected] == 0).sum())
             if not bodies:
                 break
@@ -103,7 +113,7 @@ class UploadBuilder:
             indices,
             np.frombuffer(bytearray(summary), np.uint8),
             grant.token_rates,
-            (grant.byte_limit, grant.wildcard_count, grant.wildcard_rate, grant.protection),
+            grant.limits,
         )
         content = buffer.tobytes()
         return [content[start:end] for start, end in itertools.pairwise(offsets.tolist())]

@@ -83,11 +83,13 @@ class NativeCipher:
 
     __slots__ = ("__weakref__", "handle")
 
-    def __init__(self, key: bytes, operation: Operation) -> None:
+    def __init__(
+        self, key: bytes, operation: Operation, ccm_tag_bytes: int = UPLOAD_TAG_BYTES
+    ) -> None:
         is_gcm, encrypts = operation != Operation.DECRYPT_CCM, operation == Operation.ENCRYPT_GCM
         if _openssl is None:
             self.handle = -id(self)
-            cipher = AESGCM(key) if is_gcm else AESCCM(key, UPLOAD_TAG_BYTES)
+            cipher = AESGCM(key) if is_gcm else AESCCM(key, ccm_tag_bytes)
             _fallback_functions[self.handle] = cipher.encrypt if encrypts else cipher.decrypt
             weakref.finalize(self, _fallback_functions.pop, self.handle)
             return
@@ -101,7 +103,7 @@ class NativeCipher:
                 context, ctypes.c_void_p(mode), None, None, None, encrypts
             )
             and _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_NONCE_LENGTH, NONCE_BYTES, None)
-            and (is_gcm or _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_TAG, UPLOAD_TAG_BYTES, None))
+            and (is_gcm or _openssl.EVP_CIPHER_CTX_ctrl(context, _SET_TAG, ccm_tag_bytes, None))
             and _openssl.EVP_CipherInit_ex(context, None, None, key, None, encrypts)
         ):
             raise OSError("OpenSSL cannot create an AES-128 context")
@@ -109,11 +111,17 @@ class NativeCipher:
 
 @kernel
 def decrypt_ccm(
-    handle: int, nonce: Bytes, header: Bytes, sealed: Bytes, output: Bytes, scratch: Bytes
+    handle: int,
+    nonce: Bytes,
+    header: Bytes,
+    sealed: Bytes,
+    output: Bytes,
+    scratch: Bytes,
+    tag_bytes: int,
 ) -> bool:
     """Decrypt sealed, which ends with its tag, and return whether it and header are authentic.
 
-    scratch receives a C int.
+    scratch receives a C int. tag_bytes is the ccm_tag_bytes of handle.
     """
     source, target, count = sealed.ctypes.data, output.ctypes.data, scratch.ctypes.data
     if handle < 0:
@@ -124,10 +132,10 @@ def decrypt_ccm(
             )
             == 1
         )
-    length = len(sealed) - UPLOAD_TAG_BYTES
+    length = len(sealed) - tag_bytes
     is_authentic = bool(
         _initialize(handle, 0, 0, 0, nonce.ctypes.data, _KEEP_DIRECTION) == 1
-        and _control(handle, _SET_TAG, UPLOAD_TAG_BYTES, sealed[length:].ctypes.data) == 1
+        and _control(handle, _SET_TAG, tag_bytes, sealed[length:].ctypes.data) == 1
         and _update(handle, 0, count, 0, length) == 1
         and _update(handle, 0, count, header.ctypes.data, len(header)) == 1
         and _update(handle, target, count, source, length) == 1

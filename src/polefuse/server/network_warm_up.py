@@ -4,6 +4,8 @@ import numpy as np
 
 from polefuse.server.native_ciphers import NativeCipher, Operation
 from polefuse.server.pole_socket import compile_socket_kernels
+from polefuse.server.sector.address_table import create_address_table, record_address
+from polefuse.server.sector.datagram_batch import ADDRESS_BYTES
 from polefuse.server.sector.frame_plan import NO_GRANTS
 from polefuse.server.sector.grant_sealing import GRANT_TARGET, GrantDrafts
 from polefuse.server.sector.upload_opening import UPLOAD_KEY, index_batch, open_uploads
@@ -18,9 +20,11 @@ def compile_network_kernels() -> None:
     add_packets(0, create_assembly(0), 0, b"", 0)
     compile_socket_kernels()
     entries, keys, log = np.empty((4, 0), np.int64), np.empty(0, UPLOAD_KEY), np.empty(0, np.uint8)
+    addresses = create_address_table(1)
+    record_address(addresses[0], bytes(ADDRESS_BYTES))
     open_uploads(
-        b"", entries, index_batch(b"", entries), 0, 0, b"", keys, bytearray(), bytearray(), log
+        b"", entries, index_batch(b"", entries), 0, 0, b"", keys, addresses, bytearray(), log
     )
     drafts = GrantDrafts()
     drafts.add_records(GrantRecord(0, 0, 0, (), b""), NO_GRANTS, None, np.empty(0, GRANT_TARGET))
-    drafts.seal_batch(DownlinkSealer(0), bytearray())
+    drafts.seal_batch(DownlinkSealer(0), addresses)

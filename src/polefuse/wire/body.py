@@ -50,6 +50,7 @@ def assign_datagrams(
     summary_bytes: int,
     protection: int,
     byte_limit: int,
+    extra_header_bytes: int,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.int64]]:
     """Fill datagrams with token_indices, in order, skipping each token that the grant excludes.
 
@@ -58,7 +59,8 @@ def assign_datagrams(
     """
     ordinals = np.full(TOKENS_PER_POLE, _UNSENT, np.int64)
     ordinal, count, payload_bytes = 0, 0, 0
-    open_bytes = DATAGRAM_OVERHEAD_BYTES + get_index_code_bytes(0) + summary_bytes
+    fixed_bytes = DATAGRAM_OVERHEAD_BYTES + extra_header_bytes
+    open_bytes = fixed_bytes + get_index_code_bytes(0) + summary_bytes
     closed_bytes, first_bytes = 0, open_bytes
     if (1 + protection) * open_bytes > byte_limit:
         return _sort_tokens(ordinals, ordinal, token_rates, wildcard_rate)
@@ -72,7 +74,7 @@ def assign_datagrams(
         is_full = payload_bytes + rate > MAX_DATAGRAM_TOKEN_BYTES
         new_ordinal, new_closed_bytes = ordinal + is_full, closed_bytes + is_full * open_bytes
         new_count, new_payload_bytes = (1, rate) if is_full else (count + 1, payload_bytes + rate)
-        size = DATAGRAM_OVERHEAD_BYTES + get_index_code_bytes(new_count) + new_payload_bytes
+        size = fixed_bytes + get_index_code_bytes(new_count) + new_payload_bytes
         size += summary_bytes if new_ordinal == 0 else 0
         new_first_bytes = size if new_ordinal == 0 else first_bytes
         total_bytes = new_closed_bytes + size + protection * new_first_bytes

@@ -12,16 +12,18 @@ from typing import Final
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 
-from polefuse.constants import POLE_PROTOCOL_VERSION
-from polefuse.wire.sizes import UPLOAD_TAG_BYTES
+from polefuse.constants import LEGACY_POLE_PROTOCOL_VERSION
+from polefuse.wire.sizes import LEGACY_UPLOAD_TAG_BYTES, UPLOAD_TAG_BYTES
 
 NONCE_BYTES: Final = 12
 FULL_TAG_BYTES: Final = 16
 _DERIVED_KEY_BYTES: Final = 16
 _BOOT_RANDOM_BITS: Final = 39
+# A boot ID of LEGACY_POLE_PROTOCOL_VERSION has this bit of its checksum inverted.
+LEGACY_BOOT_FLAG: Final = 1 << _BOOT_RANDOM_BITS
 _MAX_CACHED_CIPHERS: Final = 16
-_HELLO, _UPLOAD, _DOWNLINK = range(3)
-_DERIVATION_PREFIX: Final = b"polefuse wire %d" % POLE_PROTOCOL_VERSION
+_HELLO, _UPLOAD, _DOWNLINK, _UPLOAD_MASK = range(4)
+_DERIVATION_PREFIX: Final = b"polefuse wire %d" % LEGACY_POLE_PROTOCOL_VERSION
 _DERIVATION_INPUT: Final = struct.Struct(">Bqq")
 
 
@@ -29,7 +31,37 @@ def tag_boot_id(secret: bytes, boot_id: int) -> int:
     """Return boot_id with its upper 24 of 63 bits replaced by a checksum that depends on secret."""
     random_part = boot_id % (1 << _BOOT_RANDOM_BITS)
     tag = hmac.digest(secret, b"polefuse boot %d" % random_part, "sha256")[:3]
-    return int.from_bytes(tag) << _BOOT_RANDOM_BITS | random_part
+    return (int.from_bytes(tag) << _BOOT_RANDOM_BITS | random_part) ^ LEGACY_BOOT_FLAG
+
+
+class MaskedCcm:
+    """AES-CCM whose ciphertext is encrypted again in counter mode, with the tag in that nonce.
+
+    The tag depends on the plaintext, as the IV of a SIV mode does. So a repeated nonce, which a
+    pole cannot avoid when it resumes a memory snapshot, shows only if the plaintexts are equal.
+    """
+
+    def __init__(self, key: bytes, mask_key: bytes) -> None:
+        self._cipher, self._mask_cipher = AESCCM(key, UPLOAD_TAG_BYTES), AESGCM(mask_key)
+
+    def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes) -> bytes:
+        """Return the ciphertext of data, followed by the tag."""
+        return self._apply_mask(nonce, self._cipher.encrypt(nonce, data, associated_data))
+
+    def decrypt(self, nonce: bytes, sealed: bytes, associated_data: bytes) -> bytes:
+        """Invert encrypt, or raise InvalidTag."""
+        if len(sealed) < UPLOAD_TAG_BYTES:
+            raise InvalidTag
+        return self._cipher.decrypt(nonce, self._apply_mask(nonce, sealed), associated_data)
+
+    def _apply_mask(self, nonce: bytes, sealed: bytes) -> bytes:
+        body, tag = sealed[:-UPLOAD_TAG_BYTES], sealed[-UPLOAD_TAG_BYTES:]
+        # GCM without its tag is counter mode.
+        masked = self._mask_cipher.encrypt(tag + nonce[UPLOAD_TAG_BYTES:], body, None)
+        return masked[: len(body)] + tag
+
+
+UploadCipher = MaskedCcm | AESCCM
 
 
 class PoleKey:
@@ -47,9 +79,13 @@ class PoleKey:
     def get_boot_secret(self, boot_id: int) -> bytes:
         """Return the previous secret that has tagged boot_id, or else the current one."""
         for secret in self._previous_secrets:
-            if tag_boot_id(secret, boot_id) == boot_id:
+            if tag_boot_id(secret, boot_id) ^ boot_id in (0, LEGACY_BOOT_FLAG):
                 return secret
         return self.secret
+
+    def is_legacy_boot(self, boot_id: int) -> bool:
+        """Return whether the agent of boot_id uses LEGACY_POLE_PROTOCOL_VERSION."""
+        return tag_boot_id(self.get_boot_secret(boot_id), boot_id) ^ boot_id == LEGACY_BOOT_FLAG
 
     def get_hello_cipher(self, boot_id: int) -> AESGCM:
         """Return the cipher of the hellos of boot_id."""
@@ -61,13 +97,16 @@ class PoleKey:
         context = (_DOWNLINK, boot_id, incarnation)
         return self._ciphers.get(context) or self._derive_cipher(context)
 
-    def derive_upload_cipher(self, boot_id: int) -> AESCCM:
+    def derive_upload_cipher(self, boot_id: int) -> UploadCipher:
         """Return the cipher of the uploads of boot_id. Unlike GCM, CCM tolerates a short tag."""
-        return AESCCM(self.derive_upload_key(boot_id), UPLOAD_TAG_BYTES)
+        key, mask_key = self.derive_upload_keys(boot_id)
+        return MaskedCcm(key, mask_key) if mask_key else AESCCM(key, LEGACY_UPLOAD_TAG_BYTES)
 
-    def derive_upload_key(self, boot_id: int) -> bytes:
-        """Return the key of derive_upload_cipher."""
-        return self._derive_key((_UPLOAD, boot_id, 0))
+    def derive_upload_keys(self, boot_id: int) -> tuple[bytes, bytes | None]:
+        """Return the arguments of MaskedCcm. A legacy boot has no mask_key."""
+        is_legacy = self.is_legacy_boot(boot_id)
+        mask_key = None if is_legacy else self._derive_key((_UPLOAD_MASK, boot_id, 0))
+        return self._derive_key((_UPLOAD, boot_id, 0)), mask_key
 
     def derive_downlink_key(self, boot_id: int, incarnation: int) -> bytes:
         """Return the key of get_downlink_cipher."""

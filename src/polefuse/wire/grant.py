@@ -29,6 +29,8 @@ _NAMED_TOKEN: Final = np.dtype([("index", "u1"), ("rate", "<u2")])
 _NAMED_TOKEN_BYTES: Final = _NAMED_TOKEN.itemsize
 _MAX_GRANT_BYTES: Final = _HEADER_BYTES + TOKENS_PER_POLE * _NAMED_TOKEN_BYTES + MAX_HINT_BYTES
 
+GrantLimits = tuple[int, int, int, int, int]
+
 
 class Grant(NamedTuple):
     """One pole's row of a Plan."""
@@ -41,6 +43,17 @@ class Grant(NamedTuple):
     bundle_tag: int
     token_rates: NDArray[np.uint16]  # [TOKENS_PER_POLE]
     hint: NDArray[np.uint8]
+    extra_header_bytes: int = 0  # not transmitted: the pole sets it for its own route
+
+    @property
+    def limits(self) -> GrantLimits:
+        return (
+            self.byte_limit,
+            self.wildcard_count,
+            self.wildcard_rate,
+            self.protection,
+            self.extra_header_bytes,
+        )
 
 
 @kernel
@@ -136,4 +149,4 @@ def parse_grant(body: bytes) -> Grant:
     content = np.frombuffer(bytearray(body), np.uint8)
     token_rates = np.zeros(TOKENS_PER_POLE, np.uint16)
     _read_token_rates(content, named_count, token_rates)
-    return Grant._make((*scalars, token_rates, content[hint_start:]))
+    return Grant._make((*scalars, token_rates, content[hint_start:], 0))

@@ -8,7 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.site import HELLO_WIRE_BYTES
-from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_HELLO_WIRE_BYTES, POLE_PROTOCOL_VERSION
+from polefuse.constants import (
+    IP_UDP_HEADER_BYTES,
+    LEGACY_POLE_PROTOCOL_VERSION,
+    MAX_HELLO_WIRE_BYTES,
+    POLE_PROTOCOL_VERSION,
+)
 from polefuse.wire.crypto import PoleKey
 
 BUNDLE_FINGERPRINT_BYTES: Final = 4
@@ -16,6 +21,8 @@ BUNDLE_FINGERPRINT_BYTES: Final = 4
 # The high bit is 0, unlike an upload's. Five bits of version and two flags follow.
 _VERSION_SHIFT, _VERSION_BIAS = 2, 2
 _TYPE: Final = (POLE_PROTOCOL_VERSION + _VERSION_BIAS) << _VERSION_SHIFT
+_LEGACY_TYPE: Final = (LEGACY_POLE_PROTOCOL_VERSION + _VERSION_BIAS) << _VERSION_SHIFT
+_TYPES: Final = (_TYPE, _LEGACY_TYPE)
 _VERIFIED_FLAG, _UPLOADING_FLAG = 1, 2
 _TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG)
 _POLE_BYTES, _FRAME_BYTES, _AGE_BYTES, _TAG_BYTES = 3, 5, 3, 13
@@ -51,18 +58,24 @@ def compute_bundle_tag(bundle_hash: str) -> int:
 
 
 def compute_hello_bytes(
-    pole_ids: NDArray[np.int64], frame: int | NDArray[np.int64], hello_period: int
+    pole_ids: NDArray[np.int64],
+    frame: int | NDArray[np.int64],
+    hello_period: int,
+    extra_header_bytes: int = 0,
 ) -> NDArray[np.int64]:
     """Return the wire bytes of each pole's standing grant in frame."""
-    return np.where((frame + pole_ids) % hello_period == 0, HELLO_WIRE_BYTES, 0)
+    return np.where(
+        (frame + pole_ids) % hello_period == 0, HELLO_WIRE_BYTES + extra_header_bytes, 0
+    )
 
 
 def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
     """Return the datagram of hello, which is valid only at node."""
     frame = hello.frame.to_bytes(_FRAME_BYTES, signed=True)
     age = hello.grant_age.to_bytes(_AGE_BYTES)
+    flags = hello.is_clock_verified * _VERIFIED_FLAG | hello.is_uploading * _UPLOADING_FLAG
     header = _HEADER.pack(
-        _TYPE | hello.is_clock_verified * _VERIFIED_FLAG | hello.is_uploading * _UPLOADING_FLAG,
+        (_LEGACY_TYPE if key.is_legacy_boot(hello.boot_id) else _TYPE) | flags,
         hello.pole.to_bytes(_POLE_BYTES),
         frame,
         age,
@@ -75,7 +88,7 @@ def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
 
 def parse_hello(datagram: bytes) -> Hello | None:
     """Return the unauthenticated content of datagram, or None if it is not a hello."""
-    if len(datagram) != _HEADER.size + _TAG_BYTES or datagram[0] & _TYPE_MASK != _TYPE:
+    if len(datagram) != _HEADER.size + _TAG_BYTES or datagram[0] & _TYPE_MASK not in _TYPES:
         return None
     first_byte, pole, frame, age, boot_id, fingerprint = _HEADER.unpack_from(datagram)
     frame = int.from_bytes(frame, signed=True)
@@ -88,7 +101,7 @@ def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:
 
     Every version starts its hellos with these two fields.
     """
-    if len(datagram) <= _POLE_BYTES + _TAG_BYTES or datagram[0] & _TYPE_MASK == _TYPE:
+    if len(datagram) <= _POLE_BYTES + _TAG_BYTES or datagram[0] & _TYPE_MASK in _TYPES:
         return None
     version = (datagram[0] >> _VERSION_SHIFT) - _VERSION_BIAS
     return int.from_bytes(datagram[1 : 1 + _POLE_BYTES]), version

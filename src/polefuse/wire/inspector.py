@@ -6,13 +6,12 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import FRAME_PERIOD_NS, IP_UDP_HEADER_BYTES, TOKENS_PER_POLE
 from polefuse.wire.body import parse_bodies
-from polefuse.wire.crypto import PoleKey
+from polefuse.wire.crypto import PoleKey, UploadCipher
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     GrantRecord,
@@ -45,7 +44,7 @@ _RETAINED_FRAME_COUNT: Final = 4 * FRAME_WINDOW
 
 class _SeenRecord(NamedTuple):
     record: GrantRecord
-    upload_cipher: AESCCM  # of the granted boot
+    upload_cipher: UploadCipher  # of the granted boot
 
 
 class WireInspector:

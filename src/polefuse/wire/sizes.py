@@ -1,8 +1,18 @@
-"""The sizes of uplink datagrams. Wire bytes include the IPv4 and UDP headers."""
+"""The sizes of uplink datagrams. Wire bytes include the IP and UDP headers.
 
+The constants are those of IPv4. extra_header_bytes is what the IP header in use adds per datagram.
+"""
+
+import ipaddress
+from collections.abc import Iterable
 from typing import Final
 
-from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES, MILLISECOND_NS
+from polefuse.constants import (
+    IP_UDP_HEADER_BYTES,
+    IPV6_EXTRA_HEADER_BYTES,
+    MAX_DATAGRAM_WIRE_BYTES,
+    MILLISECOND_NS,
+)
 from polefuse.jit import kernel
 from polefuse.wire.index_code import MAX_INDEX_CODE_BYTES, get_index_code_bytes
 
@@ -13,7 +23,10 @@ PROTECTION_REPEAT: Final = 1  # one copy of the first datagram
 REPEAT_DELAY_NS: Final = 35 * MILLISECOND_NS
 
 UPLOAD_HEADER_BYTES: Final = 4
-UPLOAD_TAG_BYTES: Final = 8
+# Failed verifications are not limited, because forgeries could then silence a pole. Ten years of
+# guesses, as fast as three replicas can verify them, succeed with a probability below 2^-29.
+UPLOAD_TAG_BYTES: Final = 10
+LEGACY_UPLOAD_TAG_BYTES: Final = 8
 DATAGRAM_OVERHEAD_BYTES: Final = IP_UDP_HEADER_BYTES + UPLOAD_HEADER_BYTES + UPLOAD_TAG_BYTES
 MAX_SUMMARY_BYTES: Final = 16
 MAX_DATA_DATAGRAMS: Final = 60
@@ -22,9 +35,23 @@ MAX_BODY_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - DATAGRAM_OVERHEAD_BYTES
 MAX_DATAGRAM_TOKEN_BYTES: Final = MAX_BODY_BYTES - MAX_INDEX_CODE_BYTES - MAX_SUMMARY_BYTES
 
 
+def compute_extra_header_bytes(hosts: Iterable[str]) -> int:
+    """Return the highest extra_header_bytes of a datagram to hosts. A name may resolve to IPv6."""
+    try:
+        for host in hosts:
+            ipaddress.IPv4Address(host)
+    except ValueError:
+        return IPV6_EXTRA_HEADER_BYTES
+    return 0
+
+
 @kernel
 def compute_upload_wire_bytes(
-    token_count: int, payload_bytes: int, summary_bytes: int, protection: int
+    token_count: int,
+    payload_bytes: int,
+    summary_bytes: int,
+    protection: int,
+    extra_header_bytes: int,
 ) -> int:
     """Return the wire bytes of one pole's upload, whose tokens' rates sum to payload_bytes.
 
@@ -37,9 +64,10 @@ def compute_upload_wire_bytes(
         full_payload_bytes = tokens_per_datagram * payload_bytes // token_count
     full_count = max(token_count // tokens_per_datagram, 1)
     remainder = token_count % tokens_per_datagram
-    overhead = DATAGRAM_OVERHEAD_BYTES + get_index_code_bytes(min(tokens_per_datagram, token_count))
+    fixed_bytes = DATAGRAM_OVERHEAD_BYTES + extra_header_bytes
+    overhead = fixed_bytes + get_index_code_bytes(min(tokens_per_datagram, token_count))
     total = full_count * overhead + payload_bytes + summary_bytes
     if remainder:
-        total += DATAGRAM_OVERHEAD_BYTES + get_index_code_bytes(remainder)
+        total += fixed_bytes + get_index_code_bytes(remainder)
     first_bytes = overhead + full_payload_bytes + summary_bytes
     return total + protection * first_bytes

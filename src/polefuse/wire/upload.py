@@ -13,17 +13,16 @@ from typing import Final
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESCCM
 from numpy.typing import NDArray
 
 from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel
-from polefuse.wire.crypto import NONCE_BYTES
+from polefuse.wire.crypto import NONCE_BYTES, UploadCipher
 from polefuse.wire.sizes import (
+    LEGACY_UPLOAD_TAG_BYTES,
     MAX_DATA_DATAGRAMS,
     PROTECTION_REPEAT,
     UPLOAD_HEADER_BYTES,
-    UPLOAD_TAG_BYTES,
 )
 
 # Pole row, ordinal, is_last, plaintext body.
@@ -44,7 +43,7 @@ ROW_MASK: Final = (1 << _FRAME_SHIFT) - 1
 _LAST_FLAG: Final = MAX_ORDINAL + 1
 NEEDS_GRANT_FLAG: Final = 2 * _LAST_FLAG
 NOT_AN_UPLOAD: Final = -1
-_MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + UPLOAD_TAG_BYTES
+_MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + LEGACY_UPLOAD_TAG_BYTES
 _MAX_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
 
 
@@ -69,9 +68,14 @@ def encode_nonce_prefix(frame: int) -> bytes:
 
 
 def seal_upload(
-    cipher: AESCCM, frame: int, upload: Upload, node: int, needs_grant: bool, view_code: int = 0
+    cipher: UploadCipher,
+    frame: int,
+    upload: Upload,
+    node: int,
+    needs_grant: bool,
+    view_code: int = 0,
 ) -> bytes:
-    """Return the datagram of upload for node. A cipher may seal each (frame, ordinal) only once."""
+    """Return the datagram of upload for node."""
     header, body = pack_upload_header(frame, upload, needs_grant, view_code), upload[-1]
     nonce = encode_nonce_prefix(frame) + header
     return header + cipher.encrypt(nonce, body, encode_destination(node))
@@ -112,7 +116,7 @@ def read_view_code(content: NDArray[np.uint8], start: int) -> int:
 
 
 def open_upload(
-    cipher: AESCCM, datagram: bytes, nonce_prefix: bytes, destination: bytes
+    cipher: UploadCipher, datagram: bytes, nonce_prefix: bytes, destination: bytes
 ) -> bytes | None:
     """Return the body of datagram, or None unless it is authentic and was sent to destination."""
     nonce = nonce_prefix + datagram[:UPLOAD_HEADER_BYTES]

@@ -111,7 +111,7 @@ class Downlink:
         announcements = [
             pack_entry(self._seal_reply(pole, session.boot_id, None, 0, 0), address)
             for pole, session in self._sessions.by_pole.items()
-            if (address := self._sessions.get_address(session))
+            for address in self._sessions.list_addresses(session)
         ]
         self._datagrams += announcements
         self._repeated_replies += announcements

@@ -9,8 +9,12 @@ from numpy.typing import NDArray
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel, kernel
 from polefuse.server.native_ciphers import Bytes, encrypt_gcm
+from polefuse.server.sector.address_table import (
+    ADDRESS_WORDS,
+    LIFETIME_WORD,
+    MAX_ADDRESSES_PER_POLE,
+)
 from polefuse.server.sector.datagram_batch import (
-    ADDRESS_BYTES,
     ENTRY_HEADER_BYTES,
     write_bytes,
     write_entry,
@@ -94,19 +98,26 @@ def _append_records(
 
 @kernel
 def _seal_drafts(
-    drafts: NDArray[np.void], count: int, first_counter: int, addresses: bytearray, batch: Bytes
+    drafts: NDArray[np.void],
+    count: int,
+    first_counter: int,
+    addresses: NDArray[np.int64],
+    batch: Bytes,
 ) -> int:
-    """Write the drafts whose poles have an address to batch, and return its size."""
-    address_table, scratch, position = np.frombuffer(addresses, np.uint8), np.empty(4, np.uint8), 0
+    """Write each draft to batch once per address of its pole, and return the size of batch."""
+    scratch, position = np.empty(4, np.uint8), 0
     for index in range(count):
         draft, counter = drafts[index], first_counter + index
-        address = address_table[draft["session_index"] * ADDRESS_BYTES :][:ADDRESS_BYTES]
-        if address.any():
+        entries = addresses[draft["session_index"]]
+        if entries[0, LIFETIME_WORD]:
             datagram = draft["datagram"][: draft["length"] + FULL_TAG_BYTES]
             for shift in range(COUNTER_BYTES):
                 datagram[DOWNLINK_HEADER_BYTES - 1 - shift] = counter >> 8 * shift & 0xFF
             encrypt_gcm(draft["cipher"], datagram, DOWNLINK_HEADER_BYTES, scratch)
-            position = write_entry(batch, position, datagram, address, 0)
+            for entry_index in range(MAX_ADDRESSES_PER_POLE):
+                if entries[entry_index, LIFETIME_WORD]:
+                    address = entries[entry_index][:ADDRESS_WORDS].view(np.uint8)
+                    position = write_entry(batch, position, datagram, address, 0)
     return position
 
 
@@ -136,9 +147,8 @@ class GrantDrafts:
         selection = np.array(columns, np.int64)
         if (capacity := self._count + len(grants.pole_rows)) > len(self._drafts):
             self._drafts = np.concatenate([self._drafts, np.empty(capacity, _DRAFT)], dtype=_DRAFT)
-            self._batch = np.empty(
-                self._drafts.nbytes + len(self._drafts) * ENTRY_HEADER_BYTES, "u1"
-            )
+            batch_bytes = self._drafts.nbytes + len(self._drafts) * ENTRY_HEADER_BYTES
+            self._batch = np.empty(MAX_ADDRESSES_PER_POLE * batch_bytes, np.uint8)
         prefix = encode_downlink_body(template).removesuffix(_EMPTY_BINARY)
         self._count = _append_records(
             self._drafts,
@@ -150,7 +160,7 @@ class GrantDrafts:
             selection,
         )
 
-    def seal_batch(self, sealer: DownlinkSealer, addresses: bytearray) -> bytes:
+    def seal_batch(self, sealer: DownlinkSealer, addresses: NDArray[np.int64]) -> bytes:
         """Return the drafts as a datagram batch, and start anew. addresses is by session index."""
         count, self._count = self._count, 0
         first_counter = sealer.reserve_counters(count)

@@ -189,10 +189,8 @@ class Ingest:
         if not verify_hello(session.key, datagram, hello, self._node):
             return DropReason.UNAUTHENTICATED
         current_frame = self._get_frame(time_ns)
-        # A refused hello is answered too, because a pole with a wrong clock needs the time. One
-        # answer per frame keeps replays from being amplified.
-        if session.reply_frame != current_frame:
-            session.reply_frame = current_frame
+        # A refused hello is answered too, because a pole with a wrong clock needs the time.
+        if self._sessions.claim_reply(session, address, current_frame):
             self._downlink.queue_hello_reply(arrival_ns, time_ns, hello, address)
         if reason := self._sessions.accept_hello(hello, address, current_frame):
             return reason

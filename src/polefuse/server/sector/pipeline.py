@@ -162,6 +162,7 @@ class SectorPipeline:
         hello_poles: set[int],
         mode: PlanMode,
         bundle_users: Mapping[int, NDArray[np.bool_]] = {},
+        extra_header_bytes: int = 0,
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
         if hello_poles:
@@ -173,7 +174,9 @@ class SectorPipeline:
             for tag, is_user in bundle_users.items()
             if (bundle := self._bundles.find_bundle(tag)) and bundle.hash != self._bundle.hash
         }
-        return self._planner.plan_frame(frame, budget_bytes, is_reachable, mode, other_bundles)
+        return self._planner.plan_frame(
+            frame, budget_bytes, is_reachable, mode, other_bundles, extra_header_bytes
+        )
 
     def _resume_from_decided(self, frame: int) -> None:
         """Replace the state that another replica's outcomes have superseded."""

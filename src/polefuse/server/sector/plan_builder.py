@@ -162,6 +162,7 @@ class PlanBuilder:
             self._sessions.take_hello_poles(),
             mode,
             roster.bundle_users,
+            settings.extra_header_bytes,
         )
         if pipeline.pole_ids != settings.pole_ids:
             plan = transfer_plan(plan, pipeline.pole_ids, settings.pole_ids)

@@ -1,4 +1,4 @@
-"""What a replica knows about each pole: its key, its boot and its address."""
+"""What a replica knows about each pole: its key, its boot and its addresses."""
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -11,12 +11,19 @@ from polefuse.config.site import MAX_HELLO_PERIOD
 from polefuse.constants import PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
 from polefuse.server.logs import log_warning
 from polefuse.server.native_ciphers import NativeCipher, Operation
-from polefuse.server.sector.datagram_batch import ADDRESS_BYTES, Address
+from polefuse.server.sector.address_table import (
+    MAX_ADDRESSES_PER_POLE,
+    create_address_table,
+    list_addresses,
+    record_address,
+)
+from polefuse.server.sector.datagram_batch import Address
 from polefuse.server.sector.frame_plan import Boot, decode_boots, encode_plan_part
 from polefuse.server.sector.upload_opening import NO_SESSION, UPLOAD_KEY
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import Hello, compute_bundle_tag
+from polefuse.wire.sizes import LEGACY_UPLOAD_TAG_BYTES
 
 NO_BOOT_ID: Final = 0
 # Ages, in frames, at which a hello is current.
@@ -24,6 +31,24 @@ _CURRENT_HELLO_AGES: Final = range(-1, 6)
 _PREVIOUS_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + _CURRENT_HELLO_AGES.stop
 # Three of the longest hello periods.
 _CONFLICT_FRAMES: Final = 3 * MAX_HELLO_PERIOD
+
+
+class _UploadCiphers(NamedTuple):
+    """The native form of one boot's UploadCipher."""
+
+    cipher: NativeCipher
+    mask_cipher: NativeCipher | None
+
+
+def _derive_upload_ciphers(pole_key: PoleKey, boot_id: int) -> _UploadCiphers:
+    key, mask_key = pole_key.derive_upload_keys(boot_id)
+    if mask_key is None:
+        return _UploadCiphers(
+            NativeCipher(key, Operation.DECRYPT_CCM, LEGACY_UPLOAD_TAG_BYTES), None
+        )
+    return _UploadCiphers(
+        NativeCipher(key, Operation.DECRYPT_CCM), NativeCipher(mask_key, Operation.ENCRYPT_GCM)
+    )
 
 
 @dataclass(slots=True)
@@ -36,7 +61,7 @@ class PoleSession:
     boot_frame: int = 0
     previous_boot_id: int = NO_BOOT_ID
     # Of boot_id, then of previous_boot_id, whose grants a pole spends after a change of key.
-    upload_ciphers: tuple[NativeCipher, ...] = ()
+    upload_ciphers: tuple[_UploadCiphers, ...] = ()
     downlink_ciphers: dict[int, NativeCipher] = field(default_factory=dict)  # by boot ID
     bundle_tag: int = 0
     heard_frame: int = 0  # of the newest hello, received directly or through a peer
@@ -45,6 +70,7 @@ class PoleSession:
     hello_frame: int = 0
     unverified_hello_frame: int = 0
     reply_frame: int = 0
+    reply_addresses: tuple[Address, ...] = ()  # those answered in reply_frame
 
     def get_downlink_cipher(self, boot_id: int, incarnation: int) -> NativeCipher:
         """Return the cipher for boot_id. incarnation must be the same in every call."""
@@ -61,8 +87,8 @@ class PoleSession:
 
     def build_upload_key(self) -> tuple[int, ...]:
         """Return this session's UPLOAD_KEY."""
-        handles = [*(cipher.handle for cipher in self.upload_ciphers), 0, 0]
-        return self.index, *handles[:2], self.boot_frame + _PREVIOUS_BOOT_FRAMES
+        handles = [item.handle if item else 0 for boot in self.upload_ciphers for item in boot]
+        return self.index, *(handles + [0] * 4)[:4], self.boot_frame + _PREVIOUS_BOOT_FRAMES
 
     @property
     def boot_secret(self) -> bytes:
@@ -88,13 +114,13 @@ def is_current_hello(hello: Hello, current_frame: int) -> bool:
 class SessionTable:
     """The sessions of a sector's poles, by pole ID. set_keys replaces by_pole and addresses.
 
-    addresses holds each session's newest authentic source address, or zeros.
+    addresses is the table of polefuse.server.sector.address_table.
     """
 
     def __init__(self) -> None:
         self.by_pole: dict[int, PoleSession] = {}
         self.foreign_versions: dict[int, int] = {}  # by pole ID
-        self.addresses = bytearray()
+        self.addresses = create_address_table(0)
         self.newest_boot_frame = 0
         self._accepted_tags: set[int] = set()
         self._conflict_frames: dict[int, int] = {}  # by pole ID: when an earlier boot returned
@@ -109,25 +135,37 @@ class SessionTable:
         """Replace the valid keys. A pole whose key in use stays valid keeps its session."""
         self._roster, self._upload_keys, self._merged_boots = None, None, b""
         sessions, self.by_pole = self.by_pole, {}
-        addresses = bytearray()
+        addresses = create_address_table(len(pole_keys))
         for index, (pole, secret) in enumerate(pole_keys.items()):
             key, session = PoleKey(secret, previous_keys.get(pole, ())), sessions.get(pole)
             if session and session.has_same_secret(key, session.boot_id):
-                addresses += self.get_address(session) or bytes(ADDRESS_BYTES)
+                addresses[index] = self.addresses[session.index]
                 if not session.has_same_secret(key, session.previous_boot_id):
                     session.upload_ciphers = session.upload_ciphers[:1]
                 session.downlink_ciphers = {}
             else:
                 session = PoleSession(key)
-                addresses += bytes(ADDRESS_BYTES)
             session.key, session.index, self.by_pole[pole] = key, index, session
         self.addresses = addresses
 
-    def get_address(self, session: PoleSession) -> Address | None:
-        """Return the address of session, if one is known."""
-        start = session.index * ADDRESS_BYTES
-        address = self.addresses[start : start + ADDRESS_BYTES]
-        return bytes(address) if any(address) else None
+    def list_addresses(self, session: PoleSession) -> list[Address]:
+        """Return the addresses to which the grants of session go."""
+        return list_addresses(self.addresses[session.index])
+
+    def claim_reply(self, session: PoleSession, address: Address, current_frame: int) -> bool:
+        """Return whether a hello from address may be answered, and if so record that.
+
+        Replies per frame are limited, so that replays are not amplified. Copies from other
+        addresses cannot use up the reply to a known one.
+        """
+        if session.reply_frame != current_frame:
+            session.reply_frame, session.reply_addresses = current_frame, ()
+        answered = session.reply_addresses
+        is_full = len(answered) >= MAX_ADDRESSES_PER_POLE
+        if address in answered or (is_full and address not in self.list_addresses(session)):
+            return False
+        session.reply_addresses = *answered, address
+        return True
 
     def set_bundle_hashes(self, bundle_hashes: Iterable[str]) -> None:
         """Grant only the poles that use one of bundle_hashes."""
@@ -160,21 +198,25 @@ class SessionTable:
         return [pole for pole, last_frame in conflicts if frame - last_frame < _CONFLICT_FRAMES]
 
     def accept_hello(self, hello: Hello, address: Address, current_frame: int) -> DropReason | None:
-        """Apply an authentic hello from address, or return why it has no effect."""
+        """Apply an authentic hello from address, or return why it is dropped."""
         session = self.by_pole[hello.pole]
         is_replay = hello.frame <= session.hello_frame
         if not hello.is_clock_verified:
             # A hello from a fast clock would otherwise be accepted if replayed at its own frame.
             is_replay |= hello.frame <= session.unverified_hello_frame
             session.unverified_hello_frame = max(session.unverified_hello_frame, hello.frame)
+        is_current = is_current_hello(hello, current_frame)
+        if is_current and hello.frame >= session.boot_frame:
+            # The duplicate may be the original, of a pole whose grants all go to a copier.
+            may_add = not (is_replay and hello.is_uploading)
+            record_address(self.addresses[session.index], address, not is_replay, may_add)
         if is_replay:
             return DropReason.REPLAYED
-        if not is_current_hello(hello, current_frame):
+        if not is_current:
             return DropReason.WRONG_CLOCK
         if hello.frame < session.boot_frame:
             return DropReason.REPLAYED
-        session.hello_frame, start = hello.frame, session.index * ADDRESS_BYTES
-        self.addresses[start : start + ADDRESS_BYTES] = address
+        session.hello_frame = hello.frame
         self.apply_hello(hello)
         return None
 
@@ -216,7 +258,7 @@ class SessionTable:
         """Return the UPLOAD_KEY of each of pole_ids. Any change of a boot or key invalidates it."""
         if self._upload_keys is None or self._upload_keys[0] is not pole_ids:
             rows = [
-                session.build_upload_key() if session else (NO_SESSION, 0, 0, 0)
+                session.build_upload_key() if session else (NO_SESSION, 0, 0, 0, 0, 0)
                 for session in map(self.by_pole.get, pole_ids)
             ]
             self._upload_keys = pole_ids, np.array(rows, UPLOAD_KEY)
@@ -239,10 +281,8 @@ class SessionTable:
             if boot.boot_id == session.previous_boot_id:
                 self._conflict_frames[pole] = boot.boot_frame
             session.previous_boot_id, session.boot_id = session.boot_id, boot.boot_id
-            cipher = NativeCipher(
-                session.key.derive_upload_key(boot.boot_id), Operation.DECRYPT_CCM
-            )
-            session.upload_ciphers = cipher, *session.upload_ciphers[:1]
+            ciphers = _derive_upload_ciphers(session.key, boot.boot_id)
+            session.upload_ciphers = ciphers, *session.upload_ciphers[:1]
         self._upload_keys = None
         session.boot_frame, session.bundle_tag = boot.boot_frame, boot.bundle_tag
         self.newest_boot_frame, self._roster = max(self.newest_boot_frame, boot.boot_frame), None

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from polefuse.config.geography import build_layout
 from polefuse.config.layout import SectorLayout
@@ -14,6 +15,7 @@ from polefuse.replication.values import Configuration, Epoch
 from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.hello import compute_hello_bytes
+from polefuse.wire.sizes import compute_extra_header_bytes
 
 
 @dataclass(frozen=True)
@@ -42,13 +44,16 @@ class SectorSettings:
         return [pole.id for pole in self.sector.poles]
 
     @functools.cached_property
+    def extra_header_bytes(self) -> int:
+        return compute_extra_header_bytes(address.host for address in self.addresses)
+
+    @functools.cached_property
     def hello_bytes(self) -> list[int]:
         """The wire bytes of all poles' hellos in a frame, by frame modulo the hello period.
 
         A removed pole is included: it has no valid key, so nothing can tell it to stop.
         """
-        pole_ids, period = np.array(self.sector.used_pole_ids), self.sector.hello_period
-        return [int(compute_hello_bytes(pole_ids, frame, period).sum()) for frame in range(period)]
+        return self._list_hello_bytes(np.array(self.sector.used_pole_ids))
 
     @functools.cached_property
     def pole_share_bytes(self) -> int:
@@ -73,10 +78,7 @@ class SectorSettings:
             return self
         lower = min(self.sector, target.sector, key=lambda sector: sector.budget_mbit_s)
         added_ids = np.setdiff1d(target.sector.used_pole_ids, self.sector.used_pole_ids)
-        period = self.sector.hello_period
-        hello_bytes = max(
-            int(compute_hello_bytes(added_ids, frame, period).sum()) for frame in range(period)
-        )
+        hello_bytes = max(target._list_hello_bytes(added_ids))
         budget_mbit_s = lower.budget_mbit_s * max(1 - hello_bytes / lower.budget_bytes, 0)
         if budget_mbit_s == self.sector.budget_mbit_s:
             return self
@@ -103,6 +105,13 @@ class SectorSettings:
             payload=msgspec.msgpack.encode(self),
             destroyed_nodes=self.destroyed_nodes,
         )
+
+    def _list_hello_bytes(self, pole_ids: NDArray[np.int64]) -> list[int]:
+        period = self.sector.hello_period
+        return [
+            int(compute_hello_bytes(pole_ids, frame, period, self.extra_header_bytes).sum())
+            for frame in range(period)
+        ]
 
 
 def build_sector_settings(site: Site, sector: Sector) -> SectorSettings:

@@ -1,0 +1,19 @@
+# Abstains at a small budget (K39, open)
+
+**Found by** a model that tuned the planner. At 0.25 Mbit/s per 100 poles, about 0.5% of the outcomes are `no_evidence` abstains.
+
+**Cause.** An intersection may have only two grants in three frames. If the radio loses both uploads, P7 requires the abstain.
+
+**Attempt.** A higher `abstain_value` buys more uploads with fewer tokens. In the standard world, with 25 intersections and the 8-byte tag:
+
+| `abstain_value` | The test's 6 s: abstains of 1,500 | Accuracy | Seed 5, 30 s: abstains of 7,500 | Accuracy |
+|--:|--:|--:|--:|--:|
+| 6 (default) | 7 | 98.55 | 34 | 98.89 |
+| 30 | 3 | 98.74 | 13 | 99.08 |
+| 150 | 1 | 97.53 | 14 | 98.80 |
+| 1,000 | 0 | 95.61 | 4 | 98.30 |
+
+The last value passes the test, but only on its seed and for up to 3 points, so it is no fix. On a lossy radio no plan can exclude the
+abstains. The default stays, because it was tuned in the field world; 30 deserves a measurement there.
+
+**Test.** `test_small_budget_causes_no_abstain_without_a_fault` in `tests/known_issues/test_abstains.py`, expected to fail.

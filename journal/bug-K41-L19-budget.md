@@ -1,0 +1,23 @@
+# Radio bytes beyond the budget (K41, L19)
+
+**Found by** models that read the journal and the manual's caveats.
+
+## IPv6 headers (fixed)
+
+Wire bytes counted the IPv4 header, so each datagram over IPv6 took 20 bytes too many. An agent with an IPv6 route now counts them
+against its grant. Unless every replica's host is an IPv4 address, plans reserve 85 bytes per hello, and size probes and the smallest grants
+for the longer header. A site with host names pays that reservation even over IPv4: 400 bytes per frame for 100 poles at the shortest period.
+
+Agents of 0.2.0 do not count the bytes. The lowest budget that a site file accepts, at which only hellos fit, still assumes IPv4.
+
+## Hellos of removed poles (fixed)
+
+Every plan reserves them; see `SectorSettings.hello_bytes`.
+
+## Hellos of a pole with a wrong clock (open)
+
+A pole behind a NAT has to send before it can be told the time, so no rule can put its first hello into its slot. Reserving every
+pole's hello in every frame would take 0.52 Mbit/s per 100 poles, which is more than the budgets that are at risk can spare.
+Plans leave 11% of the budget unused, however. From 5 Mbit/s per 100 poles, that holds the hellos of all poles in one frame.
+
+**Tests.** `tests/sector/test_uplink_budget.py`, and `wrong_clock` in `tests/known_issues/test_uplink.py`, which is expected to fail.

@@ -1,0 +1,18 @@
+# A copied datagram diverts a pole's grants (L22)
+
+**Found by** a model that read the manual's caveats.
+
+**Cause.** A replica kept one address per pole, that of the first copy of its newest datagram. It also answered one hello per frame, so a
+copy that arrived first took the reply, and a booting pole never verified its clock.
+
+**Fix.** A replica keeps up to four addresses, and sends grants to all. An authentic duplicate keeps its address alive, and an address
+expires after eight new datagrams from others. A duplicate adds its address if it says that the pole lacks grants, and hellos are answered per address.
+Waiting before a switch was rejected on paper: it delays every real NAT rebinding, and one lost original still diverts the grants.
+
+**Cost.** After a change of address, grants also go to the old one for eight datagrams. Copies can multiply a pole's downlink by four.
+
+**Still open.** Copies from four or more addresses can fill the table before a pole's new address has entered it. Every bounded
+table has this limit, since a pole behind a NAT cannot authenticate its address. `many_addresses` in `tests/known_issues/test_uplink.py` shows it.
+
+**Tests.** `tests/sector/test_uplink_security.py`. The expected failure demanded that the copier gets no grant, which it cannot read anyway.
+Its replacement demands that the pole gets every grant, and that all outcomes equal those of a run without copies.
