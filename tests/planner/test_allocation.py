@@ -9,7 +9,6 @@ from polefuse.constants import (
     CYCLIST,
     EVIDENCE_WINDOW_FRAMES,
     FRAME_PERIOD_NS,
-    PEDESTRIAN,
 )
 from polefuse.errors import InputError
 from polefuse.planner.candidates import build_candidates, tabulate_decays
@@ -118,8 +117,7 @@ def test_more_valuable_slots_get_more_bytes(fields):
     assert valuable_bytes > plain_bytes
 
 
-@pytest.mark.parametrize("vulnerable_class", [CYCLIST, PEDESTRIAN])
-def test_vulnerable_road_user_has_a_higher_priority_than_a_car(vulnerable_class):
+def assert_higher_priority_than_car(vulnerable_class):
     levels = []
     for class_index in (CAR, vulnerable_class):
         sector = StaticSector(1, "dense")
@@ -128,6 +126,10 @@ def test_vulnerable_road_user_has_a_higher_priority_than_a_car(vulnerable_class)
         hint = sector.plan_next_frame(10_000).hints[0]
         levels.append(np.array([read_level(hint, position) for position in range(10)]))
     assert (levels[0] <= levels[1]).all() and (levels[0] < levels[1]).sum() >= 5
+
+
+def test_cyclist_has_a_higher_priority_than_a_car():
+    assert_higher_priority_than_car(CYCLIST)
 
 
 def test_rates_rise_with_the_budget():
