@@ -3,6 +3,7 @@
 import pytest
 
 from polefuse.constants import SECOND_NS
+from polefuse.replication.history_repair import HistoryCopier
 from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
@@ -140,3 +141,22 @@ def test_two_nodes_reread_all_but_the_last_result_after_a_power_failure(absent_n
     for frame, delivery in deliveries[-20:-1]:
         answer = read_frame(cluster, (absent_node + 1) % len(NODES), frame)
         assert answer.outcomes == [delivery.decision.outcome]
+
+
+def test_restore_keeps_the_frames_of_a_former_member_that_restarts_during_their_copy(monkeypatch):
+    faults = [build_fault(8, 1, FaultKind.CRASH, node) for node in NODES]
+    faults.append(build_fault(25, 3, FaultKind.CRASH, 2))
+    cluster = build_cluster(*faults, changes=(build_change(10, (0, 1, 3)),), is_single_fault=False)
+    run_until(cluster, 7.9)
+    [(frame, outcome)] = list_outcomes(cluster, 3, 3.1).items()
+    backup = cluster.disks[2].take_snapshot()
+    for node in NODES:
+        install_backup(cluster, 8.5, node, backup if node == 2 else {})
+    with monkeypatch.context() as patch:
+        patch.setattr(HistoryCopier, "resume_copy", lambda _: None)  # as with a long history
+        for index in range(20):
+            restore_site(cluster, 10 + index / 5)
+        run_until(cluster, 28)
+    assert cluster.processes[0].get_status().members == (0, 1, 3)
+    run_until(cluster, 45)
+    assert [read_frame(cluster, node, frame).outcomes for node in (0, 1, 3)] == [[outcome]] * 3

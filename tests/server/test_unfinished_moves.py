@@ -87,3 +87,18 @@ def test_restore_repeats_a_move_that_the_copies_predate(cluster, command):
     url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
     wait_until(lambda: cluster.receive_results(url, 0, 3))
     assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]
+
+
+def test_restore_uses_the_backup_of_a_former_member(cluster):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    cluster.run_command("backup", "--data", cluster.path / "n2", "--output", cluster.path / "copy")
+    cluster.run_command("site", "drain-node", "n2")
+    with restart_nodes(cluster, list(cluster.processes)):
+        for name in ("n0", "n1", "n2", "n3"):
+            shutil.rmtree(cluster.path / name)
+        (cluster.path / "copy").rename(cluster.path / "n2")
+    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "apply")
+    cluster.kill_node("n2")
+    url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
+    assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]

@@ -43,6 +43,12 @@ class DataDirectory:
         """Return the existing directories of replicas."""
         return sorted(path for path in self.path.glob("sector-*") if path.is_dir())
 
+    def list_stored_sector_ids(self) -> list[int]:
+        """Return the sectors whose directories hold saved results."""
+        paths = (path for path in self.list_sector_paths() if any(path.glob("*.index")))
+        suffixes = (path.name.removeprefix("sector-") for path in paths)
+        return [int(suffix) for suffix in suffixes if suffix.isdecimal()]
+
     def is_locked(self) -> bool:
         """Return whether a process holds the lock."""
         try:

@@ -344,15 +344,19 @@ class Administrator:
     def restore_site(self, allows_empty: bool) -> None:
         """Resume service from copies, which may predate moves. See restore_sectors."""
         self.push_directory()
-        previous = self.site
-        members = HistoryOperator(self.directory, previous, previous.sectors).fetch_members()
-        if (recalled := recall_former_members(previous, members)) != previous:
+        while True:  # The copy of a recalled member may name further members.
+            previous = self.site
+            operator = HistoryOperator(self.directory, previous, previous.sectors)
+            members = operator.fetch_members(allows_empty)
+            if (recalled := recall_former_members(previous, members)) == previous:
+                break
             self.require_no_local_edits()
             step = Configuration(seal_revision(recalled, previous), self.access)
             self._commit_configuration(step, self.fetch_view())
             with _report_as_applied(), self._lock_directory():
                 save_configuration(self.directory, self.site, self.access)
-        HistoryOperator(self.directory, self.site, self.site.sectors).restore_sectors(allows_empty)
+            operator.wait_for_histories({sector for sector in members if members[sector]})
+        operator.restore_sectors(allows_empty)
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
 

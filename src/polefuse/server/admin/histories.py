@@ -89,11 +89,31 @@ class HistoryOperator:
         uptime_s = min(self._uptimes_s[name] for name in statuses[sector])
         return path.exists() and 0 <= time.time() - path.stat().st_mtime < uptime_s
 
-    def fetch_members(self) -> dict[int, tuple[int, ...]]:
-        """Return by sector ID the members of the newest epoch that its copies hold."""
+    def fetch_members(self, allows_empty: bool) -> dict[int, tuple[int, ...]]:
+        """Return by sector ID the members of the newest epoch that its copies hold.
+
+        Unless allows_empty, a sector whose replicas are empty gets the nodes that have a copy.
+        """
         self._upload_bundles()
         statuses = self._wait_for_replicas(_list_disk_errors)
-        return {sector: find_members(replicas.values()) for sector, replicas in statuses.items()}
+        members = {sector: find_members(replicas.values()) for sector, replicas in statuses.items()}
+        if not allows_empty and (empty_ids := _list_empty_sectors(statuses)):
+            answers = self._client.fetch_statuses(self._site.trusted_nodes).values()
+            nodes = [answer for answer in answers if not isinstance(answer, Failure)]
+            for sector in empty_ids:
+                members[sector] = tuple(
+                    item.node for item in nodes if sector in item.stored_sector_ids
+                )
+        return members
+
+    def wait_for_histories(self, sector_ids: set[int]) -> None:
+        """Wait until a replica of each of sector_ids has a history, perhaps from a former one."""
+        self._wait_for_replicas(
+            lambda statuses: (
+                f"sector {sector} has not received the history of its former replica"
+                for sector in sector_ids.intersection(_list_empty_sectors(statuses))
+            )
+        )
 
     def restore_sectors(self, allows_empty: bool) -> None:
         """Resume service from copies. With allows_empty, a sector without one starts anew."""
