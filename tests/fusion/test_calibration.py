@@ -321,7 +321,8 @@ def test_noisy_pole_gets_a_larger_variance():
     assert not exclusions.any()
 
 
-def test_surface_bias_is_estimated():
+def measure_surface_share_errors():
+    """Yield the error of each pole's estimate, without a surface bias and with one."""
     layout, batches, frames = simulate_world()
     shifted = []
     for batch, frame in zip(batches, frames, strict=True):
@@ -336,15 +337,25 @@ def test_surface_bias_is_estimated():
         scales = 1 - 0.4 * surface_m / (np.hypot(*positions.T) + 1e-3)
         shifted.append(replace_fields(batch, position_xy_m=positions * scales[:, None]))
     for tokens, expected in ((batches, 0.0), (shifted, 0.4)):
-        shares = list_estimates(fuse_batches(layout, tokens)[0], "surface_share")
-        assert shares.mean() == pytest.approx(expected, abs=0.12)
+        yield list_estimates(fuse_batches(layout, tokens)[0], "surface_share") - expected
 
 
-def test_field_of_view_is_estimated():
+def test_surface_bias_is_estimated():
+    for errors in measure_surface_share_errors():
+        assert abs(errors.mean()) <= 0.12
+
+
+def estimate_visibilities():
+    """Return the visibility of each pole and bearing, and its angle from the camera's axis."""
     layout, batches, _ = simulate_world(sensors={"camera_field_deg": 100})
     visibilities = fuse_batches(layout, batches)[0].pole_health.visibilities
     bearings = (np.arange(BEARING_BIN_COUNT) + 0.5) * 2 * np.pi / BEARING_BIN_COUNT
     angles_deg = np.degrees(np.arccos(np.cos(bearings - layout.pole_heading_rad[:, None])))
+    return visibilities, angles_deg
+
+
+def test_field_of_view_is_estimated():
+    visibilities, angles_deg = estimate_visibilities()
     assert visibilities[angles_deg < 40].min() > 0.7
     # A bearing in which no object has appeared stays unknown.
     assert visibilities[angles_deg > 70].max() <= 0.5

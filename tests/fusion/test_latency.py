@@ -90,6 +90,7 @@ def test_latency_is_found_from_pedestrians_alone_and_so_is_its_end(delay_s, spee
             fuse_views(scene, [create_pedestrians(step, delay, speed_m_s) for delay in expected_s])
         health = scene.fusion.pole_health
         np.testing.assert_allclose(health.latency_s, expected_s, rtol=0.05, atol=0.08)
+        np.testing.assert_allclose(health.latency_s, expected_s, atol=0.1)
         np.testing.assert_equal(health.is_stale, expected_s > 0)
         assert not health.is_misaligned.any()
 

@@ -62,6 +62,7 @@ def test_third_member_does_not_vote_while_two_are_enough():
     log = []
     Cluster(Schedule(1), log.append).environment.run_until(30 * SECOND_NS)
     assert 300 <= sum("-> 0 Accepted(" in line for line in log) < 330
+    assert sum(f"2 -> {node} Accepted(" in line for line in log for node in (0, 1)) < 30
 
 
 def list_authors(trace, start_s, stop_s):
