@@ -45,6 +45,8 @@ _OLD_FRAME = "TRACKED=OLD_FRAME SEAL_FRAMES=0"
 _PLAN_FRAME = "TRACKED=PLAN_FRAME SEAL_FRAMES=1"
 _NEW_FRAME = "TRACKED=NEW_FRAME SEAL_FRAMES=1"
 _TWO_SEALS = "TRACKED=NO_FRAME SEAL_FRAMES=2 DESTRUCTION"
+_JOINT = f"{_NEW_FRAME} JOINT="
+_TWO_DESTROYED = f"{_OLD_FRAME} DESTRUCTION SECOND_DESTRUCTION RESTARTS=0"
 _SWAPS = "BALLOTS=2 RESTARTS=0 SWAPS="
 _RETURNING_DISKS = f"{_SWAPS}4 SERIAL"
 _HOST_RECORDS = f"{_SWAPS}3 SERIAL HOST_RECORDS"
@@ -55,6 +57,11 @@ _EXHAUSTIVE_CHECKS = [
     Check("epochs", "plan_frame", f"{_PLAN_FRAME} DESTRUCTION RESTARTS=1"),
     Check("epochs", "old_frame", f"{_OLD_FRAME} DESTRUCTION"),
     Check("epochs", "two_seals", _TWO_SEALS),
+    Check("epochs", "first_round_joint", f"{_JOINT}1 RESTARTS=1"),
+    Check("epochs", "second_round_joint", f"{_JOINT}2 RESTARTS=1"),
+    Check("epochs", "both_rounds_joint", f"{_JOINT}3 DESTRUCTION RESTARTS=0"),
+    Check("epochs", "two_destroyed", _TWO_DESTROYED),
+    Check("seals", "mixed_changes", "FRAMES=4"),
     Check("register", "three_ballots", f"{_THREE_BALLOTS} LOSSES=1 RESTARTS=1"),
     Check("register", "consecutive_losses", f"{_TWO_BALLOTS} LOSSES=3 HISTORY CORRUPTION"),
     Check("register", "unsynced_votes", f"{_TWO_BALLOTS} LOSSES=1 UNSYNCED"),
@@ -174,6 +181,14 @@ _REMOVAL_CHECKS = [
         "one_result",
         "uncertain_frames replaced_disk unconfirmed_fence confirmation_held confirmed_fence",
     ),
+    *_remove_each("epochs", f"{_JOINT}1 RESTARTS=0", "one_result", "joint_quorum"),
+    *_remove_each("epochs", _TWO_DESTROYED, "one_result", "second_destruction_bound"),
+    *_remove_each(
+        "seals",
+        "FRAMES=4",
+        "one_epoch",
+        "release_by_later_epoch replace_by_later_seal history_checksum",
+    ),
     *_remove_each("losses", _HOST_RECORDS, "one_result", "host_record"),
     *_remove_each("losses", _RESTORE, "one_result", "restore_in_phase_1"),
     *_remove_each("clocks", "RUNNING_GROUP", "fence_covers_votes", "anchored_clock"),
@@ -199,6 +214,9 @@ _GOAL_CHECKS = [
     *_reach_each("epochs", f"{_OLD_FRAME} DESTRUCTION", "implicit_vote_decision"),
     *_reach_each("epochs", f"{_OLD_FRAME} RESTARTS=0", "disk_loss_after_handoff"),
     *_reach_each("register", f"{_BIT_ROT} LOSSES=0", "damaged_frame_restored"),
+    *_reach_each("epochs", f"{_JOINT}1 RESTARTS=0", "joint_decision"),
+    *_reach_each("epochs", _TWO_DESTROYED, "lone_survivor_decision"),
+    *_reach_each("seals", "FRAMES=4", "hidden_epoch"),
     *_reach_each("founding", "", "old_founding_wins new_founding_wins"),
     *_reach_each("losses", _RETURNING_DISKS, "decision_by_replacements decision_after_return"),
     *_reach_each("losses", _RESTORE, "restored_value lost_value"),

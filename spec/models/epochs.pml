@@ -8,6 +8,10 @@
  * the SEAL_FRAMES frames that may decide the epoch is an atomic register. With SEAL_FRAMES=0, the
  * epoch may be decided at any time.
  *
+ * JOINT is a bit set of the rounds that, in the old epoch, ask for quorums of both lists of members.
+ * Sealed members vote in them. To save states, no replica then learns the tracked frame, which would
+ * only end its votes. With SECOND_DESTRUCTION, B may be destroyed after C.
+ *
  * One disk may be emptied, which covers a stale disk, because all earlier messages stay
  * deliverable. Targets are left out: a replica may hold any.
  */
@@ -19,6 +23,9 @@
 #define NEW_FRAME 2     /* e */
 #define NO_FRAME 3      /* only the seals are checked */
 
+#ifndef JOINT
+#define JOINT 0
+#endif
 #define NODES 4
 #define NO_NODE NODES
 #define NONE 0          /* rounds and seal frames are numbered from 1 */
@@ -33,11 +40,11 @@ mtype = { /* safeguards */
     seal, unanimous_seal, durable_seal, single_seal, seal_in_newest_epoch, no_seal_after_vote,
     epoch_match, conclusive_report, fence_covers_old_epochs, epochs_before_values,
     gate_on_planned_frame, plan_revision, implicit_vote_if_destroyed, retire_after_handoff,
-    durable_manifest, unanimous_founding, successor_votes
+    durable_manifest, unanimous_founding, successor_votes, joint_quorum, second_destruction_bound
 };
 mtype = { /* goals */
     decision_by_new_member, decision_after_failed_change, implicit_vote_decision,
-    disk_loss_after_handoff
+    disk_loss_after_handoff, joint_decision, lone_survivor_decision
 };
 
 typedef Replica {
@@ -55,6 +62,7 @@ typedef Replica {
 typedef Round {
     byte proposer = NO_NODE;    /* NO_NODE unless the round is in progress */
     byte revision;              /* NONE until the round starts */
+    bool is_joint;
     byte weights[NODES]
 };
 
@@ -63,7 +71,8 @@ Round rounds[3];
 byte sealing_nodes[SEAL_FRAMES + 1];    /* bit sets of the seals that the owners have counted */
 byte seal_decisions[SEAL_FRAMES + 1];
 byte storing_nodes;                     /* a bit set of the manifests that C has seen */
-bool is_frame_votable, is_removed, is_destroyed;
+bool is_frame_votable, is_removed, is_destroyed, is_second_destroyed;
+bool is_frame_uncertain;                /* once B is destroyed, because C may have voted too */
 
 /* History variables, which only the properties and the fault assumption read. */
 byte decided_round;
@@ -75,16 +84,22 @@ bool is_epoch_decided, is_old_plan_granted, is_disk_lost, is_handoff_complete;
 #define NEW_MEMBERS (BIT(A) | BIT(B) | BIT(D))
 #define MEMBERS(epoch) (epoch == NEW_EPOCH -> NEW_MEMBERS : OLD_MEMBERS)
 #define VOTERS(epoch) (TRACKED == NEW_FRAME -> MEMBERS(epoch) : OLD_MEMBERS)
-#define IS_RUNNING(node) (node != C || !is_removed)
+#define IS_RUNNING(node) ((node != C || !is_removed) && (node != B || !is_second_destroyed))
 /* Reconfigurer.request_seal and Voters.is_quorum */
 #define IMPLICIT_NODES (is_destroyed || !HAS(implicit_vote_if_destroyed) -> BIT(C) : 0)
 #define IS_GATED (TRACKED == NEW_FRAME || (TRACKED == PLAN_FRAME && HAS(gate_on_planned_frame)))
 
+/* A JOINT search ends where a round has failed, or where no round is joint. */
+#define HAS_FAILED(i) (rounds[i].revision && rounds[i].proposer == NO_NODE && decided_round != i)
+#define IS_SEARCHED (!JOINT \
+    || ((rounds[1].is_joint || rounds[2].is_joint) && !HAS_FAILED(1) && !HAS_FAILED(2)))
+
 inline finish_step() {
     CHECK(grant_budget, !(is_epoch_decided && is_old_plan_granted));
     CHECK(one_epoch, !(is_epoch_decided && TRACKED == NEW_FRAME
-        && rounds[decided_round].revision == OLD_EPOCH));
+        && rounds[decided_round].revision == OLD_EPOCH && !rounds[decided_round].is_joint));
     count = is_disk_lost || (is_destroyed && !is_handoff_complete);
+    count = count + is_second_destroyed;
     for (n : A .. D) {
         count = count + (replicas[n].voted_round == decided_round
             || replicas[n].history == IN_MANIFEST)
@@ -133,7 +148,7 @@ inline erase_disk() {
 }
 
 /* Acceptor.receive_seal, Acceptor.get_sealed_frame and Reconfigurer.get_next_epoch */
-proctype sealer(byte node, frame) {
+proctype sealer(byte node, frame) provided (IS_SEARCHED) {
     do
     :: STEP(
         IS_RUNNING(node) && self.epoch_count > 0
@@ -178,10 +193,15 @@ inline announce_decision() {
         && replicas[A].sealed_frame != NONE);
     REACH(implicit_vote_decision, is_destroyed && round.weights[A] == FENCED_WEIGHT
         && round.weights[B] == FENCED_WEIGHT && round.weights[C] == 0);
+    REACH(joint_decision, round.is_joint && !round.weights[B] && replicas[A].sealed_frame != NONE
+        && replicas[C].sealed_frame != NONE);
+    REACH(lone_survivor_decision, is_second_destroyed && !round.weights[B] && !round.weights[C]);
     end_round(round)
 }
 
-proctype voter(byte node, index) {
+#define IS_NEW_MEMBER_ASKED (round.is_joint && node == D)
+
+proctype voter(byte node, index) provided (IS_SEARCHED) {
     do
     :: STEP(
         /* Proposer._start_round. The rounds are symmetric, so round 1 starts first. */
@@ -190,17 +210,19 @@ proctype voter(byte node, index) {
         printf("%c starts round %d with revision %d\n", NAME(node), index, self.epoch_count);
         round.proposer = node;
         round.revision = (TRACKED == OLD_FRAME -> OLD_EPOCH : self.epoch_count);
+        round.is_joint = round.is_joint && round.revision == OLD_EPOCH;
         self.has_seen_frame = true
     )
     :: STEP(
         /* Acceptor._admit_vote and Proposer.receive_accepted */
         IS_RUNNING(node) && round.revision != NONE
-        && ((VOTERS(round.revision) & BIT(node)) || (node == D && IMPLICIT_NODES))
+        && ((VOTERS(round.revision) & BIT(node)) || (node == D && IMPLICIT_NODES)
+            || IS_NEW_MEMBER_ASKED)
         && is_frame_votable && self.epoch_count > 0 && self.history == NONE
         && (self.voted_round == NONE || self.voted_round == index)
         && (!IS_GATED || self.epoch_count == round.revision || !HAS(epoch_match))
-        && (!IS_GATED || self.sealed_frame == NONE || !HAS(seal)) ->
-        weight = (self.is_fenced || !(VOTERS(round.revision) & BIT(node))
+        && (!IS_GATED || self.sealed_frame == NONE || round.is_joint || !HAS(seal)) ->
+        weight = (self.is_fenced || !((VOTERS(round.revision) & BIT(node)) || IS_NEW_MEMBER_ASKED)
             -> FENCED_WEIGHT : UNFENCED_WEIGHT);
         printf("%c votes in round %d with weight %d\n", NAME(node), index, weight);
         self.voted_round = index;
@@ -210,8 +232,14 @@ proctype voter(byte node, index) {
         count = (!round.weights[C] && (VOTERS(round.revision) & IMPLICIT_NODES)
             && (round.weights[D] || !HAS(successor_votes))) * FENCED_WEIGHT;
         for (n : A .. D) { count = count + (VOTERS(round.revision) >> n & 1) * round.weights[n] };
+        /* DiskLosses._is_earlier_destruction */
+        count = count + (is_second_destroyed && !round.weights[B] && round.weights[D]
+            && (!is_frame_uncertain || !HAS(second_destruction_bound))) * FENCED_WEIGHT;
+        answer = !round.is_joint || !HAS(joint_quorum)
+            || round.weights[A] + round.weights[B] + round.weights[D] >= QUORUM_WEIGHT;
         if
-        :: count >= QUORUM_WEIGHT -> announce_decision()
+        :: count >= QUORUM_WEIGHT && answer
+            && (!round.is_joint || round.weights[round.proposer]) -> announce_decision()
         :: else
         fi
     )
@@ -219,7 +247,7 @@ proctype voter(byte node, index) {
 }
 
 /* Fence.add_report */
-proctype reporter(byte node, peer) {
+proctype reporter(byte node, peer) provided (IS_SEARCHED) {
     do
     :: STEP(
         IS_RUNNING(node) && IS_RUNNING(peer) && self.is_fenced && self.epoch_count > 0
@@ -227,9 +255,10 @@ proctype reporter(byte node, peer) {
         && (MEMBERS(self.epoch_count) & BIT(peer))
         && (TRACKED == NEW_FRAME || self.epoch_count == OLD_EPOCH || !HAS(fence_covers_old_epochs))
         && (!HAS(conclusive_report) || (replicas[peer].epoch_count == self.epoch_count
-            && replicas[peer].sealed_frame == NONE)) ->
+            && (replicas[peer].sealed_frame == NONE || !is_frame_votable))) ->
         self.reporting_nodes = self.reporting_nodes | BIT(peer);
-        self.is_fenced = is_frame_votable && !HAS_TWO_NODES(self.reporting_nodes);
+        self.is_fenced = is_frame_votable
+            && self.reporting_nodes != (MEMBERS(self.epoch_count) & ~BIT(node));
         printf("%c reports to %c; fenced: %d\n", NAME(peer), NAME(node), self.is_fenced)
     )
     od
@@ -237,7 +266,7 @@ proctype reporter(byte node, peer) {
 
 #define IS_EMPTY(node) (replicas[node].epoch_count == 0)
 
-proctype member(byte node) {
+proctype member(byte node) provided (IS_SEARCHED) {
     do
     :: STEP(
         /* An Epochs message arrives, which may be an old one. */
@@ -249,14 +278,15 @@ proctype member(byte node) {
     )
     :: STEP(
         /* CommitReceiver.receive_decided and Learner._build_decision, for a plan of the old budget */
-        IS_RUNNING(node) && decided_round != NONE && self.history == NONE
+        !JOINT && IS_RUNNING(node) && decided_round != NONE && self.history == NONE
         && (self.epoch_count >= rounds[decided_round].revision || !HAS(epochs_before_values)) ->
         printf("%c learns the tracked frame\n", NAME(node));
         self.history = IN_FILES;
         self.has_seen_frame = true;
         end_own_rounds();
         is_old_plan_granted = is_old_plan_granted
-            || (TRACKED == PLAN_FRAME && (self.epoch_count == OLD_EPOCH || !HAS(plan_revision)))
+            || (TRACKED == PLAN_FRAME && !rounds[decided_round].is_joint
+                && (self.epoch_count == OLD_EPOCH || !HAS(plan_revision)))
     )
     :: STEP(
         self.history == IN_FILES ->
@@ -283,7 +313,8 @@ proctype member(byte node) {
         restart_replica()
     )
     :: STEP(
-        IS_RUNNING(node) && !is_disk_lost && (!is_destroyed || is_handoff_complete) ->
+        IS_RUNNING(node) && !is_disk_lost && (!is_destroyed || is_handoff_complete)
+        && !is_second_destroyed ->
         printf("%c restarts with an empty disk\n", NAME(node));
         is_disk_lost = true;
         erase_disk()
@@ -303,7 +334,7 @@ proctype member(byte node) {
 
 inline remove_node() { is_removed = true; storing_nodes = 0; erase_disk() }
 
-proctype operator() {
+proctype operator() provided (IS_SEARCHED) {
     byte node = C;
     do
     :: STEP(!is_frame_votable -> printf("the tracked frame is captured\n"); is_frame_votable = true)
@@ -323,6 +354,9 @@ proctype operator() {
         !is_removed && !is_disk_lost ->
         printf("C is destroyed\n");
         is_destroyed = true;
+#ifdef SECOND_DESTRUCTION
+        is_frame_uncertain = is_frame_votable;
+#endif
         remove_node()
     )
     :: STEP(
@@ -332,6 +366,14 @@ proctype operator() {
         is_handoff_complete = true
     )
 #endif
+#ifdef SECOND_DESTRUCTION
+    :: STEP(
+        is_destroyed && !is_second_destroyed && !is_disk_lost ->
+        printf("B is destroyed\n");
+        is_second_destroyed = true;
+        node = B; erase_disk(); node = C
+    )
+#endif
     :: STEP(is_handoff_complete && is_disk_lost -> REACH(disk_loss_after_handoff, true))
     od
 }
@@ -339,6 +381,7 @@ proctype operator() {
 init {
     byte node, index;
     atomic {
+        for (index : 1 .. 2) { round.is_joint = (JOINT & index) != 0 };
         run operator();
         for (node : A .. D) {
             self.epoch_count = (node == D -> 0 : OLD_EPOCH);

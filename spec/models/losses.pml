@@ -37,6 +37,7 @@ typedef Disk {
     byte unfenced_ballots;      /* a bit set; kept only with RESTORE */
     bool is_lost;               /* the frame is in LossRecord.lost_bounds */
     bool is_unconfirmed;
+    bool is_replacement;        /* until DiskLosses.clear_repaired_losses */
     byte confirmations          /* a bit for each restart of each node */
 };
 
@@ -91,6 +92,7 @@ inline copy_disk(target, source) {
     target.unfenced_ballots = source.unfenced_ballots;
     target.is_lost = source.is_lost;
     target.is_unconfirmed = source.is_unconfirmed;
+    target.is_replacement = source.is_replacement;
     target.confirmations = source.confirmations
 }
 
@@ -107,7 +109,8 @@ inline finish_step() {
         :: swap_count == SWAPS || runs[n].index == RUNS ->
             spares[n].promised_ballot = 0; spares[n].accepted_ballot = 0;
             spares[n].accepted_value = NO_VALUE; spares[n].unfenced_ballots = 0;
-            spares[n].is_lost = true; spares[n].is_unconfirmed = true; spares[n].confirmations = 0
+            spares[n].is_lost = true; spares[n].is_unconfirmed = true; spares[n].confirmations = 0;
+            spares[n].is_replacement = false
         :: else
         fi;
         runs[n].clear_nodes = (runs[n].is_fenced -> runs[n].clear_nodes : 0);
@@ -137,6 +140,9 @@ inline add_confirmations(owner, bits) {
 inline finish_confirmation() {
     printf("%c is confirmed\n", NAME(node));
     disk.is_unconfirmed = false;
+#ifdef HOST_RECORDS /* Otherwise, no replacement is a witness. */
+    disk.is_replacement = true;
+#endif
     disk.is_lost = disk.is_lost && (OWN_CONFIRMATION & covering)
 }
 
@@ -155,7 +161,7 @@ inline receive_heartbeat() {
     if
     :: disk.is_unconfirmed && !disks[peer].is_unconfirmed && MAY_WITNESS ->
         disk.confirmations = disk.confirmations | OWN_CONFIRMATION;
-        bound = (disks[peer].confirmations & OF_NODE(peer) -> 7 - BIT(node) : BIT(peer));
+        bound = (disks[peer].is_replacement -> 7 - BIT(node) : BIT(peer));
         if
         :: (self.holding_nodes & bound) == bound || !HAS(confirmation_held) -> finish_confirmation()
         :: else
@@ -330,6 +336,10 @@ proctype machine(byte node) provided (!is_settled) {
     :: STEP(self.index < RUNS && restart_count < RESTARTS ->
         printf("%c restarts\n", NAME(node)); restart_count++; restart_node())
     :: STEP(node == A && !is_votable -> printf("the frame is captured\n"); is_votable = true)
+    :: STEP(
+        disk.is_replacement && !disk.is_unconfirmed && (OWN_CONFIRMATION
+            & disks[A].confirmations & disks[B].confirmations & disks[C].confirmations) ->
+        printf("%c may confirm another disk alone\n", NAME(node)); disk.is_replacement = false)
 #ifdef COPIES
     :: STEP(
         MAY_SWAP && self.index == 0 ->

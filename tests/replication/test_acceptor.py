@@ -12,6 +12,7 @@ from polefuse.constants import (
     PLAN_LEAD_FRAMES,
 )
 from polefuse.replication import messages
+from polefuse.replication.epochs import EpochList
 from polefuse.replication.interface import Instant, Permit
 from polefuse.replication.limits import EPOCH_LEAD_FRAMES, ROUND_TIMEOUT_NS
 from polefuse.replication.replica import Replica
@@ -83,10 +84,11 @@ class ScriptedGroup:
         accept = messages.Accept(revision, Ballot(0, 1, 5), Span(frame, frame + 1, Value(b"x")))
         return sum(reply.weight for reply in self.send_message(1, accept, messages.Accepted))
 
-    def announce_value(self, frame, value, epoch_count=1):
-        checksum = self.summary.epoch_checksum + epoch_count - 1
+    def announce_value(self, frame, value, later_epochs=()):
+        epochs = EpochList()
+        epochs.merge_epochs([Epoch(0, CONFIGURATION), *later_epochs])
         spans = [Span(frame, frame + 1, value)]
-        self.send_message(1, messages.Decided(epoch_count, checksum, spans))
+        self.send_message(1, messages.Decided(len(epochs.items), epochs.checksum, spans))
 
 
 @pytest.fixture
@@ -200,9 +202,9 @@ def test_first_value_is_not_learned_from_another_founding_epoch(group):
 def test_votes_and_values_follow_the_known_epochs(group):
     epoch = Epoch(FRAME + EPOCH_LEAD_FRAMES, replace(CONFIGURATION, revision=2))
     group.announce_value(0, Value(b"first"))
-    group.announce_value(FRAME + 1, Value(b"after an unknown epoch"), epoch_count=2)
+    group.announce_value(FRAME + 1, Value(b"after an unknown epoch"), [epoch])
     assert group.decisions == []
-    group.announce_value(FRAME, Value(b"change", next_epoch=epoch), epoch_count=2)
+    group.announce_value(FRAME, Value(b"change", next_epoch=epoch), [epoch])
     assert group.request_vote(FIRST_PLANNING_FRAME, revision=1) == 0
     assert group.request_vote(FIRST_PLANNING_FRAME, revision=2) == UNFENCED_WEIGHT
 

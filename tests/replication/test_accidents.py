@@ -5,6 +5,7 @@ import pytest
 from polefuse.constants import SECOND_NS
 from polefuse.replication import copy_detection, proposer
 from polefuse.replication.disk_losses import DiskLosses
+from polefuse.replication.epochs import EpochList
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.replica import Replica
@@ -150,6 +151,8 @@ def test_planted_fault_is_found_by_a_compound_accident(
 def test_planted_fault_is_found(name, monkeypatch):
     kind, fault = PLANTED_FAULTS[name]
     fault.apply(monkeypatch)
+    if kind is AccidentKind.FOREIGN_HISTORY:  # The epochs' checksum would hide the fault.
+        monkeypatch.setattr(EpochList, "includes_epochs", lambda *_: True)
     results = (check_seed(seed, ScheduleKind.ACCIDENT)[0] for seed in list_seeds(kind, 200))
     assert any(fault.checker in violations for violations in results)
 

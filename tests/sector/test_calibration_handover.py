@@ -112,7 +112,7 @@ def test_correction_names_its_pose_while_a_node_is_down(cluster):
     turn_surveyed_pole(cluster, TURNED_POLE, 180)
     cluster.run_frames(120)
     status, pole = cluster.get_status(), cluster.settings.sector.poles[TURNED_POLE]
-    assert status.replica.is_reconfiguring
+    assert not status.replica.is_reconfiguring
     [correction] = status.pose_corrections
     assert correction.surveyed_pose == (pole.latitude, pole.longitude, pole.heading_deg)
     assert correction.heading_deg == pytest.approx(90, abs=1)

@@ -154,3 +154,10 @@ def test_pole_of_another_protocol_version_is_named_with_both_versions():
     assert faults["incompatible"] == {
         3: f"uses protocol 2, but the nodes use {POLE_PROTOCOL_VERSION}"
     }
+
+
+def test_intersection_is_added_while_a_node_is_down():
+    cluster = start_cluster(spare_count=1)
+    del cluster.replicas[2]
+    cluster.change_sector(intersections=cluster.all_intersections)
+    assert len(cluster.run_frames(100)[-1].intersection_ids) == 3

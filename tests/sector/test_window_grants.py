@@ -101,7 +101,7 @@ def test_no_window_reaches_into_an_epoch_with_a_lower_budget(monkeypatch):
         assert (totals[frame] <= 1250) == (frame >= first_frame)
 
 
-def test_lower_budget_applies_while_a_member_is_down_and_a_higher_one_waits():
+def test_lower_and_higher_budgets_apply_while_a_member_is_down():
     cluster = start_cluster()
     del cluster.replicas[cluster.owner_node]
     cluster.run_frames(10)
@@ -112,7 +112,7 @@ def test_lower_budget_applies_while_a_member_is_down_and_a_higher_one_waits():
     assert all(0 < totals[frame] <= 1250 for frame in range(first_frame, cluster.frame))
     cluster.change_sector(budget_mbit_s=50)
     cluster.run_frames(30)
-    assert cluster.get_status().budget_bytes == 20_000
+    assert cluster.get_status().budget_bytes == 625_000
 
 
 def test_standby_continues_the_windows_of_a_dead_primary():

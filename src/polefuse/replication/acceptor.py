@@ -11,6 +11,7 @@ from polefuse.replication.limits import (
     CACHED_FRAMES,
     EARLIEST_VOTE_NS,
     EPOCH_LEAD_FRAMES,
+    ROUND_TIMEOUT_NS,
 )
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import (
@@ -31,6 +32,8 @@ from polefuse.replication.vote_writer import VoteWriter
 from polefuse.replication.voters import Voters, compute_vote_weight
 
 _MAX_PROMISE_COUNT: Final = 128
+# By this age, the live stream has passed a paused frame.
+_PAUSED_VOTE_DELAY_NS: Final = 2 * ROUND_TIMEOUT_NS
 # The start, the stop and the ballot of a record, and the record.
 _Vote = tuple[int, int, Ballot, PromiseRecord | AcceptRecord]
 
@@ -99,7 +102,8 @@ class Acceptor:
         """Return the undecided frame that may decide a new epoch."""
         frame = self._sealed_frame
         if frame is not None and (
-            frame in self._learner.known or self._membership.epochs.items[-1].first_frame > frame
+            frame in self._learner.known
+            or self._membership.epochs.items[-1].first_frame >= frame + EPOCH_LEAD_FRAMES
         ):
             self._sealed_frame = None
         return self._sealed_frame
@@ -107,6 +111,17 @@ class Acceptor:
     def get_sealed_members(self) -> tuple[int, ...]:
         """Return the members of the epoch that the sealed frame may decide."""
         return () if self.get_sealed_frame() is None else self._sealed_members
+
+    def list_seals(self) -> list[SealRecord]:
+        """Return the seals of unknown frames that this replica and its reachable peers hold."""
+        seals = [(self.get_sealed_frame(), self._sealed_members)]
+        for summary in self._membership.get_current_summaries().values():
+            seals.append((summary.sealed_frame, summary.sealed_members))
+        return [
+            SealRecord(frame, members)
+            for frame, members in seals
+            if frame is not None and frame not in self._learner.known
+        ]
 
     def find_voters(self, epoch: Epoch) -> Voters:
         """Return the voters of the frames of epoch."""
@@ -116,7 +131,7 @@ class Acceptor:
         """Promise, and report the accepted values."""
         start, stop = message.start, message.stop
         vote = _build_vote(PromiseRecord(message.ballot, start, stop))
-        if self._admit_vote(node, vote, message.revision):
+        if self._admit_vote(node, vote, message):
             accepted = [
                 record
                 for old_start, old_stop, _, record in self._votes
@@ -135,7 +150,7 @@ class Acceptor:
             ballot,
             AcceptRecord(ballot, span, self._list_unfenced_ballots(message)),
         )
-        if self._admit_vote(node, vote, message.revision):
+        if self._admit_vote(node, vote, message):
             weight = compute_vote_weight(span.start, self._fence.frame)
             incarnation = self._membership.identity.incarnation
             reply = Accepted(ballot, span.start, weight, incarnation, self._losses.reported_record)
@@ -145,19 +160,28 @@ class Acceptor:
             self._cast_vote(nodes, vote, reply, is_deferrable)
 
     def receive_seal(self, node: int, message: Seal) -> None:
-        """Promise not to vote in the possible new epoch until message.frame is decided."""
+        """Promise to vote in the possible new epoch only jointly until its frame is decided."""
         epochs = self._membership.epochs.items
         is_repeat = (message.frame, message.members) == (self._sealed_frame, self._sealed_members)
+        sealed_frame = self.get_sealed_frame()
+        # Quorums do not depend on an epoch that keeps the members.
+        is_replaceable = sealed_frame is None or (
+            {*self._sealed_members} == {*epochs[-1].configuration.members}
+            and message.frame >= sealed_frame + EPOCH_LEAD_FRAMES
+        )
         if (
             self._writer.can_vote
             and message.epoch_count == len(epochs)
+            and message.epoch_checksum in (None, self._membership.epochs.checksum)
             and message.frame > epochs[-1].first_frame
             and self._fence.highest_frame + PLAN_HORIZON_FRAMES < message.frame + EPOCH_LEAD_FRAMES
-            and (self.get_sealed_frame() is None or is_repeat)
+            and (is_replaceable or is_repeat)
         ):
             record = SealRecord(message.frame, message.members)
             self.restore_record(record)
-            self._writer.write_vote([record], (node,), Sealed(message.frame, message.members))
+            expiry_frame = self._learner.durable_manifest.expiry_frame
+            reply = Sealed(message.frame, message.members, expiry_frame)
+            self._writer.write_vote([record], (node,), reply)
 
     def prune_votes(self) -> None:
         """Drop the votes on stored frames, and bound the promises that a long outage leaves."""
@@ -179,7 +203,7 @@ class Acceptor:
             return (*ballots, message.ballot)
         return ballots
 
-    def _admit_vote(self, node: int, vote: _Vote, revision: int) -> bool:
+    def _admit_vote(self, node: int, vote: _Vote, request: Prepare | Accept) -> bool:
         """Return whether to cast vote. If not, tell node about a decision or a higher ballot."""
         learner = self._learner
         start, stop, ballot, _ = vote
@@ -211,8 +235,16 @@ class Acceptor:
             and self._timeline.clock.is_synchronized
             and self._timeline.get_age_ns(stop - 1) >= EARLIEST_VOTE_NS
             # The epoch and the seal extend to the frames that the value plans.
-            and revision == self._membership.epochs.get_plan_revision(stop - 1)
-            and (self._sealed_frame is None or not self._is_sealed(stop - 1 + PLAN_HORIZON_FRAMES))
+            and request.revision == self._membership.epochs.get_plan_revision(stop - 1)
+            and (
+                self._sealed_frame is None
+                or self._sealed_members in request.sealed_groups
+                or not self._is_sealed(stop - 1 + PLAN_HORIZON_FRAMES)
+            )
+            and (
+                start > self._membership.epochs.paused_frame
+                or self._timeline.get_age_ns(start) >= _PAUSED_VOTE_DELAY_NS
+            )
         )
 
     def _is_sealed(self, frame: int) -> bool:

@@ -25,7 +25,8 @@ def build_checkpoint(
     previous = FrameSet(learner.durable_manifest.stored_bounds)
     if omitted_bounds := previous.subtract(FrameSet(manifest.stored_bounds)).bounds:
         fail_invariant(f"a checkpoint omits the frames {omitted_bounds}, whose votes are pruned")
-    return [EpochsRecord(epochs.items), losses.record, *acceptor.list_records(), manifest]
+    epochs_record = EpochsRecord(epochs.items, epochs.paused_frame)
+    return [epochs_record, losses.record, *acceptor.list_records(), manifest]
 
 
 def restore_records(

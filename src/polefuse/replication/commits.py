@@ -85,13 +85,12 @@ class CommitReceiver:
             self._receive_span(span, accept)
 
     def _receive_span(self, span: Span, message: Accept | Decided) -> None:
-        epochs, next_epoch = self._membership.epochs.items, span.value.next_epoch
-        if message.epoch_checksum != self._membership.epochs.checksum:
+        epochs = self._membership.epochs
+        if message.epoch_checksum != epochs.checksum:
             # The sender may hold another founding epoch.
-            if not (epochs and self._learner.known.bounds):
+            if not (epochs.items and self._learner.known.bounds):
                 return
             # A known frame never hides an unknown epoch.
-            is_new = next_epoch is not None and next_epoch.first_frame > epochs[-1].first_frame
-            if message.epoch_count > len(epochs) + is_new:
+            if not epochs.includes_epochs(message.epoch_checksum, span.value.next_epoch):
                 return
         self._learn_span(span)

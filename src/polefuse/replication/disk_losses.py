@@ -1,7 +1,7 @@
 """Tracks the disks that are known to have lost votes, and the frames that must not be redecided."""
 
 import itertools
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from typing import Final
 
 from polefuse.constants import FRAME_PERIOD_NS, PLAN_LEAD_FRAMES, SECOND_NS
@@ -136,6 +136,25 @@ class DiskLosses:
             lost.remove_range(stop, MAX_FRAME)
             self._save_record(LossRecord(lost.bounds, self.record.confirmations))
 
+    def clear_repaired_losses(self) -> None:
+        """End this disk's loss once it has stored those frames, and all members know of it."""
+        record, membership = self.record, self._membership
+        if not record.lost_bounds:
+            return
+        stored = FrameSet(self._writer.durable_manifest.stored_bounds)
+        stored.add_range(0, membership.epochs.items[0].first_frame)
+        stop = record.find_confirmed_frame(membership.node)
+        informed_nodes = {membership.node} | {
+            node
+            for node, item in membership.get_current_summaries().items()
+            if item.are_losses_durable
+            and item.losses.is_confirmed
+            and item.losses.find_confirmed_frame(membership.node) == stop
+        }
+        is_known = informed_nodes.issuperset(membership.epochs.get_members(MAX_FRAME))
+        if is_known and not FrameSet(record.lost_bounds).subtract(stored).bounds:
+            self._save_record(LossRecord([], record.confirmations))
+
     def confirm_new_disk(self) -> None:
         """Record that this disk has lost nothing, because its sector has never run."""
         if not self.is_confirmed:
@@ -191,6 +210,11 @@ class DiskLosses:
         """Return whether any voter of frame may have lost its vote on it."""
         members = self._membership.epochs.get_members(frame)
         return any(self._may_have_lost(node, frame, voted) for node in members)
+
+    def count_lost_disks(self, nodes: Set[int], frame: int) -> int:
+        """Return how many of nodes may vote with a disk that has lost frame."""
+        nodes = nodes - {*self._membership.destroyed_nodes}
+        return sum(self._may_have_lost(node, frame, {}) for node in nodes)
 
     def may_decide(
         self, start: int, stop: int, voted: Mapping[int, LossRecord] = {}, may_restore: bool = True
@@ -248,13 +272,14 @@ class DiskLosses:
     def _list_witness_summaries(self, witness: int) -> list[Summary] | None:
         """Return the summaries of the members that must hold a confirmation, once all are fresh.
 
-        A witness that is a replacement may leave with this disk, and a clock that is not confirmed
-        cannot bound the loss by the time. Either of them needs all other members.
+        A witness whose own loss has not ended may leave with this disk, and a clock that is not
+        confirmed cannot bound the loss by the time. Either of them needs all other members.
         """
         membership, nodes = self._membership, {witness}
         peers, summary = membership.peers, membership.peers[witness].summary
         has_time = summary.held_back_ns is not None or self._timeline.clock.is_confirmed
-        if summary.losses.find_confirmed_frame(witness) or not has_time:
+        lost_frame = summary.losses.find_confirmed_frame(witness) - 1
+        if lost_frame in FrameSet(summary.losses.lost_bounds) or not has_time:
             nodes.update(membership.epochs.get_members(MAX_FRAME))
             nodes.difference_update((membership.node, *membership.target.destroyed_nodes))
         is_complete = all(node in peers and peers[node].is_fresh for node in nodes)
@@ -262,8 +287,8 @@ class DiskLosses:
 
     def _may_have_lost(self, node: int, frame: int, voted: Mapping[int, LossRecord]) -> bool:
         membership, record = self._membership, self.record
-        if node in membership.target.destroyed_nodes:
-            return True
+        if node in membership.destroyed_nodes:
+            return not self._is_earlier_destruction(node, frame)
         if node == membership.node and frame in self._damaged:
             return True
         if node != membership.node:
@@ -274,6 +299,19 @@ class DiskLosses:
             if confirmed_frame and record.find_confirmed_frame(node) < confirmed_frame:
                 return True  # It does not know yet that another disk ran in its place.
         return bool(record.lost_bounds) and frame in FrameSet(record.lost_bounds)
+
+    def _is_earlier_destruction(self, node: int, frame: int) -> bool:
+        """Return whether node was destroyed before frame, and another of its voters after node.
+
+        The other one then counts as the lost disk, and the last member took part in any decision.
+        """
+        times_ns = self._membership.destruction_times_ns
+        members = self._membership.epochs.get_members(frame)
+        return (
+            node in [item for item in times_ns if item in members][:-1]
+            and (self._timeline.clock.is_confirmed or self.has_permit)
+            and frame >= self._compute_vote_stop(times_ns[node])
+        )
 
     def _compute_vote_stop(self, monotonic_ns: int) -> int:
         """Return the first frame on which no replica can have voted by monotonic_ns."""

@@ -1,6 +1,7 @@
 """The decided epochs that one replica knows."""
 
 import zlib
+from collections import deque
 from collections.abc import Iterable
 from typing import Final
 
@@ -9,10 +10,11 @@ from msgspec.structs import replace
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.invariants import fail_invariant
-from polefuse.replication.values import NO_HISTORY, Epoch
+from polefuse.replication.values import NO_FRAME, NO_HISTORY, Epoch
 
 # Older epochs drop their application payload, which only live frames need.
 _PAYLOAD_EPOCH_COUNT: Final = 3
+_CHECKSUM_COUNT: Final = 4
 
 
 def compute_checksum(value: object) -> int:
@@ -21,13 +23,22 @@ def compute_checksum(value: object) -> int:
 
 
 class EpochList:
-    """items is ordered by first_frame. checksum is 0 while it is empty."""
+    """items holds the founding epoch and the unexpired ones, ordered by first_frame.
+
+    Attributes:
+        checksum: 0 while items is empty.
+        expiry_frame: The highest Epoch.expiry_frame.
+        paused_frame: See Learner.learn_epochs.
+    """
 
     def __init__(self) -> None:
         self.items: list[Epoch] = []
         self.checksum = 0
         self.history_id = NO_HISTORY
+        self.expiry_frame = 0
+        self.paused_frame = NO_FRAME
         self._newest_first: list[Epoch] = []
+        self._checksums = deque[int](maxlen=_CHECKSUM_COUNT)  # the latest values of checksum
 
     def get_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch that contains frame."""
@@ -46,25 +57,41 @@ class EpochList:
         epoch = self.get_epoch(frame)
         return epoch.configuration.members if epoch else ()
 
+    def includes_epochs(self, checksum: int, next_epoch: Epoch | None = None) -> bool:
+        """Return whether items and next_epoch are known to include the epochs with checksum.
+
+        Counts cannot show that, since two replicas may each lack an epoch that the other knows.
+        """
+        if checksum in self._checksums or next_epoch is None:
+            return checksum in self._checksums
+        extended = EpochList()
+        extended.merge_epochs([*self.items, next_epoch])
+        return extended.checksum == checksum
+
     def clear_epochs(self) -> None:
         """Drop a founding epoch that has decided nothing."""
         self.items, self.checksum, self._newest_first = [], 0, []
+        self._checksums.clear()
         self.history_id = NO_HISTORY
 
     def merge_epochs(self, epochs: Iterable[Epoch]) -> bool:
         """Add the unknown ones of epochs, and return whether there were any."""
         ordered = sorted((*epochs, *self.items), key=_get_key)
         items = list({epoch.first_frame: epoch for epoch in ordered}.values())
-        keys = [_get_key(epoch) for epoch in items]
-        if len(keys) != len({_get_key(epoch) for epoch in ordered}):
+        if len(items) != len({_get_key(epoch) for epoch in ordered}):
             fail_invariant(f"two epochs start at one frame: {list(map(_get_key, ordered))}")
+        self.expiry_frame = max((epoch.expiry_frame for epoch in items), default=0)
+        expired_count = sum(epoch.first_frame <= self.expiry_frame for epoch in items[1:])
+        del items[1:expired_count]
+        keys = [_get_key(epoch) for epoch in items]
         if keys == [_get_key(epoch) for epoch in self.items]:
             return False
         for index, epoch in enumerate(items[:-_PAYLOAD_EPOCH_COUNT]):
             items[index] = replace(epoch, configuration=replace(epoch.configuration, payload=b""))
         self.history_id = items[0].history_id
         self.items, self.checksum = items, compute_checksum((self.history_id, keys))
-        self._newest_first = items[::-1]
+        self._newest_first = items[expired_count > 0 :][::-1]
+        self._checksums.append(self.checksum)
         return True
 
 

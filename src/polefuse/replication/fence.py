@@ -1,6 +1,6 @@
 """Finds the newest frame on which an earlier incarnation of this replica may have voted."""
 
-from polefuse.constants import PLAN_LEAD_FRAMES, REPLICA_COUNT
+from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.replication.group_clock import MAX_STEP_NS
 from polefuse.replication.limits import CLOCK_ERROR_BOUND_NS, MAX_FRAME
 from polefuse.replication.membership import Membership
@@ -13,8 +13,8 @@ class Fence:
     """Every start may have lost votes, because a stale disk looks healthy.
 
     A lost vote matters only if another member proposed or voted on the same frame, so the
-    highest frames of both peers and of the local disk bound it. With one peer, the clock
-    bounds it, because acceptors do not vote on future frames.
+    highest frames of both peers and of the local disk bound it. With one peer, or one whose seal
+    may hide other members, the clock bounds it, because acceptors do not vote on future frames.
     """
 
     def __init__(self, timeline: Timeline, membership: Membership) -> None:
@@ -43,9 +43,10 @@ class Fence:
 
     def add_report(self, node: int, summary: Summary) -> None:
         """Lower the fence by a summary that node produced after this incarnation started."""
-        if self._is_exact or not self._membership.is_conclusive(node, summary):
+        if self._is_exact or not self._membership.is_current_member(node, summary):
             return
-        self._reports[node] = summary
+        if self._membership.is_conclusive(node, summary):
+            self._reports[node] = summary
         reports = {
             peer: item
             for peer, item in self._reports.items()
@@ -54,9 +55,9 @@ class Fence:
         bound = max(
             self.highest_frame,
             self._membership.epochs.items[-1].first_frame - 1,
-            *(report.highest_frame for report in reports.values()),
+            *(report.highest_frame for report in (summary, *reports.values())),
         )
-        if len(reports) >= REPLICA_COUNT - 1:
+        if {self._membership.node, *reports} >= {*self._membership.epochs.get_members(MAX_FRAME)}:
             self._is_exact = True
         else:
             bound = max(bound, self._compute_clock_bound(summary))

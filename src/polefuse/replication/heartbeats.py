@@ -4,7 +4,7 @@ from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.learner import Learner
-from polefuse.replication.limits import LIVE_FRAMES, MAX_FRAME
+from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Echo, Heartbeat, Summary
 from polefuse.replication.outbox import Outbox
@@ -77,22 +77,21 @@ class Heartbeats:
             self._reconfigurer.send_epochs(node)
         if self._membership.epochs.items:  # Until then, node may hold another history.
             self._losses.merge_confirmations(summary.losses)
+            self._losses.clear_repaired_losses()
         if echo is not None and is_fresh:
             self._timeline.clock.add_sample(self._timeline.now, node, summary, echo)
             # The first decision takes three fenced votes, so all three disks hold the founding
             # epoch, and the sector cannot be founded again.
             if summary.known_bounds or self._learner.known.bounds:
-                if summary.losses.is_confirmed and self._is_current_member(node, summary):
+                if summary.losses.is_confirmed and self._membership.is_current_member(
+                    node, summary
+                ):
                     self._losses.confirm_disk(node)
                 # Until then, no member may be able to tell a returning disk about this one's votes.
                 if self._losses.is_confirmed:
                     self._fence.add_report(node, summary)
                 confirmed_frame = self._losses.record.find_confirmed_frame(self._membership.node)
                 self._fence.cover_lost_frame(confirmed_frame - 1)
-
-    def _is_current_member(self, node: int, summary: Summary) -> bool:
-        epochs = self._membership.epochs
-        return summary.epoch_checksum == epochs.checksum and node in epochs.get_members(MAX_FRAME)
 
     def _build_summary(self) -> Summary:
         now, clock = self._timeline.now, self._timeline.clock

@@ -131,7 +131,8 @@ class HistorySources:
         """Answer a peer from local sources."""
 
         def send_reply(entries: list[HistoryEntry]) -> None:
-            reply = HistoryReply(message.read_id, len(self._membership.epochs.items), entries)
+            epochs = self._membership.epochs
+            reply = HistoryReply(message.read_id, len(epochs.items), entries, epochs.checksum)
             self._outbox.send_message((node,), reply, is_bulk=True)
 
         self.fetch_entries(
@@ -145,7 +146,10 @@ class HistorySources:
             return
         del self._peer_fetches[message.read_id]
         # An entry omits the epoch that its frame decided.
-        is_current = message.epoch_count <= len(self._membership.epochs.items)
+        epochs = self._membership.epochs
+        is_current = message.epoch_count <= len(epochs.items)
+        if message.epoch_checksum is not None:
+            is_current = epochs.includes_epochs(message.epoch_checksum)
         fetch.callback(message.entries if is_current else [])
 
     def expire_fetches(self) -> None:

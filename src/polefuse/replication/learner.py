@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import Decision
@@ -9,6 +10,7 @@ from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
     CACHED_FRAMES,
     CHECKPOINT_SLACK_NS,
+    EPOCH_HORIZON_FRAMES,
     EPOCH_LEAD_FRAMES,
     LIVE_FRAMES,
     MAX_UNSAVED_FRAMES,
@@ -61,6 +63,8 @@ class Learner:
         self._fence = fence
         self._writer = writer
         self.stream_frame = NO_FRAME
+        # Since this frame, the stream has no gap and no value whose author lacked an epoch.
+        self.verified_frame = NO_FRAME
         self._saved_logged_bounds: list[int] = []  # of the latest manifest
         self._is_flushing = False
         self._flushed_ns: int | None = None  # None if the next flush is due at once
@@ -79,6 +83,7 @@ class Learner:
         """Adopt record, which lists all epochs. A merge would restore a dropped founding epoch."""
         self.discard_founding_epoch()
         self._membership.epochs.merge_epochs(record.epochs)
+        self._membership.epochs.paused_frame = record.paused_frame
 
     def discard_founding_epoch(self) -> None:
         """Forget the epochs, so that those of another founding can replace them."""
@@ -125,11 +130,20 @@ class Learner:
         return ManifestRecord(frames.bounds, self.expiry_frame, served_bounds, logged_bounds)
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
-        """Adopt decided epochs. They reach the vote log before any vote that depends on them."""
-        if not self._membership.epochs.items:
+        """Adopt decided epochs. They reach the vote log before any vote that depends on them.
+
+        An epoch may have started while this replica still served the previous one. It then casts no
+        live vote up to paused_frame, so that the grants and centres of the two never overlap.
+        """
+        known, frame = self._membership.epochs, self._fence.highest_frame
+        if not known.items:
             self.joined_ns = self._timeline.now.monotonic_ns
-        if self._membership.epochs.merge_epochs(epochs):
-            self._writer.write_record(EpochsRecord(self._membership.epochs.items))
+        frames = frame - PLAN_HORIZON_FRAMES, frame  # They plan frame and the last granted one.
+        revisions = [*map(known.get_plan_revision, frames)]
+        if known.merge_epochs(epochs):
+            if all(revisions) and revisions != [*map(known.get_plan_revision, frames)]:
+                known.paused_frame = frame + EPOCH_HORIZON_FRAMES
+            self._writer.write_record(EpochsRecord(known.items, known.paused_frame))
 
     def learn_span(self, span: Span) -> None:
         """Record a decided span."""
@@ -157,7 +171,7 @@ class Learner:
         if self.stream_frame == NO_FRAME:
             if self.newest_frame < self._timeline.get_first_live_frame():
                 return []
-            self.stream_frame = self.newest_frame
+            self.stream_frame = self.verified_frame = self.newest_frame
         decisions = []
         while (frame := self.stream_frame) <= self.newest_frame:
             span = self.cache.get(frame)
@@ -171,6 +185,8 @@ class Learner:
                 self.stream_frame += 1
             else:
                 break
+            if span is None:
+                self.verified_frame = max(self.verified_frame, self.stream_frame)
         return decisions
 
     def is_left_to_copy(self, frame: int) -> bool:
@@ -282,7 +298,7 @@ class Learner:
 
     def advance_expiry(self) -> None:
         """Expire the frames that a full retention period of served frames follows."""
-        expiry_frame = self.expiry_frame
+        expiry_frame = max(self.expiry_frame, self._membership.epochs.expiry_frame)
         for summary in self._membership.get_current_summaries().values():
             expiry_frame = max(expiry_frame, summary.expiry_frame)
             self.service.merge_bounds(summary.served_bounds)
@@ -345,6 +361,8 @@ class Learner:
     def _build_decision(self, frame: int, value: Value) -> Decision:
         # An author that missed an epoch planned with the old budget.
         is_current = value.plan_revision == self._membership.epochs.get_plan_revision(frame)
+        if not is_current and value.author is not None:
+            self.verified_frame = frame + EPOCH_HORIZON_FRAMES
         plan = value.plan if is_current else b""
         return Decision(frame, value.outcome, plan, value.next_owner, value.author)
 

@@ -38,6 +38,8 @@ CLOCK_ERROR_BOUND_NS: Final = SECOND_NS
 
 # An epoch that is decided in frame f starts at f + EPOCH_LEAD_FRAMES.
 EPOCH_LEAD_FRAMES: Final = 20
+# After a decided frame, grants and announced centres rely on its epochs for this many frames.
+EPOCH_HORIZON_FRAMES: Final = EPOCH_LEAD_FRAMES - LIVE_FRAMES
 SEAL_RETRY_FRAMES: Final = 10
 # After late seals, the sealed frame is up to this many frames after the newest owned one.
 MAX_SEAL_LEAD_FRAMES: Final = 2 * ROUND_TIMEOUT_NS // FRAME_PERIOD_NS

@@ -50,6 +50,7 @@ class Membership:
         self.epochs = EpochList()
         self.had_history = False  # The host record shows that this sector was started before.
         self.peers: Mapping[int, Peer] = {}
+        self.destruction_times_ns: dict[int, int] = {}  # by which each node had stopped for good
         self._message_times_ns: dict[int, int] = {}  # of each node's latest message
         self._timeline = timeline
 
@@ -58,6 +59,12 @@ class Membership:
         """Whether no decided epoch has the target's revision yet."""
         epochs = self.epochs.items
         return not epochs or epochs[-1].configuration.revision < self.target.revision
+
+    @property
+    def destroyed_nodes(self) -> tuple[int, ...]:
+        """The nodes that the target or the newest epoch declares destroyed, with repetitions."""
+        newest = self.epochs.items[-1].configuration if self.epochs.items else self.target
+        return self.target.destroyed_nodes + newest.destroyed_nodes
 
     def has_sent_since(self, node: int, time_ns: int) -> bool:
         """Return whether a message from node has arrived after time_ns."""
@@ -118,13 +125,16 @@ class Membership:
             if peer.received_ns > oldest_ns and peer.summary.epoch_checksum == self.epochs.checksum
         }
 
-    def is_conclusive(self, node: int, summary: Summary) -> bool:
-        """Return whether node rules out an epoch that this replica lost."""
+    def is_current_member(self, node: int, summary: Summary) -> bool:
+        """Return whether node knows the same epochs, and is a member of the newest."""
         return (
             node in self.epochs.get_members(MAX_FRAME)
             and summary.epoch_checksum == self.epochs.checksum
-            and summary.sealed_frame is None
         )
+
+    def is_conclusive(self, node: int, summary: Summary) -> bool:
+        """Return whether node rules out a change of members that this replica lost."""
+        return self.is_current_member(node, summary) and summary.sealed_frame is None
 
     def confirms_epochs(self, node: int) -> bool:
         """Return whether the latest summary of the peer node is fresh and conclusive."""
@@ -195,3 +205,6 @@ class MutableMembership(Membership):
             round_trip_ns = max(min(samples_ns), 2 * min(recent_ns) - max(recent_ns))
         peer = Peer(summary, now_ns, is_fresh, samples_ns, round_trip_ns, alive_ns, replaced_ns)
         self.peers = {**self.peers, node: peer}
+        # set_target has no reading of the clock, and the previous one may precede a pause.
+        for destroyed_node in self.target.destroyed_nodes:
+            self.destruction_times_ns.setdefault(destroyed_node, now_ns)

@@ -20,6 +20,7 @@ class Prepare(_Message, frozen=True, tag=1):
     ballot: Ballot
     start: int
     stop: int
+    sealed_groups: tuple[tuple[int, ...], ...] = ()  # of the round's Voters
 
 
 class Promise(_Message, frozen=True, tag=2):
@@ -41,6 +42,7 @@ class Accept(_Message, frozen=True, tag=20):
     learners: tuple[int, ...] = ()
     epoch_count: int = 0  # that the proposer knows
     epoch_checksum: int = 0
+    sealed_groups: tuple[tuple[int, ...], ...] = ()  # of the round's Voters
 
 
 class Accepted(_Message, frozen=True, tag=21):
@@ -81,6 +83,7 @@ class Seal(_Message, frozen=True, tag=8):
     epoch_count: int
     frame: int
     members: tuple[int, ...] = ()  # of that successor
+    epoch_checksum: int | None = None  # of those epochs
 
 
 class Sealed(_Message, frozen=True, tag=9):
@@ -88,6 +91,7 @@ class Sealed(_Message, frozen=True, tag=9):
 
     frame: int
     members: tuple[int, ...] = ()  # of the Seal
+    expiry_frame: int = 0  # of the sender's durable manifest
 
 
 class Epochs(_Message, frozen=True, tag=15):
@@ -113,6 +117,7 @@ class HistoryReply(_Message, frozen=True, tag=12):
     read_id: int
     epoch_count: int
     entries: list[HistoryEntry]
+    epoch_checksum: int | None = None  # of the sender's epochs
 
 
 class Echo(msgspec.Struct, frozen=True, array_like=True, gc=False):

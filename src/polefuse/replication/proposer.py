@@ -29,7 +29,7 @@ from polefuse.replication.messages import (
     Reject,
 )
 from polefuse.replication.outbox import Outbox
-from polefuse.replication.storage_requests import AcceptRecord, LossRecord
+from polefuse.replication.storage_requests import AcceptRecord, LossRecord, SealRecord
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import (
     LOST_OUTCOME,
@@ -76,6 +76,7 @@ class Proposer:
         witnesses: OutageWitnesses,
         learn_span: Callable[[Span], None],
         find_voters: Callable[[Epoch], Voters],
+        list_seals: Callable[[], list[SealRecord]],
     ) -> None:
         self.proposals: dict[int, Value] = {}
         self.rounds: dict[int, _Round] = {}  # by start
@@ -87,7 +88,8 @@ class Proposer:
         self._damaged = damaged
         self._witnesses = witnesses
         self._learn_span = learn_span
-        self._find_voters = find_voters
+        self._find_epoch_voters = find_voters
+        self._list_seals = list_seals
         self._owner_ballot = Ballot(OWNER_BALLOT_NUMBER, *membership.identity)
         self._ballot_number = OWNER_BALLOT_NUMBER
         self._previous_round: _Round | None = None  # the latest that decided a value
@@ -106,7 +108,7 @@ class Proposer:
             for node, item in fence_frames.items()
             if node != skipped_node
         }
-        return self._find_voters(epoch).is_quorum(weights)
+        return self._find_voters(epoch, frame).is_quorum(weights)
 
     def collect_fence_frames(self) -> dict[int, int]:
         """Return the fences of the reachable replicas that can vote before a round times out."""
@@ -132,11 +134,12 @@ class Proposer:
             if round_.request is None:
                 self._continue_round(round_, span)
         elif is_owner and epoch is not None and self._is_writable(frame):
-            previous, voters = self._previous_round, self._find_voters(epoch)
+            previous, voters = self._previous_round, self._find_voters(epoch, frame)
             nodes, ballot = voters.nodes, self._owner_ballot
             if now_ns < hedge_ns and previous is not None and previous.epoch is epoch:
                 nodes = tuple({self._membership.node, *previous.weights})
-            request, expiry_ns = self._build_accept(ballot, span, nodes), now_ns + ROUND_TIMEOUT_NS
+            request = self._build_accept(ballot, span, voters, nodes)
+            expiry_ns = now_ns + ROUND_TIMEOUT_NS
             round_ = _Round(frame, frame + 1, ballot, epoch, voters, expiry_ns, request)
             self._start_round(round_, nodes)
             if len(nodes) < len(voters.nodes):
@@ -153,8 +156,9 @@ class Proposer:
         self._ballot_number += 1
         ballot = Ballot(self._ballot_number, *self._membership.identity)
         expiry_ns = self._timeline.now.monotonic_ns + ROUND_TIMEOUT_NS
-        request = Prepare(self._membership.epochs.get_plan_revision(stop - 1), ballot, start, stop)
-        voters = self._find_voters(epoch)
+        revision = self._membership.epochs.get_plan_revision(stop - 1)
+        voters = self._find_voters(epoch, start)
+        request = Prepare(revision, ballot, start, stop, voters.sealed_groups)
         round_ = _Round(start, stop, ballot, epoch, voters, expiry_ns, request)
         self._start_round(round_, [node for node in voters.nodes if node not in skipped_nodes])
         return request
@@ -197,13 +201,30 @@ class Proposer:
             deadline_ns = min(deadline_ns, round_.expiry_ns, round_.retransmit_ns)
         return deadline_ns
 
+    def _find_voters(self, epoch: Epoch, frame: int) -> Voters:
+        """Return the voters of frame, which are joint if an earlier sealed frame has no quorum."""
+        voters, members = self._find_epoch_voters(epoch), epoch.configuration.members
+        groups = {
+            seal.members
+            for seal in self._list_seals()
+            if seal.frame < frame
+            and not self.has_quorum(seal.frame)
+            # Two lost disks may have forgotten the successor of the sealed epoch.
+            and self.losses.count_lost_disks({*members, *seal.members}, seal.frame) <= 1
+        }
+        return replace(voters, sealed_groups=tuple(sorted(groups))) if groups else voters
+
     def _count_vote(self, round_: _Round, node: int, vote: Promise | Accepted) -> bool:
         """Return whether vote completes a quorum that cannot have lost a delivered value."""
         round_.weights[node], round_.losses[node] = vote.weight, vote.losses
         self.losses.merge_confirmations(vote.losses)
         if not round_.voters.is_quorum(round_.weights):
             return False
+        # Only its own vote makes the proposer's reports cover the frame after a restart.
+        if round_.voters.sealed_groups and self._membership.node not in round_.weights:
+            return False
         may_restore = round_.is_restoration or isinstance(vote, Promise)
+        may_restore &= not round_.voters.sealed_groups
         return self.losses.may_decide(round_.start, round_.stop, round_.losses, may_restore)
 
     def _is_writable(self, frame: int) -> bool:
@@ -225,15 +246,19 @@ class Proposer:
             fail_invariant(f"{prepared.ballot} proposes with only the promises {prepared.weights}")
         nodes = prepared.voters.nodes
         learners = nodes if self._membership.node in prepared.weights else ()
-        request = self._build_accept(prepared.ballot, span, learners)
+        request = self._build_accept(prepared.ballot, span, prepared.voters, learners)
         round_ = replace(prepared, start=span.start, stop=span.stop, request=request)
         round_.weights, round_.losses = {}, {}
         self._start_round(round_, nodes)
 
-    def _build_accept(self, ballot: Ballot, span: Span, learners: tuple[int, ...]) -> Accept:
+    def _build_accept(
+        self, ballot: Ballot, span: Span, voters: Voters, learners: tuple[int, ...]
+    ) -> Accept:
         epochs = self._membership.epochs
         revision = epochs.get_plan_revision(span.stop - 1)
-        return Accept(revision, ballot, span, learners, len(epochs.items), epochs.checksum)
+        if groups := voters.sealed_groups:
+            learners = ()  # They would count the quorum of one epoch only.
+        return Accept(revision, ballot, span, learners, len(epochs.items), epochs.checksum, groups)
 
     def _start_round(self, round_: _Round, nodes: Collection[int]) -> None:
         if self._membership.node in round_.epoch.configuration.members:
@@ -310,7 +335,7 @@ class Proposer:
         members = round_.epoch.configuration.members
         del self.rounds[round_.start]
         weights = [round_.weights[node] for node in members if node in round_.weights]
-        if len(weights) <= REPLICA_COUNT // 2:
+        if len(weights if len(round_.voters.members) > 1 else round_.weights) <= REPLICA_COUNT // 2:
             fail_invariant(f"frame {span.start} is decided by the votes {round_.weights}")
         self._learn_span(span)
         self._previous_round = round_

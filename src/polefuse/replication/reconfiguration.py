@@ -1,5 +1,6 @@
 """Moves the group to its target configuration: founding, epoch changes and retirement."""
 
+from polefuse.constants import REPLICA_COUNT
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
@@ -18,10 +19,12 @@ from polefuse.replication.values import NO_FRAME, NO_HISTORY, Epoch
 
 
 class Reconfigurer:
-    """A proposal carries an epoch only if all members sealed its frame.
+    """A proposal carries a change of members only if all members sealed its frame.
 
     Even after one disk is lost, every quorum of the old members then includes one that knows the
-    new epoch or does not vote in it. So later frames may be decided before all earlier ones.
+    new epoch or votes in it only jointly. So later frames may be decided before all earlier ones.
+
+    Any other epoch changes no quorum, and two seals suffice.
     """
 
     def __init__(
@@ -42,12 +45,14 @@ class Reconfigurer:
         self._site_first_frame = self._first_frame = site_first_frame
         self._sealing_frame = NO_FRAME
         self._sealing_target = self._membership.target
-        self._unsealed_nodes: set[int] = set()
+        self._required_seal_count = REPLICA_COUNT
+        self._seal_expiry_frames: dict[int, int] = {}  # by each node that has sealed
+        self._target_frame = NO_FRAME  # the newest decided frame when the target arrived
         self._seal_lead_frames = 0
 
     def observe_target(self) -> None:
         """Let the change to a new target start without the delays that earlier ones needed."""
-        self._seal_lead_frames = 0
+        self._seal_lead_frames, self._target_frame = 0, self._learner.newest_frame
 
     @property
     def target_checksum(self) -> int:
@@ -122,7 +127,7 @@ class Reconfigurer:
         return message.has_decision or (is_preferred and not self.is_founding_pinned())
 
     def request_seal(self, frame: int) -> None:
-        """Seal frame, which this replica owns, or a later one, once all members are ready."""
+        """Seal frame, which this replica owns, or a later one, once enough members are ready."""
         if (
             not self._membership.is_change_pending
             or frame < self._sealing_frame + SEAL_RETRY_FRAMES
@@ -138,12 +143,14 @@ class Reconfigurer:
             and summary.fence_frame < frame
             and summary.losses.is_confirmed
         }
-        if ready_nodes >= {*voters, *self._membership.target.members}:
-            self._sealing_frame, self._unsealed_nodes = sealing_frame, voters
-            self._sealing_target = self._membership.target
-            seal = Seal(
-                len(self._membership.epochs.items), sealing_frame, self._sealing_target.members
-            )
+        epochs, target = self._membership.epochs, self._membership.target
+        optional_count = REPLICA_COUNT // 2 if voters == {*target.members} else 0
+        # A running member gets the time to load the target's keys and bundles.
+        has_waited = frame >= self._target_frame + SEAL_RETRY_FRAMES
+        if len({*voters, *target.members} - ready_nodes) <= (optional_count if has_waited else 0):
+            self._sealing_frame, self._sealing_target = sealing_frame, target
+            self._required_seal_count, self._seal_expiry_frames = len(voters) - optional_count, {}
+            seal = Seal(len(epochs.items), sealing_frame, target.members, epochs.checksum)
             self._outbox.send_message(sorted(voters), seal)
 
     def receive_sealed(self, node: int, message: Sealed) -> None:
@@ -152,7 +159,7 @@ class Reconfigurer:
         Otherwise a member with a slow disk would block every change, including its own removal.
         """
         if (message.frame, message.members) == (self._sealing_frame, self._sealing_target.members):
-            self._unsealed_nodes.discard(node)
+            self._seal_expiry_frames[node] = message.expiry_frame
         # A frame may be proposed as soon as its predecessor is decided.
         late_frame_count = max(self._learner.newest_frame + 2 - message.frame, 0)
         self._seal_lead_frames = min(
@@ -161,9 +168,11 @@ class Reconfigurer:
 
     def get_next_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch that the proposal for frame may carry."""
-        if frame == self._sealing_frame and not self._unsealed_nodes:
-            return Epoch(frame + EPOCH_LEAD_FRAMES, self._sealing_target)
-        return None
+        target, expiry_frames = self._sealing_target, self._seal_expiry_frames
+        if frame != self._sealing_frame or len(expiry_frames) < self._required_seal_count:
+            return None
+        expiry_frame = min(expiry_frames.get(node, 0) for node in target.members)
+        return Epoch(frame + EPOCH_LEAD_FRAMES, target, expiry_frame=expiry_frame)
 
 
 def is_retired(membership: Membership) -> bool:

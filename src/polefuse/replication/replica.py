@@ -107,6 +107,7 @@ class Replica:
             self._witnesses,
             self._learn_span,
             acceptor.find_voters,
+            acceptor.list_seals,
         )
         self._timing = timing = FrameTiming(membership, worker_load)
         self._outages = OutageFiller(timeline, membership, learner, proposer)
@@ -320,6 +321,13 @@ class Replica:
     def get_epoch(self, frame: int) -> Epoch | None:
         """Return the epoch of frame. Only the three newest epochs keep their payload."""
         return self._membership.epochs.get_epoch(frame)
+
+    def get_verified_epoch(self, frame: int) -> Epoch | None:
+        """Return the part of the epoch of frame whose results are known to use it."""
+        epoch, first_frame = self.get_epoch(frame), self._learner.verified_frame
+        if epoch is None or frame < first_frame:
+            return None
+        return Epoch(max(epoch.first_frame, first_frame), epoch.configuration)
 
     @property
     def owner_node(self) -> int | None:

@@ -10,7 +10,7 @@ from typing import ClassVar, Final
 import msgspec
 
 from polefuse.replication.limits import MAX_FRAME, MAX_READ_BYTES
-from polefuse.replication.values import Ballot, Epoch, HistoryEntry, Span
+from polefuse.replication.values import NO_FRAME, Ballot, Epoch, HistoryEntry, Span
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -45,6 +45,7 @@ class EpochsRecord(_Record, frozen=True, tag=4):
     """The decided epochs that the replica knows."""
 
     epochs: list[Epoch]
+    paused_frame: int = NO_FRAME  # of the EpochList
 
 
 class ManifestRecord(_Record, frozen=True, tag=5):

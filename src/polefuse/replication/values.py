@@ -48,6 +48,7 @@ class Epoch(msgspec.Struct, frozen=True, array_like=True):
     first_frame: int
     configuration: Configuration
     history_id: int = 0  # set in the first epoch; 0 if that dates from storage format 1
+    expiry_frame: int = 0  # All members have expired the frames before it, and drop their epochs.
 
 
 class Value(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -133,6 +133,9 @@ class OutageWitnesses:
 
     def _list_reports(self, epoch: Epoch) -> list[WitnessReport]:
         peers, members = self._membership.peers, epoch.configuration.members
+        target = self._membership.target
+        if len({*members} - {*target.destroyed_nodes}) <= REPLICA_COUNT // 2:
+            members = (*{*members, *target.members},)  # Successors stand in, as in their votes.
         return [
             self.build_report(),
             *(peers[node].summary.witness for node in members if node in peers),

@@ -128,13 +128,17 @@ def _continues_history(source_path: Path, output_path: Path) -> bool:
     backup = SavedReplica(output_path, source.location)
     if not backup.known.bounds:
         return True
-    first_frames = [[epoch.first_frame for epoch in item.epochs] for item in (backup, source)]
+    expiry_frame = max((epoch.expiry_frame for epoch in source.epochs), default=0)
+    first_frames = {epoch.first_frame for epoch in source.epochs}
     newest = FrameSet((backup.stop_frame - 1, backup.stop_frame))
     outcomes = {
         entry.outcome for item in (backup, source) for entry in item.iterate_entries(newest)
     }
     return (
-        first_frames[0] == first_frames[1][: len(first_frames[0])]
+        all(
+            epoch.first_frame in first_frames or epoch.first_frame < expiry_frame
+            for epoch in backup.epochs
+        )
         and not backup.known.subtract(source.known).bounds
         and len(outcomes) <= 1
     )

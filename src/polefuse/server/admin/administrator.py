@@ -326,9 +326,9 @@ class Administrator:
         )
         if deferred_count:
             self._report(
-                f"{deferred_count} sector(s) have a node that is down. Bundles, poses, removals "
-                "and a lower budget or retention period apply at once, and other changes when it "
-                "has returned or been replaced"
+                f"{deferred_count} sector(s) cannot decide the change until a failed node has "
+                "returned or been replaced. Bundles, poses, removals and a lower budget or "
+                "retention period apply at once"
             )
 
     def push_directory(self) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from polefuse.config.site import Node, Sector, Site
+from polefuse.constants import REPLICA_COUNT
 from polefuse.server.admin.cluster_client import ClusterError, Failure
 from polefuse.server.admin.survival import find_members
 from polefuse.server.status import HostedSectorStatus, NodeStatus
@@ -44,7 +45,10 @@ class ClusterView:
         """Return the IDs of the unreachable nodes without which sector cannot change its epoch."""
         voters = set(self.get_members(sector.id)) - set(site.destroyed_node_ids)
         retiring = (item.node for item in sector.retiring if item.node in voters)
-        return [node for node in (*sector.node_ids, *retiring) if node not in self.reachable_ids]
+        down_ids = [
+            node for node in (*sector.node_ids, *retiring) if node not in self.reachable_ids
+        ]
+        return down_ids if sector.retiring or len(down_ids) > REPLICA_COUNT // 2 else []
 
 
 def check_move(site: Site, previous: Sector | None, sector: Sector, view: ClusterView) -> None:

@@ -5,12 +5,10 @@ from collections.abc import Callable
 from typing import Final
 
 from polefuse.config.topology import Centre, CentrePeriod
-from polefuse.replication.limits import EPOCH_LEAD_FRAMES, LIVE_FRAMES
+from polefuse.replication.limits import EPOCH_HORIZON_FRAMES
 from polefuse.replication.values import Configuration, Epoch
 from polefuse.server.sector.settings import decode_settings
 
-# An epoch that starts this soon after the newest decided frame was decided before the live frames.
-_KNOWN_FRAME_COUNT: Final = EPOCH_LEAD_FRAMES - LIVE_FRAMES
 _CACHED_EPOCH_COUNT: Final = 256
 
 
@@ -24,7 +22,7 @@ def find_centre_period(
     get_epoch: Callable[[int], Epoch | None], newest_frame: int, first_frame: int
 ) -> CentrePeriod | None:
     """Return the period of first_frame, as far as a replica at newest_frame knows it."""
-    epoch, stop_frame = get_epoch(first_frame), newest_frame + _KNOWN_FRAME_COUNT
+    epoch, stop_frame = get_epoch(first_frame), newest_frame + EPOCH_HORIZON_FRAMES
     if epoch is None or not epoch.configuration.payload or first_frame >= stop_frame:
         return None
     while (last := get_epoch(stop_frame - 1)) and last.first_frame > first_frame:

@@ -312,7 +312,9 @@ class FrameProposer:
         if self.calibration_snapshot:
             self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
             self.calibration_snapshot = b""
-        if collection := self._ingest.collections.get(frame):
+        # The plan has other rows if it was applied before this replica learned the frame's epoch.
+        collection = self._ingest.collections.get(frame)
+        if collection and collection.pole_ids == settings.pole_ids:
             return collection
         node = self._replica.identity.node
         empty_plan = FramePlan((node,), first_batch_offset_ns=0)

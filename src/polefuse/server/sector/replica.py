@@ -239,8 +239,8 @@ class SectorReplica:
         return self._replica.get_status(now)
 
     def get_epoch(self, frame: int) -> Epoch | None:
-        """Return the epoch of frame."""
-        return self._replica.get_epoch(frame)
+        """Return the part of the epoch of frame whose results are known to use its settings."""
+        return self._replica.get_verified_epoch(frame)
 
     def get_collection(self, frame: int) -> FrameCollection | None:
         """Return the plan and the uploads of a recent frame, if it has a plan."""

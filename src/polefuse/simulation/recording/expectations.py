@@ -10,13 +10,7 @@ from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.event_targets import select_subscribers
 from polefuse.simulation.replay.files import load_recording
 from polefuse.simulation.replay.world import ReplayFrame, World
-from polefuse.simulation.scenario import (
-    BaseEvent,
-    NodeEvent,
-    PartitionNode,
-    StallDisk,
-    StallSubscribers,
-)
+from polefuse.simulation.scenario import BaseEvent, StallSubscribers
 from polefuse.simulation.sector_context import SectorContext
 from polefuse.simulation.site_history import find_sector
 from polefuse.simulation.world.sector_world import WorldFrame
@@ -26,8 +20,6 @@ _SUBSCRIBER_RECOVERY_NS = SECOND_NS
 _NODE_RECOVERY_NS = 3 * SECOND_NS
 # A new budget or intersection must be in effect this long after its event.
 _SITE_CHANGE_NS = 5 * SECOND_NS
-# Healthy members decide an epoch within this time, so a later fault does not excuse a delay.
-_EPOCH_DECISION_NS = 3 * SECOND_NS // 2
 
 
 def advance_recorded_world(
@@ -70,7 +62,7 @@ def record_expectations(
     frames = np.array(context.recorded_frames)
     capture_ns = frames * FRAME_PERIOD_NS + layout.phase_ns
     offsets_ns = capture_ns - context.start_ns
-    intersection_counts, budget_bytes = _tabulate_site_changes(context, resolved_nodes, offsets_ns)
+    intersection_counts, budget_bytes = _tabulate_site_changes(context, offsets_ns)
     indices, rows = np.nonzero(np.arange(layout.intersection_count) < intersection_counts[:, None])
     records.append_rows(
         "frames",
@@ -103,7 +95,7 @@ def record_expectations(
 
 
 def _tabulate_site_changes(
-    context: SectorContext, resolved_nodes: Mapping[int, int], offsets_ns: NDArray[np.int64]
+    context: SectorContext, offsets_ns: NDArray[np.int64]
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Return the number of intersections that must be served, and the budget, of each frame."""
     initial = find_sector(context.history.initial, context.sector.id)
@@ -115,31 +107,8 @@ def _tabulate_site_changes(
             budget_bytes[is_requested] = np.maximum(budget_bytes[is_requested], sector.budget_bytes)
             is_due = offsets_ns >= offset_ns + _SITE_CHANGE_NS
             budget_bytes[is_due] = sector.budget_bytes
-            ready_ns = _find_members_ready_ns(context, resolved_nodes, offset_ns)
-            if ready_ns is not None:
-                is_served = offsets_ns >= ready_ns + _SITE_CHANGE_NS
-                intersection_counts[is_served] = len(sector.intersections)
+            intersection_counts[is_due] = len(sector.intersections)
     return intersection_counts, budget_bytes
-
-
-def _find_members_ready_ns(
-    context: SectorContext, resolved_nodes: Mapping[int, int], offset_ns: int
-) -> int | None:
-    """Return the first offset from offset_ns at which all members can seal an epoch, if any."""
-    members = {item.node for item in context.sector.replicas}
-    faults = [context.scenario.events[i] for i, node in resolved_nodes.items() if node in members]
-    for fault in sorted(faults, key=lambda item: item.start_offset_ns):
-        if _prevents_seal(fault) and fault.start_offset_ns < offset_ns + _EPOCH_DECISION_NS:
-            if fault.end_offset_ns is None:
-                return None
-            offset_ns = max(offset_ns, fault.end_offset_ns)
-    return offset_ns
-
-
-def _prevents_seal(event: BaseEvent) -> bool:
-    if isinstance(event, PartitionNode):
-        return event.separated_from != "poles"
-    return isinstance(event, NodeEvent) and not isinstance(event, StallDisk)
 
 
 def _mark_affected_frames(

@@ -45,7 +45,7 @@ class Cluster:
         self._installed_sites = dict(self._targets)
         self._snapshots: dict[Fault, DiskSnapshot] = {}
         self._lost_disk_node: int | None = None
-        self._destroyed_node: int | None = None
+        self._destroyed_nodes: tuple[int, ...] = ()
         for node in INITIAL_MEMBERS:
             environment.call_at(draw_duration_ns(environment.rng, 1, 300), self._start_node, node)
         for change in schedule.changes:
@@ -56,6 +56,10 @@ class Cluster:
                 environment.call_at(snapshot_ns, self._take_snapshot, fault)
             environment.call_at(fault.at_ns, self._start_fault, fault)
             environment.call_at(fault.at_ns + fault.duration_ns, self._end_fault, fault)
+
+    @property
+    def _destroyed_node(self) -> int | None:
+        return self._destroyed_nodes[-1] if self._destroyed_nodes else None
 
     def run_schedule(self) -> Trace:
         """Play the faults, wait for convergence, and reread the history from every member."""
@@ -125,7 +129,9 @@ class Cluster:
             self.environment.log(f"{self.environment.now_ns / SECOND_NS:9.4f} {text}")
 
     def _start_node(self, node: int) -> None:
-        is_down = node == self._destroyed_node or self.environment.find_fault(node, FaultKind.CRASH)
+        is_down = node in self._destroyed_nodes or self.environment.find_fault(
+            node, FaultKind.CRASH
+        )
         if node in self._targets and node not in self.processes and not is_down:
             self._log_event(f"node {node} starts")
             self.processes[node] = NodeProcess(
@@ -149,13 +155,15 @@ class Cluster:
         if fault.kind is FaultKind.CRASH:
             self._stop_node(fault.node)
         elif fault.kind is FaultKind.DESTROY and self._may_destroy_node():
-            self._destroyed_node = self._lost_disk_node = fault.node
+            self._destroyed_nodes += (fault.node,)
+            self._lost_disk_node = fault.node
             self._stop_node(fault.node)
             self._poll_replacement(self._site.members, 0)
 
     def _may_destroy_node(self) -> bool:
-        """A node is destroyed only in a sector that has run, and has no other lost disk."""
-        return bool(self.environment.trace.deliveries) and self._lost_disk_node is None
+        """A node is destroyed only in a sector that has run, and whose other disks are intact."""
+        is_intact = self._lost_disk_node in (None, self._destroyed_node)
+        return bool(self.environment.trace.deliveries) and is_intact
 
     def _end_fault(self, fault: Fault) -> None:
         self._log_event(f"end {fault}")
@@ -241,7 +249,7 @@ class Cluster:
             self._site,
             revision=self._site.revision + 1,
             members=change.members,
-            destroyed_nodes=() if self._destroyed_node is None else (self._destroyed_node,),
+            destroyed_nodes=self._destroyed_nodes,
         )
         self._log_event(f"revision {self._site.revision}: {change}")
         for node in range(len(self.disks)):

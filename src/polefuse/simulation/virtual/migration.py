@@ -48,6 +48,13 @@ class SectorMigration:
     def _add_target(self, target: Site) -> None:
         if self.site.sectors:
             self._change_uplink(target.sectors[0])
+        if self.pending_targets and target.destroyed_node_ids != self.site.destroyed_node_ids:
+            # As with --destroyed, the replacement does not wait for the move in progress.
+            self.pending_targets = deque([target])
+            if step := plan_next_step(self.site, target, migrating_ids={target.sectors[0].id}):
+                self.site = step
+                self._apply_site()
+            return
         self.pending_targets.append(target)
         if len(self.pending_targets) == 1:
             self._advance_migration()

@@ -1,0 +1,26 @@
+# crash-during-seal-blocks-two-nodes, K40, T8, Y4, Y5
+
+**Found by** a tester model: two nodes with good disks served nothing after a crash within 0.3 s of a site change. K40 and T8 came from
+a model's reading of the journal: changes waited for a dead node, and the checker had been relaxed to match.
+
+**Cause.** A sealed peer lowered no fence, and a seal ended only with its frame, which was fenced. Every epoch needed three seals.
+
+**What is impossible.** Two sealed members cannot tell whether the third has decided the epoch, since one of them may have been rolled back.
+More phases only move the ambiguous state. They either wait, or serve frames whose epoch they may learn later. We made the second harmless.
+
+**Fix.**
+
+- A sealed peer gives the clock bound. Frames after an undecidable seal are decided in joint rounds.
+- An epoch that keeps the members needs two seals. Lists of epochs can then differ by more than a suffix, so they are compared by checksum.
+- A replica that learns an epoch after its start pauses its votes for 12 frames, and states no centres for the frames before.
+- The checker again expects an added intersection 5 s after the change (T8). The manual says which changes need no epoch (Y4, Y5).
+
+**What failed.** Spin found two values for a frame in the first version, after 38 million states: a joint round's proposer had not voted, restarted,
+and gave a lost disk a clean report. It must now vote. Schedules 81000136 and 81000584 showed a missing pause, when the late epoch
+was learned within eight frames of the next one's start.
+
+**Cost.** Peer protocol 3. A 1.2 s outage when an epoch is learned late, which takes two faults. If one member has missed a change, a second loses
+its disk and the third is down, the sector serves the old settings until it learns the change again. `check_agreement` and `check_plans` used to demand
+one revision per frame. They now accept an older one under several faults, if a pause separates its plans from the next. Outcomes must agree as before.
+
+**Tests.** `tests/replication/test_site_changes.py`, `spec/models/seals.pml` and the `epochs/*joint*` checks.
