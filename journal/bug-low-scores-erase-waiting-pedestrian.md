@@ -9,3 +9,5 @@ A class without any vote cannot win against one with enough votes. Within 1 m, t
 Calibration ignores classes, and pulled the two 0.6 m closer, so slots with those labels are no longer merged at any distance.
 
 Tests: `test_low_scores_of_other_poles_do_not_erase_waiting_road_users` and `test_pedestrian_and_cyclist_that_no_pole_sees_together_are_both_published`.
+
+The tester's script for the cyclist now holds at 1.5 and 2 m, and still fails at 0.8 m, with no call in 51 of 80 frames. That remains a known issue.

@@ -38,3 +38,17 @@ The 3-byte code has no bits for the score, so there a lasting detection with a l
 ## What remains
 
 With feature tokens, a candidate that one pole sees and that has never moved needs up to 24 s. The simulated encoder's false candidates look the same for that long.
+
+## Cost of all fixes to fusion in 0.3.0
+
+| Seeds 701 to 703 | Accuracy in 0.2.0 | In 0.3.0 | False alarms per intersection-hour in 0.2.0 | In 0.3.0 |
+|---|--:|--:|--:|--:|
+| Standard | 97.9 | 97.9 | 8.8 | 8.8 |
+| Field | 95.6 | 95.3 | 24.8 | 29.6 |
+| Field, 1 Mbit/s | 95.2 | 95.1 | 24.8 | 20.8 |
+| Field, 0.25 Mbit/s | 91.8 | 91.6 | 32.8 | 52.8 |
+
+Which fix raised the false alarms at 0.25 Mbit/s is unknown. On PETS, the fitted AP is unchanged with seven cameras. With four, that at 0.5 m fell from about 77.5 to 76.2.
+
+Of 160 fresh sites of the sweep (seeds 5000 to 5159, with cameras, radars or both), five exceeded its limits, all with 0.5 m of noise. In total, 10 of 363,038 road users were missed and 74 misplaced, with 58 false objects and 9 alarm frames.
+No fix was attempted; the test is `test_noisy_detections_cause_no_alarm_and_no_misplaced_objects`.

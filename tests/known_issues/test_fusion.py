@@ -3,9 +3,13 @@
 import numpy as np
 
 from benchmarks.pole_calibration import record_health
+from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
+from tests.fusion.detection_site import Case, DetectionSite, draw_case
+from tests.fusion.signal_traffic import RoadUser
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
+from tests.fusion.test_detection_sweep import DisagreeingSite, check_site
 from tests.known_issues.marks import mark_known_issue
 from tests.simulation.test_virtual_run import compute_report
 
@@ -68,3 +72,18 @@ def test_alarms_find_nine_of_ten_conflicts_in_the_field_world():
     for seed in range(301, 305):
         document = {"seed": seed, "duration_s": 20, "site": {"intersections": 25}}
         assert compute_report(document | world).conflicts.recall >= 0.9
+
+
+@mark_known_issue("the noise exceeds what the shipped bundle assumes", is_deterministic=False)
+def test_noisy_detections_cause_no_alarm_and_no_misplaced_objects():
+    for seed in (5072, 5120):
+        check_site(DetectionSite(draw_case(seed)))
+
+
+@mark_known_issue("they look like one road user that a pole has mislabelled")
+def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_sees_both():
+    def hide_user(is_first, detections):
+        return detections[:1] if is_first else detections[1:]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, [-9 + 9j] * 400), RoadUser(CYCLIST, 1, 0, [9j - 8.2] * 400)]
+    check_site(DisagreeingSite(Case(duration_s=19), users, hide_user))
