@@ -56,6 +56,14 @@ def test_hellos_of_poles_added_while_a_member_is_down_fit_the_budget(monkeypatch
         ],
     }
     assert find_violations(document, Severity.ANY_NODES) == {}
+    # Behind a stalled move, the added poles run without their epoch.
+    document["cluster"] = {"nodes": 4}
+    document["events"] = [
+        {"kind": "kill_node", "node": 1, "at_s": 0.1},
+        {"kind": "replace_node", "node": 2, "by": 3, "at_s": 0.2},
+        document["events"][-1],
+    ]
+    assert "P4" not in find_violations(document, Severity.ANY_NODES)
     monkeypatch.setattr(SectorSettings, "limit_budget", lambda self, _: self)
     assert "P4" in find_violations(document, Severity.ANY_NODES)
 
@@ -67,7 +75,7 @@ def test_hellos_of_poles_added_while_a_member_is_down_fit_the_budget(monkeypatch
         pytest.param(60002226, id="the primary pauses before it proposes the epoch"),
     ],
 )
-def test_added_intersection_is_due_after_the_return_of_a_member(seed, monkeypatch):
+def test_added_intersection_is_due_although_a_member_fails(seed, monkeypatch):
     document, severity = generate_scenario(seed)
     assert find_violations(document, severity) == {}
     monkeypatch.setattr(ReplicaProcess, "set_target", lambda *_: None)
@@ -77,12 +85,12 @@ def test_added_intersection_is_due_after_the_return_of_a_member(seed, monkeypatc
 @pytest.mark.parametrize(
     ("fault", "expected_frame"),
     [
-        ({"kind": "kill_node", "at_s": 1.5, "duration_s": 1}, 18000000105),
+        ({"kind": "kill_node", "at_s": 1.5, "duration_s": 1}, 18000000090),
         ({"kind": "kill_node", "at_s": 2.5}, 18000000090),
         ({"kind": "stall_disk", "at_s": 0.5, "delay_ms": 60}, 18000000090),
     ],
 )
-def test_only_a_fault_that_prevents_the_epoch_postpones_it(fault, expected_frame, monkeypatch):
+def test_no_single_fault_postpones_an_added_intersection(fault, expected_frame, monkeypatch):
     monkeypatch.setattr(ReplicaProcess, "set_target", lambda *_: None)
     events = [{"kind": "add_intersections", "count": 1, "at_s": 1}, fault]
     document = {"duration_s": 8, "site": {"intersections": 2}, "events": events}
