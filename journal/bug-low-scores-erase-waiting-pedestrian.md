@@ -10,4 +10,4 @@ Calibration ignores classes, and pulled the two 0.6 m closer, so slots with thos
 
 Tests: `test_low_scores_of_other_poles_do_not_erase_waiting_road_users` and `test_pedestrian_and_cyclist_that_no_pole_sees_together_are_both_published`.
 
-The tester's script for the cyclist now holds at 1.5 and 2 m, and still fails at 0.8 m, with no call in 51 of 80 frames. That remains a known issue.
+The tester's script for the cyclist now holds at 1.5 and 2 m, and still fails at 1.2 m, with no call in 51 of 80 frames. That remains a known issue.
