@@ -85,6 +85,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Design review](design-review.md)
 - [Assumptions about the kernel and the standards](external-assumptions.md)
 - [Independent attempt to break P2, P3 and P4](safety-review.md)
+- [Review of the tests that changed after 0.2.0](test-review.md)
 
 ## Operation
 
@@ -92,3 +93,113 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Dashboard](dashboard.md)
 - [The kernel cache](kernel-cache.md)
 - [Zones, large sites and maintenance](zones-and-maintenance.md)
+
+## Bugs
+
+Bugs with one cause share an entry. The [open ones](../README.md#known-issues) have tests that are expected to fail.
+
+**Clients and adapters:**
+[dashboard-faults](bug-dashboard-faults.md),
+[export-overwrites-file](bug-export-overwrites-file.md),
+[mqtt-incomplete-reads-empty](bug-mqtt-incomplete-reads-empty.md),
+[mqtt-moved-centre](bug-mqtt-moved-centre.md),
+[mqtt-never-online-at-400-ms](bug-mqtt-never-online-at-400-ms.md),
+[mqtt-stopped-car-heading](bug-mqtt-stopped-car-heading.md),
+[ntcip-call-dropped-after-outage](bug-ntcip-call-dropped-after-outage.md),
+[ntcip-lost-reply-misses-vehicle](bug-ntcip-lost-reply-misses-vehicle.md),
+[ntcip-waiting-user-below-score-084](bug-ntcip-waiting-user-below-score-084.md),
+[numeric-name-reads-other-intersection](bug-numeric-name-reads-other-intersection.md),
+[removed-intersection-blocks-new-subscriptions](bug-removed-intersection-blocks-new-subscriptions.md),
+[replay-hangs-on-partitioned-replica](bug-replay-hangs-on-partitioned-replica.md),
+[request-body-stalls-worker](bug-request-body-stalls-worker.md),
+[slow-consumer-gets-only-gaps](bug-slow-consumer-gets-only-gaps.md)
+
+**Storage, backups and clocks:**
+[backup-overwritten-after-snapshot](bug-backup-overwritten-after-snapshot.md),
+[clock-ahead-remedy-fails](bug-clock-ahead-remedy-fails.md),
+[departed-replica-never-expires](bug-departed-replica-never-expires.md),
+[expired-frame-served-again](bug-expired-frame-served-again.md),
+[full-backup-disk-never-frees](bug-full-backup-disk-never-frees.md),
+[indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
+[lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
+[mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
+[older-backup-host-unexpires-frames](bug-older-backup-host-unexpires-frames.md),
+[restore-ignores-former-members-backup](bug-restore-ignores-former-members-backup.md),
+[single-backup-lacks-10-s](bug-single-backup-lacks-10-s.md),
+[slow-clock-misdates-results](bug-slow-clock-misdates-results.md),
+[slow-rebuild-without-vote-files](bug-slow-rebuild-without-vote-files.md),
+[snapshot-unrecognized-outage](bug-snapshot-unrecognized-outage.md),
+[subsecond-wrong-clock-sets-group-time](bug-subsecond-wrong-clock-sets-group-time.md),
+[torn-write-destroys-votes](bug-torn-write-destroys-votes.md),
+[unreadable-block-never-repaired](bug-unreadable-block-never-repaired.md),
+[unreadable-frame-blocks-moves](bug-unreadable-frame-blocks-moves.md),
+[upgrade-restore-unrevokes-token](bug-upgrade-restore-unrevokes-token.md)
+
+**Keys and access:**
+[K14-K15-upload-cipher](bug-K14-K15-upload-cipher.md),
+[L22-copied-datagram](bug-L22-copied-datagram.md),
+[destroyed-node-gets-new-root-key](bug-destroyed-node-gets-new-root-key.md),
+[exposed-endpoints-and-keys](bug-exposed-endpoints-and-keys.md),
+[failed-disk-ignores-revocation](bug-failed-disk-ignores-revocation.md),
+[missed-root-rotation](bug-missed-root-rotation.md),
+[pull-replaces-node-key](bug-pull-replaces-node-key.md),
+[second-rotation-issues-no-key](bug-second-rotation-issues-no-key.md),
+[spare-node-skips-token-check](bug-spare-node-skips-token-check.md),
+[two-agents-with-one-key](bug-two-agents-with-one-key.md)
+
+**Failover and recovery:**
+[crash-during-seal-blocks-two-nodes](bug-crash-during-seal-blocks-two-nodes.md),
+[epoch-list-grows](bug-epoch-list-grows.md),
+[false-no-evidence-after-inbound-cut](bug-false-no-evidence-after-inbound-cut.md),
+[late-abstain-without-uploads](bug-late-abstain-without-uploads.md),
+[rebuilt-witness-blocks-recovery](bug-rebuilt-witness-blocks-recovery.md),
+[second-destroyed-node](bug-second-destroyed-node.md),
+[small-sector-far-pair](bug-small-sector-far-pair.md)
+
+**Poles, uplink and fusion:**
+[K39-small-budget-abstains](bug-K39-small-budget-abstains.md),
+[K41-L19-budget](bug-K41-L19-budget.md),
+[T18-pedestrian-priority](bug-T18-pedestrian-priority.md),
+[detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
+[healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md),
+[identical-detections-frozen](bug-identical-detections-frozen.md),
+[low-scores-erase-waiting-pedestrian](bug-low-scores-erase-waiting-pedestrian.md),
+[lowered-budget-starves-intersections](bug-lowered-budget-starves-intersections.md),
+[mislabelled-road-user-is-duplicated](bug-mislabelled-road-user-is-duplicated.md),
+[mixed-sensor-ages](bug-mixed-sensor-ages.md),
+[overlapping-cameras](bug-overlapping-cameras.md),
+[pole-package-cannot-start](bug-pole-package-cannot-start.md),
+[radar-poles-lose-standing-users](bug-radar-poles-lose-standing-users.md),
+[rear-end-alarm-suppressed](bug-rear-end-alarm-suppressed.md),
+[score-dips-erase-waiting-pedestrian](bug-score-dips-erase-waiting-pedestrian.md),
+[slow-camera-loses-cars](bug-slow-camera-loses-cars.md),
+[unobservable-pole-errors](bug-unobservable-pole-errors.md)
+
+**Site changes and operation:**
+[aborted-change-applies-later](bug-aborted-change-applies-later.md),
+[adopt-corrections-node-down](bug-adopt-corrections-node-down.md),
+[alert-results-late-masked-by-dead-node](bug-alert-results-late-masked-by-dead-node.md),
+[concurrent-commands-kill-workers](bug-concurrent-commands-kill-workers.md),
+[corrupt-configuration-resealed](bug-corrupt-configuration-resealed.md),
+[destroyed-targets-dead-node](bug-destroyed-targets-dead-node.md),
+[failed-command-takes-effect](bug-failed-command-takes-effect.md),
+[first-name-server-down](bug-first-name-server-down.md),
+[forgotten-configuration-vote](bug-forgotten-configuration-vote.md),
+[hand-edit-takes-effect](bug-hand-edit-takes-effect.md),
+[interrupted-apply-stale-pole-files](bug-interrupted-apply-stale-pole-files.md),
+[invalid-bundle-parameter-stops-site](bug-invalid-bundle-parameter-stops-site.md),
+[malformed-host-stops-site](bug-malformed-host-stops-site.md),
+[metrics-counter-falls-on-removal](bug-metrics-counter-falls-on-removal.md),
+[new-sector-placed-on-leaving-node](bug-new-sector-placed-on-leaving-node.md),
+[overtaken-command-reports-success](bug-overtaken-command-reports-success.md),
+[repeated-remove-node-refused](bug-repeated-remove-node-refused.md),
+[retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),
+[rollout-grants-dead-poles](bug-rollout-grants-dead-poles.md),
+[second-command-breaks-move](bug-second-command-breaks-move.md),
+[serve-without-home](bug-serve-without-home.md),
+[survey-half-applied-node-down](bug-survey-half-applied-node-down.md),
+[test-workers-share-ports](bug-test-workers-share-ports.md),
+[third-bundle-check-skipped](bug-third-bundle-check-skipped.md),
+[unfinished-drain-exits-0](bug-unfinished-drain-exits-0.md),
+[vector-loads-unchecked](bug-vector-loads-unchecked.md),
+[zone-loss-blocks-all-changes](bug-zone-loss-blocks-all-changes.md)

@@ -20,7 +20,7 @@ and gave a lost disk a clean report. It must now vote. Schedules 81000136 and 81
 was learned within eight frames of the next one's start.
 
 **Cost.** Peer protocol 3. A 1.2 s outage when an epoch is learned late, which takes two faults. If one member has missed a change, a second loses
-its disk and the third is down, the sector serves the old settings until it learns the change again. `check_agreement` and `check_plans` used to demand
-one revision per frame. They now accept an older one under several faults, if a pause separates its plans from the next. Outcomes must agree as before.
+its disk and the third is down, the sector serves the old settings until it learns the change again. Replicas can then deliver a frame with different
+plans or revisions, though with one outcome. `check_agreement` reports that, and it is the known issue `forgotten_epoch`.
 
 **Tests.** `tests/replication/test_site_changes.py`, `spec/models/seals.pml` and the `epochs/*joint*` checks.

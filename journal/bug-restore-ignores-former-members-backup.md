@@ -8,6 +8,7 @@
 | A former member restarted while the others copied its history after a restore, and they stored that history as lost. | Any unreachable former voter counted as gone for good. | A replica does not give up frames that it was still to copy from a peer. |
 
 **What stays.** A member that also restarts, and gets a new permit while the former one is down, does not know of those frames.
+`test_repeated_restore_keeps_the_frames_of_a_former_member` is expected to fail. It restarts all three members; with one, the frames were kept.
 
 **Cost.** If that peer never returns, its frames read 503 until the members have restarted and `site restore` is repeated.
 

@@ -88,7 +88,8 @@ def test_earlier_restore_does_not_give_up_frames_that_become_unreadable_for_a_wh
         assert {read_frame(cluster, node, frame).status for node in NODES} == {ReadStatus.UNKNOWN}
 
 
-def test_results_of_a_disk_that_returns_after_a_restore_read_alike_on_all_replicas():
+def reread_result_of_returned_disk():
+    """Return the status of a result that a disk brought back after a restore, once it is down."""
     faults = *build_restart(15), build_fault(25, 1, FaultKind.CRASH, 0)
     cluster = build_cluster(*faults, build_fault(45, 9, FaultKind.CRASH, 0), is_single_fault=False)
     backups, originals = take_backups(cluster, 5), take_backups(cluster, 15.2)
@@ -106,7 +107,11 @@ def test_results_of_a_disk_that_returns_after_a_restore_read_alike_on_all_replic
     run_until(cluster, 35)
     assert [read_frame(cluster, node, frame).outcomes for node in NODES] == [[outcome]] * 3
     run_until(cluster, 48)
-    assert read_frame(cluster, 1, frame).status is ReadStatus.LOST  # A replay can continue.
+    return read_frame(cluster, 1, frame).status
+
+
+def test_results_of_a_disk_that_returns_after_a_restore_read_alike_on_all_replicas():
+    assert reread_result_of_returned_disk() is ReadStatus.LOST  # A replay can continue.
 
 
 @pytest.mark.parametrize("members", [(0, 1, 3), (0, 3, 4)])

@@ -3,8 +3,6 @@
 from collections.abc import Callable, Iterator
 from typing import Final
 
-from msgspec.structs import replace
-
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.limits import LIVE_FRAMES
@@ -32,39 +30,12 @@ def index_first_deliveries(trace: Trace) -> dict[int, Delivery]:
     return {delivery.decision.frame: delivery for delivery in reversed(trace.deliveries)}
 
 
-def _precedes_pause(trace: Trace, frame: int, revision: int) -> bool:
-    """Return whether frame may use revision although a later epoch has started.
-
-    That takes several faults. Either no nearby plan has another revision, or the plans soon stop
-    until all their grants have ended.
-    """
-    plans = {(item.decision.frame, item.decision.plan) for item in trace.deliveries}
-    nearby_plans = {plan for other, plan in plans if abs(other - frame) <= PLAN_HORIZON_FRAMES}
-    planning_frames = {other for other, plan in plans if plan}
-    has_pause = any(
-        planning_frames.isdisjoint(range(start, start + PLAN_HORIZON_FRAMES))
-        for start in range(frame + 1, frame + 2 * PLAN_HORIZON_FRAMES)
-    )
-    is_isolated = nearby_plans <= {b"", b"%d" % revision}
-    return not trace.schedule.is_single_fault and (is_isolated or has_pause)
-
-
-def _is_same_delivery(trace: Trace, delivery: Delivery, other: Delivery) -> bool:
-    frame, plans = delivery.decision.frame, sorted({delivery.decision.plan, other.decision.plan})
-    revisions = {delivery.revision, other.revision}
-    return (
-        delivery.decision == replace(other.decision, plan=delivery.decision.plan)
-        and (len(plans) == 1 or _precedes_pause(trace, frame, int(plans[-1])))
-        and (len(revisions) == 1 or _precedes_pause(trace, frame, min(revisions)))
-    )
-
-
 def check_agreement(trace: Trace) -> Iterator[str]:
     """A frame has one outcome, plan, next owner and revision, in deliveries and in rereads."""
     first_deliveries = index_first_deliveries(trace)
     for delivery in trace.deliveries:
         first = first_deliveries[delivery.decision.frame]
-        if not _is_same_delivery(trace, delivery, first):
+        if (delivery.decision, delivery.revision) != (first.decision, first.revision):
             yield f"{delivery} differs from {first}"
     outcomes = {frame: item.decision.outcome for frame, item in first_deliveries.items()}
     for reread in trace.rereads:
@@ -86,9 +57,7 @@ def check_plans(trace: Trace) -> Iterator[str]:
     first_deliveries = index_first_deliveries(trace)
     for frame, delivery in first_deliveries.items():
         planned = first_deliveries.get(frame + PLAN_HORIZON_FRAMES)
-        plan = delivery.decision.plan
-        is_outdated = planned and plan not in (b"", b"%d" % planned.revision)
-        if planned and is_outdated and not _precedes_pause(trace, frame, int(plan)):
+        if planned and delivery.decision.plan not in (b"", b"%d" % planned.revision):
             yield f"{delivery} plans a frame of revision {planned.revision}"
 
 
