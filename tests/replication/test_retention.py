@@ -89,3 +89,17 @@ def test_restore_expires_nothing_when_every_clock_is_ahead():
         restore_site(cluster, 12 + index / 5, step_s=3 * DAY_S)
     assert get_status_at(cluster, 18, 0).is_ready
     assert read_frame(cluster, 0, get_frame(2 * SECOND_NS)).status is ReadStatus.FOUND
+
+
+def test_expiry_of_a_run_with_clocks_ahead_does_not_outlive_the_restore():
+    faults = *build_restart(10), *build_steps(10.5, 20, 3 * DAY_S), *build_restart(30)
+    cluster = build_cluster(
+        *faults, *build_restart(45), is_single_fault=False, retention_frames=100
+    )
+    for node, backup in enumerate(take_backups(cluster, 9)):
+        install_backup(cluster, 30.5, node, backup)
+    for index in range(20):
+        restore_site(cluster, 32 + index / 5)
+    assert get_status_at(cluster, 43, 0).is_ready
+    assert get_status_at(cluster, 49, 0).is_ready
+    assert read_frame(cluster, 0, get_frame(43 * SECOND_NS)).status is ReadStatus.FOUND

@@ -182,6 +182,8 @@ class Storage:
         if payload is not None:
             self._host = msgspec.msgpack.decode(payload, type=HostRecord)
         host, position = self._host, self._vote_log.position
+        if host.expiry_frame > request.current_frame:
+            host.expiry_frame = 0  # A run with clocks ahead must not expire the frames to come.
         if epochs and payload is not None:
             self._is_copy |= detect_rollback(host, directory.history_id, position, records)
         self._is_new_instance = self._is_copy or not epochs
