@@ -4,6 +4,8 @@
 
 **Cause.** A removed node stays in the site until its replicas have retired, and nothing told the placement that it was leaving.
 
-**Fix.** Each step lists such a node as drained. **Cost.** To keep a node after an interrupted removal, run `undrain-node`.
+**Fix.** From the first step that retires one of its replicas, such a node is drained. Draining it any earlier made a refused `replace-node` take effect, which an existing test caught.
+
+**Cost.** To keep a node after an interrupted removal, run `undrain-node`.
 
 **Test.** `tests/config/test_leaving_nodes.py`.

@@ -26,11 +26,16 @@ def plan_next_step(current: Site, target: Site, migrating_ids: Container[int] = 
         )
         for item in target.sectors
     )
-    # A removed node stays listed while it still runs a replica, but must get no other.
+    # A removed node stays listed while it still runs a replica.
     used_ids = {item.node for sector in sectors for item in sector.replicas + sector.retiring}
     leaving_ids = used_ids - {node.id for node in target.nodes}
-    leaving = (replace(node, drained=True) for node in current.nodes if node.id in leaving_ids)
-    nodes = (*target.nodes, *leaving)
+    # Once its removal has begun, other commands must not give it a replica.
+    retiring_ids = {item.node for sector in sectors for item in sector.retiring}
+    nodes = target.nodes + tuple(
+        replace(node, drained=node.drained or node.id in retiring_ids)
+        for node in current.nodes
+        if node.id in leaving_ids
+    )
     removed_node_ids = tuple(item for item in target.removed_node_ids if item not in leaving_ids)
     step = replace(
         target,
