@@ -155,7 +155,7 @@ def test_hazard_opens_its_saved_frames(page, cluster):
         headers={"Authorization": f"Bearer {cluster.token}"},
     ).json()
     expected_count = sum(item["score"] >= 0.5 for item in result["objects"])
-    suffix = ", incomplete" if result["is_incomplete"] else ""
+    suffix = ", incomplete" if result.get("is_incomplete") else ""
     expect(page.locator("#frame-facts dd").first).to_have_text(f"{expected_count}{suffix}")
     assert result["tokens"]
     for item in result["tokens"]:
