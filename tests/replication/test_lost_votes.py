@@ -160,8 +160,27 @@ def test_restore_keeps_the_frames_of_a_former_member_that_restarts_during_their_
     with monkeypatch.context() as patch:
         patch.setattr(HistoryCopier, "resume_copy", lambda _: None)  # as with a long history
         for index in range(20):
-            restore_site(cluster, 10 + index / 5)
+            restore_site(cluster, 10 + index / 5, retiring_nodes=(2,))
         run_until(cluster, 28)
     assert cluster.processes[0].get_status().members == (0, 1, 3)
     run_until(cluster, 45)
+    assert [read_frame(cluster, node, frame).outcomes for node in (0, 1, 3)] == [[outcome]] * 3
+
+
+def test_repeated_restore_keeps_the_frames_of_a_former_member(monkeypatch):
+    faults = [*build_restart(8), build_fault(25, 10, FaultKind.CRASH, 2)]
+    faults += [build_fault(26, 1, FaultKind.CRASH, node) for node in (0, 1, 3)]
+    cluster = build_cluster(*faults, changes=(build_change(10, (0, 1, 3)),), is_single_fault=False)
+    backups = take_backups(cluster, 7.9)
+    [(frame, outcome)] = list_outcomes(cluster, 3, 3.1).items()
+    for node in NODES:
+        install_backup(cluster, 8.5, node, backups[node] if node == 2 else {})
+    with monkeypatch.context() as patch:
+        patch.setattr(HistoryCopier, "resume_copy", lambda _: None)  # as with a long history
+        for start_s in (10, 29):
+            for index in range(20):
+                restore_site(cluster, start_s + index / 5, retiring_nodes=(2,))
+        run_until(cluster, 35)
+    assert cluster.processes[0].get_status().members == (0, 1, 3)
+    run_until(cluster, 55)
     assert [read_frame(cluster, node, frame).outcomes for node in (0, 1, 3)] == [[outcome]] * 3

@@ -7,6 +7,8 @@ import pytest
 
 from polefuse.config import site_edits
 from polefuse.server.admin.administrator import Administrator
+from polefuse.server.admin.cluster_client import ClusterError
+from polefuse.server.admin.histories import HistoryOperator
 from tests.server.cluster import Cluster, find_free_port, wait_until
 from tests.server.test_histories import restart_nodes
 
@@ -102,3 +104,50 @@ def test_restore_uses_the_backup_of_a_former_member(cluster):
     cluster.kill_node("n2")
     url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
     assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]
+
+
+@pytest.mark.parametrize("is_destroyed", [False, True])
+def test_restore_waits_for_a_former_member_that_is_still_retiring(cluster, is_destroyed):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    administrator = Administrator(cluster.directory, print)
+    commit_configuration = administrator._commit_configuration
+
+    def commit_and_interrupt(*arguments):
+        commit_configuration(*arguments)
+        raise InterruptedError
+
+    administrator._commit_configuration = commit_and_interrupt
+    with pytest.raises(InterruptedError):
+        administrator.change_site(site_edits.set_drained(administrator.site, "n2", True))
+    cluster.run_command("site", "pull")
+
+    def fetch_replica_status(name):
+        node = cluster.site.get_node(name)
+        return administrator.fetch_view().get_sector_status(node.id, 0).replication
+
+    wait_until(lambda: fetch_replica_status("n2").is_retired)
+    cluster.kill_node("n2")
+    with restart_nodes(cluster, ("n0", "n1", "n3")):
+        for history_path in cluster.path.glob("n[013]/sector-0/history-*"):
+            history_path.unlink()
+    site, frame = cluster.directory.load_site(), min(results)
+    urls = [site.get_node(name).get_api_url() for name in ("n0", "n1", "n3")]
+    path = f"/v1/intersections/0/results/{frame}"
+
+    def has_uncertain_frames():
+        assert {cluster.fetch(url, path)[0] for url in urls} == {503}
+        return fetch_replica_status("n0").uncertain_frame_count
+
+    cluster.wait_until_ready()
+    wait_until(has_uncertain_frames)
+    with pytest.raises(ClusterError, match="former replica on node n2 must run"):
+        HistoryOperator(cluster.directory, site, site.sectors, 5).restore_sectors(False)
+    assert has_uncertain_frames()
+    if is_destroyed:
+        cluster.run_command("site", "remove-node", "n2", "--destroyed")
+        cluster.run_command("site", "restore", "--yes")
+        assert {cluster.fetch(url, path)[0] for url in urls} == {410}
+    else:
+        cluster.start_node("n2")
+        cluster.run_command("site", "restore", "--yes")
+        assert cluster.fetch_saved(urls[0], path) == results[frame]

@@ -49,6 +49,7 @@ class DiskLosses:
         self._writer = writer
         self._start_ns = timeline.now.monotonic_ns
         self._accepted_stop = self._permit_expiry_ns = 0
+        self._retiring_nodes: tuple[int, ...] = ()  # of the latest permit
         self._discarded_confirmations: set[tuple[int, int]] = set()
         self._announced_stop: int | None = None  # of this run's own confirmation
 
@@ -70,6 +71,11 @@ class DiskLosses:
     def has_permit(self) -> bool:
         """Whether an administrator has just accepted the losses."""
         return self._timeline.now.monotonic_ns < self._permit_expiry_ns
+
+    @property
+    def may_abandon_frames(self) -> bool:
+        """Whether a permit applies, and every retiring replica has reported what it holds."""
+        return self.has_permit and self._list_reporting_nodes().issuperset(self._retiring_nodes)
 
     @property
     def is_durable(self) -> bool:
@@ -187,9 +193,10 @@ class DiskLosses:
         self._save_record(LossRecord(lost.bounds, confirmations))
         return True
 
-    def accept_losses(self) -> None:
+    def accept_losses(self, retiring_nodes: tuple[int, ...]) -> None:
         """Let this run decide the frames that are uncertain now, as lost."""
         self.confirm_disk(witness=None)
+        self._retiring_nodes = retiring_nodes
         self._permit_expiry_ns = self._timeline.now.monotonic_ns + _PERMIT_LIFETIME_NS
         stops = [stop for stop, _ in self.record.confirmations]
         self._accepted_stop = max(
@@ -244,14 +251,13 @@ class DiskLosses:
     def list_abandoned_ranges(self, frames: FrameSet) -> list[tuple[int, int]]:
         """Return the ranges of frames for which no round can run, since a voter has left.
 
-        frames must be unknown to all reachable peers. A former member stops only once its
-        successors have stored them, so they have been lost since.
+        frames must be unknown to all reachable peers. A former member stops retiring only once its
+        successors have stored them, so unless it is still retiring, they have been lost since.
         """
         membership, ranges = self._membership, []
-        members = {*membership.epochs.get_members(MAX_FRAME)}
-        summaries = membership.get_current_summaries()
-        nodes = {membership.node, *(node for node in summaries if membership.peers[node].is_fresh)}
-        if not frames.bounds or not nodes >= members or membership.is_change_pending:
+        if not frames.bounds or membership.is_change_pending:
+            return []
+        if not self._list_reporting_nodes().issuperset(membership.epochs.get_members(MAX_FRAME)):
             return []
         for epoch, successor in itertools.pairwise(membership.epochs.items):
             voters = {*epoch.configuration.members} - {*membership.target.destroyed_nodes}
@@ -268,6 +274,12 @@ class DiskLosses:
         ]
         edges = [edge for record in (*records, *voted.values()) for edge in record.lost_bounds]
         return [self._accepted_stop, *edges, *(stop for stop, _ in self.record.confirmations)]
+
+    def _list_reporting_nodes(self) -> set[int]:
+        """Return this node and the peers that have a fresh summary with the same epochs."""
+        membership = self._membership
+        summaries = membership.get_current_summaries()
+        return {membership.node, *(node for node in summaries if membership.peers[node].is_fresh)}
 
     def _list_witness_summaries(self, witness: int) -> list[Summary] | None:
         """Return the summaries of the members that must hold a confirmation, once all are fresh.

@@ -64,6 +64,8 @@ class Permit(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defau
     first_frame: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAME)] = 0
     # With accepts_loss: the current frame by the administrator's clock, which checks the nodes'.
     current_frame: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAME)] | None = None
+    # With accepts_loss: the former members that the site still expects to hand over their history.
+    retiring_nodes: tuple[int, ...] = ()
 
 
 class ReadStatus(Enum):

@@ -42,9 +42,8 @@ class OutageFiller:
         if not undecided.bounds:
             self._progress_ns = now_ns
             return
-        if proposer.losses.has_permit:
-            unheld = self._omit_held_frames(undecided)
-            for start, stop in proposer.losses.list_abandoned_ranges(unheld):
+        if proposer.losses.may_abandon_frames:
+            for start, stop in proposer.losses.list_abandoned_ranges(undecided):
                 if not proposer.has_quorum(start):
                     self._learner.learn_span(Span(start, stop, Value(LOST_OUTCOME)))
                     undecided.remove_range(start, stop)
@@ -65,13 +64,6 @@ class OutageFiller:
                 and not proposer.has_round(start, stop)
             ):
                 proposer.start_prepare(start, stop, epoch)
-
-    def _omit_held_frames(self, frames: FrameSet) -> FrameSet:
-        """Return frames without those that this replica was still to copy from a silent peer."""
-        for peer in self._membership.peers.values():
-            held = FrameSet(peer.summary.known_bounds).subtract(self._learner.damaged)
-            frames = frames.subtract(held)
-        return frames
 
     def _split_ranges(self, frames: FrameSet, sealed_frame: int | None) -> list[tuple[int, int]]:
         """Split frames wherever the voters or their weights change, and after a sealed frame."""

@@ -71,17 +71,17 @@ class Reconfigurer:
             self._permitted_history_id = permit.history_id
             self._first_frame = max(self._site_first_frame, permit.first_frame)
         if permit.accepts_loss:
-            self._accept_losses(permit.current_frame)
+            self._accept_losses(permit)
         elif permit.history_id is not None and not self._learner.known.bounds:
             self._losses.confirm_new_disk()
 
-    def _accept_losses(self, permit_frame: int | None) -> None:
+    def _accept_losses(self, permit: Permit) -> None:
         losses, learner = self._losses, self._learner
-        if permit_frame is not None and losses.discard_future_confirmations(
-            permit_frame, self._fence.highest_frame
+        if permit.current_frame is not None and losses.discard_future_confirmations(
+            permit.current_frame, self._fence.highest_frame
         ):
             self._fence.reset_frame(max(learner.damaged.bounds, default=0) - 1)
-        losses.accept_losses()
+        losses.accept_losses(permit.retiring_nodes)
 
     def found_sector(self) -> None:
         """Found it if all three members are empty: two may be a lost disk and a new node."""

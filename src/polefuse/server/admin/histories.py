@@ -137,13 +137,31 @@ class HistoryOperator:
             frame = time.time_ns() // FRAME_PERIOD_NS
             self._send_permits(
                 {
-                    sector: Permit(history_ids.get(sector), accepts_loss=True, current_frame=frame)
-                    for sector in statuses
+                    sector.id: Permit(
+                        history_ids.get(sector.id),
+                        accepts_loss=True,
+                        current_frame=frame,
+                        retiring_nodes=self._list_retiring_nodes(sector),
+                    )
+                    for sector in self._sectors
                 }
             )
-            return _list_unready_replicas(statuses)
+            for sector in self._sectors:
+                for pending in _list_unready_replicas({sector.id: statuses[sector.id]}):
+                    yield pending + self._describe_retiring_nodes(sector)
 
         self._wait_for_replicas(send_permits)
+
+    def _list_retiring_nodes(self, sector: Sector) -> tuple[int, ...]:
+        destroyed_ids = self._site.destroyed_node_ids
+        return tuple(item.node for item in sector.retiring if item.node not in destroyed_ids)
+
+    def _describe_retiring_nodes(self, sector: Sector) -> str:
+        return "".join(
+            f"; its former replica on node {self._site.get_node(node).name} must run, or be "
+            "removed with `polefuse site remove-node --destroyed`"
+            for node in self._list_retiring_nodes(sector)
+        )
 
     def _upload_bundles(self) -> None:
         """A replica does not start without its bundles, which an empty node or a copy may lack."""
