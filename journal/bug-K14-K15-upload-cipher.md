@@ -14,17 +14,21 @@ a random nonce would also cost bytes. No cryptographer has reviewed the combinat
 ## Guesses of the tag have no limit (K15)
 
 The 8-byte tag was justified by an alert at 100 failures a second, which stops nobody. Any limit on verifications lets forgeries use up
-the real pole's share, even a limit per address, since addresses can be forged. So the tag now has 10 bytes. That keeps the risk
+the real pole's share, even a limit per address, since addresses can be forged. A tag of 10 bytes keeps the risk
 below 2⁻²⁹ in ten years at six million guesses a second.
+
+The first fix always sent 10 bytes. That raised the budget that the floor of grants needs, and
+`test_moved_poles_are_reported_within_a_second_at_a_small_budget` failed. So the limit now applies to the short tag alone, and a replica
+asks the poles for the long one before it reaches the limit. Without forgeries, datagrams are as long as in 0.2.0.
 
 ## Compatibility and cost
 
 Nodes accept protocols 3 and 4. One bit of the boot ID's checksum tells them apart, so plans, relays and key files are unchanged.
-An agent of 0.2.0 keeps both weaknesses until it is upgraded. The upload log does not hold the version, so a replica enforces a byte
-limit as if every tag had 8 bytes, and its byte counters assume 10.
+An agent of 0.2.0 keeps both weaknesses until it is upgraded. The upload log does not hold the tag's length, so byte limits and
+counters on a replica assume 8.
 
-Each upload datagram takes 2 more bytes and a second AES pass. The tables in `docs/results` were measured with the 8-byte tag, and the
-CPU time was not measured.
+Each upload datagram takes a second AES pass, whose CPU time was not measured. After 2²⁰ forgeries, and until that replica restarts, each
+also takes 2 more bytes of its grant, and each pole gets an announcement per second.
 
 **Tests.** `tests/sector/test_uplink_security.py`. The two expected failures demanded a unique header and a limit on failures. They were
-replaced by tests of what those were for: different keystreams, and the bound of 2⁻²⁹. `tests/wire/test_datagrams.py` has datagrams that 0.2.0 sealed.
+replaced by tests of what those were for: different keystreams, the bound of 2⁻²⁹, and a limit that loses no upload. `tests/wire/test_datagrams.py` has datagrams that 0.2.0 sealed.

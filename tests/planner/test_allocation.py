@@ -151,7 +151,7 @@ def test_first_plan_without_slots_grants_wildcards_to_every_intersection():
 def test_distrusted_pole_does_not_count_toward_the_floor():
     sector = StaticSector(1)
     sector.fusion.pole_weights[:3] = 0
-    is_granted = [sector.plan_next_frame(62).byte_limits[3] > 0 for _ in range(30)]
+    is_granted = [sector.plan_next_frame(60).byte_limits[3] > 0 for _ in range(30)]
     assert np.convolve(is_granted, np.ones(3), "valid").min() >= FLOOR_UPLOAD_COUNT
 
 

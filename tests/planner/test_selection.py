@@ -119,7 +119,7 @@ def test_summary_of_the_wrong_length_is_ignored(summary, query_mask):
 
 
 @settings(derandomize=True, deadline=None)
-@given(length=st.integers(0, 100), byte_limit=st.integers(56, 400), seed=st.integers(0, 1000))
+@given(length=st.integers(0, 100), byte_limit=st.integers(54, 400), seed=st.integers(0, 1000))
 def test_any_hint_gives_a_selection_within_the_grant(length, byte_limit, seed):
     hint = np.random.default_rng(seed).choice(np.array([0, 1, 2, 3, 128, 255], np.uint8), length)
     grant = build_grant(10, byte_limit=byte_limit)._replace(hint=hint)

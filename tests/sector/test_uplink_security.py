@@ -7,17 +7,26 @@ import pytest
 
 from polefuse.constants import REPLICA_COUNT
 from polefuse.pole.encoder import EncodedFrame
+from polefuse.server.sector.ingest import LONG_TAG_GUESS_COUNT, MAX_GUESS_COUNT
 from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
-from polefuse.wire.sizes import UPLOAD_HEADER_BYTES
+from polefuse.wire.sizes import LONG_UPLOAD_TAG_BYTES, UPLOAD_HEADER_BYTES, UPLOAD_TAG_BYTES
 from polefuse.wire.upload import encode_destination, encode_nonce_prefix, open_upload
-from tests.sector.cluster import RADIO_DELAY_NS, Cluster, list_fused_poles, start_cluster
+from tests.sector.cluster import (
+    RADIO_DELAY_NS,
+    Cluster,
+    list_fused_poles,
+    list_overruns,
+    start_cluster,
+)
 from tests.sector.test_ingest import ALL_POLES, OTHER_ADDRESS
 
 # One verification takes a replica about a microsecond.
-GUESSES_IN_TEN_YEARS = REPLICA_COUNT * 2e6 * 10 * 365 * 86400
+GUESSES_PER_SECOND = 2e6
+GUESSES_IN_TEN_YEARS = REPLICA_COUNT * GUESSES_PER_SECOND * 10 * 365 * 86400
+RESTARTS_IN_TEN_YEARS = 400  # of each replica
 
 
 def send_copies_first(cluster, address_count):
@@ -105,12 +114,57 @@ def test_pole_that_resumes_a_memory_snapshot_repeats_no_keystream():
     assert len(keystreams) == 2
 
 
-def test_upload_tag_withstands_ten_years_of_guesses():
-    cluster = start_cluster()
-    frame, upload = record_next_upload(cluster)
-    body = open_body(cluster.agents[0], frame, upload.node, upload.datagram)
-    tag_bytes = len(upload.datagram) - UPLOAD_HEADER_BYTES - len(body)
-    assert GUESSES_IN_TEN_YEARS / 256**tag_bytes < 2**-29
+def test_upload_tags_withstand_ten_years_of_guesses():
+    short_guess_count = REPLICA_COUNT * RESTARTS_IN_TEN_YEARS * MAX_GUESS_COUNT
+    short_probability = short_guess_count / 256**UPLOAD_TAG_BYTES
+    assert short_probability + GUESSES_IN_TEN_YEARS / 256**LONG_UPLOAD_TAG_BYTES < 2**-29
+    assert MAX_GUESS_COUNT - LONG_TAG_GUESS_COUNT > GUESSES_PER_SECOND
+
+
+def start_flooded_cluster(monkeypatch, **options):
+    """Return a cluster in which forgeries precede each datagram, and the guess limits are low."""
+    monkeypatch.setattr("polefuse.server.sector.ingest.LONG_TAG_GUESS_COUNT", 100)
+    monkeypatch.setattr("polefuse.server.sector.ingest.MAX_GUESS_COUNT", 400)
+    cluster = start_cluster(**options)
+
+    def add_forgeries(item):
+        for value in range(5 * (not parse_hello(item.datagram))):
+            cluster.deliver_uplink(item.node, item.datagram[:-4] + value.to_bytes(4), item.pole)
+        return RADIO_DELAY_NS
+
+    cluster.filter_uplink = add_forgeries
+    return cluster
+
+
+@pytest.mark.parametrize("budget_mbit_s", [1.6, 0.06, 0.014])
+def test_poles_switch_to_long_tags_within_their_grants_and_lose_no_upload(
+    monkeypatch, budget_mbit_s
+):
+    cluster = start_flooded_cluster(monkeypatch, budget_mbit_s=budget_mbit_s, routing="spread")
+    cluster.uplink.clear()
+    outcomes = cluster.run_frames(700)
+    cluster.filter_uplink = cluster.filter_downlink
+    upload_count = sum(not parse_hello(item.datagram) for item in cluster.uplink)
+    cluster.run_frames(10)
+    assert all(item._ingest._guess_count == 400 for item in cluster.replicas.values())
+    assert cluster.count_drops(DropReason.UNAUTHENTICATED) == 5 * upload_count
+    assert not any(item.abstain_reasons.any() for item in outcomes)
+    assert not list_overruns(cluster)
+
+
+def test_replica_verifies_no_short_tag_after_max_guess_count(monkeypatch):
+    cluster = start_flooded_cluster(monkeypatch)
+
+    def drop_replies(item):
+        return RADIO_DELAY_NS if item.datagram[0] == GRANT_TYPE else None
+
+    cluster.filter_downlink = drop_replies
+    cluster.run_frames(100)
+    assert not list_fused_poles(cluster.run_frames(10))
+    cluster.filter_downlink = lambda item: RADIO_DELAY_NS
+    assert list_fused_poles(cluster.run_frames(50)[-1:]) == ALL_POLES
+    cluster.boot_pole(0)
+    assert list_fused_poles(cluster.run_frames(30)[-1:]) == ALL_POLES
 
 
 def test_forgeries_with_one_wrong_tag_byte_are_refused_and_silence_no_pole():

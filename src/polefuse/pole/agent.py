@@ -43,6 +43,8 @@ from polefuse.wire.hello import (
 )
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
+    LONG_TAG_EXTRA_BYTES,
+    LONG_UPLOAD_TAG_BYTES,
     MAX_DATA_DATAGRAMS,
     REPEAT_DELAY_NS,
     compute_extra_header_bytes,
@@ -64,6 +66,7 @@ class _Boot(NamedTuple):
     boot_id: int
     key: PoleKey
     upload_cipher: UploadCipher
+    long_tag_cipher: UploadCipher
 
 
 class _UnspentGrant(NamedTuple):
@@ -109,6 +112,7 @@ class PoleAgent:
         self._builders: dict[int, UploadBuilder] = {}  # by bundle tag
         self._preferred_hashes: tuple[str, ...] = ()
         self._site_revision = 0
+        self._long_tag_end_frame = 0
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
         self._unspent_grants: dict[int, _UnspentGrant] = {}
         self._ungranted_views: dict[int, PoleView] = {}  # by frame
@@ -126,7 +130,10 @@ class PoleAgent:
         if not 0 < boot_id < 2**63:
             raise ValueError(f"boot_id must be a positive 63-bit number, got {boot_id}")
         key, boot_id = PoleKey(secret), tag_boot_id(secret, boot_id)
-        self._boots.appendleft(_Boot(boot_id, key, key.derive_upload_cipher(boot_id)))
+        long_tag_cipher = key.derive_upload_cipher(boot_id, LONG_UPLOAD_TAG_BYTES)
+        self._boots.appendleft(
+            _Boot(boot_id, key, key.derive_upload_cipher(boot_id), long_tag_cipher)
+        )
         self._hellos.request_hello()
 
     def add_bundle(self, bundle: ModelBundle) -> None:
@@ -257,6 +264,7 @@ class PoleAgent:
             del grants[min(grants)]
 
     def _accept_hello_reply(self, now: ClockReading, reply: HelloReply) -> int | None:
+        self._long_tag_end_frame = max(self._long_tag_end_frame, reply.long_tag_end_frame)
         if reply.revision > self._site_revision:
             self._site_revision, self.replicas = reply.revision, reply.replicas
         if reply.revision == self._site_revision:
@@ -308,7 +316,6 @@ class PoleAgent:
         self, builder: UploadBuilder, frame: int, source: PoleView, grant: Grant
     ) -> list[tuple[bytes, int]]:
         """Return each data body of the upload of frame, with its view code."""
-        grant = grant._replace(extra_header_bytes=self.extra_header_bytes)
         capture_ns = self.get_capture_ns(frame)
         is_partly_blind = len(source.sources) > 1 and source.is_partly_blind(capture_ns)
         is_report_due = is_partly_blind and not self._partial_upload_count % FAULT_REPORT_PERIOD
@@ -337,6 +344,10 @@ class PoleAgent:
             return
         if boot is not self._boots[0] or grant.bundle_tag != compute_bundle_tag(self.bundle_hash):
             self._hellos.request_hello()  # the planner has not learned of the change yet
+        has_long_tag = frame < self._long_tag_end_frame
+        cipher = boot.long_tag_cipher if has_long_tag else boot.upload_cipher
+        extra_bytes = self.extra_header_bytes + has_long_tag * LONG_TAG_EXTRA_BYTES
+        grant = grant._replace(extra_header_bytes=extra_bytes)
         if not (coded_bodies := self._build_bodies(builder, frame, source, grant)):
             return
         bodies, view_codes = zip(*coded_bodies, strict=True)
@@ -348,6 +359,6 @@ class PoleAgent:
             node = select_receiver(record.receivers, frame, pole_row, ordinal)
             self._hellos.upload_frames[node] = frame
             view_code = view_codes[0 if ordinal == REPEAT_ORDINAL else ordinal]
-            datagram = seal_upload(boot.upload_cipher, frame, upload, node, needs_grant, view_code)
+            datagram = seal_upload(cipher, frame, upload, node, needs_grant, view_code)
             due_ns = send_ns + (REPEAT_DELAY_NS if ordinal == REPEAT_ORDINAL else 0)
             heapq.heappush(self._queue, (due_ns, capture_ns + DEADLINE_NS, node, datagram))

@@ -23,7 +23,7 @@ def compile_network_kernels() -> None:
     addresses = create_address_table(1)
     record_address(addresses[0], bytes(ADDRESS_BYTES))
     open_uploads(
-        b"", entries, index_batch(b"", entries), 0, 0, b"", keys, addresses, bytearray(), log
+        b"", entries, index_batch(b"", entries), 0, 0, b"", keys, addresses, bytearray(), log, 0
     )
     drafts = GrantDrafts()
     drafts.add_records(GrantRecord(0, 0, 0, (), b""), NO_GRANTS, None, np.empty(0, GRANT_TARGET))

@@ -13,7 +13,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESCCM, AESGCM
 
 from polefuse.constants import LEGACY_POLE_PROTOCOL_VERSION
-from polefuse.wire.sizes import LEGACY_UPLOAD_TAG_BYTES, UPLOAD_TAG_BYTES
+from polefuse.wire.sizes import UPLOAD_TAG_BYTES
 
 NONCE_BYTES: Final = 12
 FULL_TAG_BYTES: Final = 16
@@ -22,7 +22,7 @@ _BOOT_RANDOM_BITS: Final = 39
 # A boot ID of LEGACY_POLE_PROTOCOL_VERSION has this bit of its checksum inverted.
 LEGACY_BOOT_FLAG: Final = 1 << _BOOT_RANDOM_BITS
 _MAX_CACHED_CIPHERS: Final = 16
-_HELLO, _UPLOAD, _DOWNLINK, _UPLOAD_MASK = range(4)
+_HELLO, _UPLOAD, _DOWNLINK, _UPLOAD_MASK, _LONG_TAG_UPLOAD = range(5)
 _DERIVATION_PREFIX: Final = b"polefuse wire %d" % LEGACY_POLE_PROTOCOL_VERSION
 _DERIVATION_INPUT: Final = struct.Struct(">Bqq")
 
@@ -41,8 +41,9 @@ class MaskedCcm:
     pole cannot avoid when it resumes a memory snapshot, shows only if the plaintexts are equal.
     """
 
-    def __init__(self, key: bytes, mask_key: bytes) -> None:
-        self._cipher, self._mask_cipher = AESCCM(key, UPLOAD_TAG_BYTES), AESGCM(mask_key)
+    def __init__(self, key: bytes, mask_key: bytes, tag_bytes: int) -> None:
+        self._cipher, self._mask_cipher = AESCCM(key, tag_bytes), AESGCM(mask_key)
+        self._tag_bytes = tag_bytes
 
     def encrypt(self, nonce: bytes, data: bytes, associated_data: bytes) -> bytes:
         """Return the ciphertext of data, followed by the tag."""
@@ -50,14 +51,14 @@ class MaskedCcm:
 
     def decrypt(self, nonce: bytes, sealed: bytes, associated_data: bytes) -> bytes:
         """Invert encrypt, or raise InvalidTag."""
-        if len(sealed) < UPLOAD_TAG_BYTES:
+        if len(sealed) < self._tag_bytes:
             raise InvalidTag
         return self._cipher.decrypt(nonce, self._apply_mask(nonce, sealed), associated_data)
 
     def _apply_mask(self, nonce: bytes, sealed: bytes) -> bytes:
-        body, tag = sealed[:-UPLOAD_TAG_BYTES], sealed[-UPLOAD_TAG_BYTES:]
+        body, tag = sealed[: -self._tag_bytes], sealed[-self._tag_bytes :]
         # GCM without its tag is counter mode.
-        masked = self._mask_cipher.encrypt(tag + nonce[UPLOAD_TAG_BYTES:], body, None)
+        masked = self._mask_cipher.encrypt(tag + nonce[self._tag_bytes :], body, None)
         return masked[: len(body)] + tag
 
 
@@ -97,16 +98,18 @@ class PoleKey:
         context = (_DOWNLINK, boot_id, incarnation)
         return self._ciphers.get(context) or self._derive_cipher(context)
 
-    def derive_upload_cipher(self, boot_id: int) -> UploadCipher:
+    def derive_upload_cipher(self, boot_id: int, tag_bytes: int = UPLOAD_TAG_BYTES) -> UploadCipher:
         """Return the cipher of the uploads of boot_id. Unlike GCM, CCM tolerates a short tag."""
-        key, mask_key = self.derive_upload_keys(boot_id)
-        return MaskedCcm(key, mask_key) if mask_key else AESCCM(key, LEGACY_UPLOAD_TAG_BYTES)
+        key, mask_key = self.derive_upload_keys(boot_id, tag_bytes)
+        return MaskedCcm(key, mask_key, tag_bytes) if mask_key else AESCCM(key, UPLOAD_TAG_BYTES)
 
-    def derive_upload_keys(self, boot_id: int) -> tuple[bytes, bytes | None]:
-        """Return the arguments of MaskedCcm. A legacy boot has no mask_key."""
-        is_legacy = self.is_legacy_boot(boot_id)
-        mask_key = None if is_legacy else self._derive_key((_UPLOAD_MASK, boot_id, 0))
-        return self._derive_key((_UPLOAD, boot_id, 0)), mask_key
+    def derive_upload_keys(self, boot_id: int, tag_bytes: int) -> tuple[bytes, bytes | None]:
+        """Return the keys of MaskedCcm. A legacy boot has no mask_key, and only the short tag."""
+        if self.is_legacy_boot(boot_id):
+            return self._derive_key((_UPLOAD, boot_id, 0)), None
+        # CCM allows one tag length per key.
+        purpose = _UPLOAD if tag_bytes == UPLOAD_TAG_BYTES else _LONG_TAG_UPLOAD
+        return self._derive_key((purpose, boot_id, 0)), self._derive_key((_UPLOAD_MASK, boot_id, 0))
 
     def derive_downlink_key(self, boot_id: int, incarnation: int) -> bytes:
         """Return the key of get_downlink_cipher."""

@@ -48,15 +48,16 @@ class GrantRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return range(self.first_frame, self.first_frame + self.frame_count)
 
 
-class HelloReply(msgspec.Struct, frozen=True, array_like=True):
+class HelloReply(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """What a pole needs to know about the service."""
 
-    hello_frame: int | None  # None in an unsolicited announcement of new replicas
+    hello_frame: int | None  # None in an unsolicited announcement
     arrival_ns: int  # of the hello, on the group clock
     departure_ns: int  # of this reply
     bundle_hashes: tuple[str, ...]  # those that the replica accepts, the preferred one first
     revision: int  # of the site; a pole ignores replicas from a lower revision than it has seen
     replicas: tuple[ReplicaAddress, ...]
+    long_tag_end_frame: int = 0  # the uploads of earlier frames need LONG_UPLOAD_TAG_BYTES
 
 
 encode_downlink_body: Final = msgspec.msgpack.Encoder().encode

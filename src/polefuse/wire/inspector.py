@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import itertools
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
@@ -11,7 +12,7 @@ from numpy.typing import NDArray
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import FRAME_PERIOD_NS, IP_UDP_HEADER_BYTES, TOKENS_PER_POLE
 from polefuse.wire.body import parse_bodies
-from polefuse.wire.crypto import PoleKey, UploadCipher
+from polefuse.wire.crypto import PoleKey
 from polefuse.wire.downlink import (
     GRANT_TYPE,
     GrantRecord,
@@ -22,6 +23,7 @@ from polefuse.wire.downlink import (
 from polefuse.wire.grant import unpack_grants
 from polefuse.wire.hello import compute_hello_bytes, parse_hello
 from polefuse.wire.plan import Plan
+from polefuse.wire.sizes import UPLOAD_TAG_LENGTHS
 from polefuse.wire.upload import (
     FRAME_WINDOW,
     MAX_ORDINAL,
@@ -44,7 +46,7 @@ _RETAINED_FRAME_COUNT: Final = 4 * FRAME_WINDOW
 
 class _SeenRecord(NamedTuple):
     record: GrantRecord
-    upload_cipher: UploadCipher  # of the granted boot
+    boot_id: int
 
 
 class WireInspector:
@@ -60,7 +62,7 @@ class WireInspector:
         self._layout, self._hello_period = layout, hello_period
         self._pole_ids: list[int] = layout.pole_ids.tolist()
         self._keys = {pole: PoleKey(secret) for pole, secret in pole_keys.items()}
-        self._get_cipher = functools.lru_cache(2 * len(pole_keys))(PoleKey.derive_upload_cipher)
+        self._get_cipher = functools.lru_cache(4 * len(pole_keys))(PoleKey.derive_upload_cipher)
         # By frame and pole ID: the records that grant it.
         self._records: dict[int, dict[int, list[_SeenRecord]]] = {}
 
@@ -75,7 +77,7 @@ class WireInspector:
             pole, key = header.pole, self._keys[header.pole]
             body = open_downlink(key, datagram, header)
             for record in decode_grant_records(body) if body else ():
-                seen = _SeenRecord(record, self._get_cipher(key, header.boot_id))
+                seen = _SeenRecord(record, header.boot_id)
                 digest = hashlib.sha256(b"%d %b" % (header.boot_id, record.body)).digest()
                 grant_id = int.from_bytes(digest[:_GRANT_ID_BYTES])
                 grant_row = grant_rows.setdefault(record.body, len(grant_rows))
@@ -141,7 +143,9 @@ class WireInspector:
         """Return the frame and the grant under which datagram is authentic, and its body."""
         pole = self._pole_ids[row]
         for frame in self._list_possible_frames(nearest_frame):
-            for record, cipher in self._records.get(frame, {}).get(pole, ()):
+            records = self._records.get(frame, {}).get(pole, ())
+            for tag_bytes, (record, boot_id) in itertools.product(UPLOAD_TAG_LENGTHS, records):
+                cipher = self._get_cipher(self._keys[pole], boot_id, tag_bytes)
                 node = select_receiver(record.receivers, frame, row, ordinal)
                 context = encode_nonce_prefix(frame), encode_destination(node)
                 if body := open_upload(cipher, datagram, *context):

@@ -14,9 +14,7 @@ from polefuse.constants import LATEST_CLOSE_NS
 from polefuse.jit import inline_kernel, kernel
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
-    LEGACY_UPLOAD_TAG_BYTES,
     UPLOAD_HEADER_BYTES,
-    UPLOAD_TAG_BYTES,
 )
 from polefuse.wire.upload import (
     REPEAT_ORDINAL,
@@ -154,13 +152,11 @@ def reassemble_uploads(
         wire_bytes, is_new = length + DATAGRAM_OVERHEAD_BYTES, start > first_position
         if state["received_mask"] >> ordinal & 1:
             continue
-        # The log does not say which tag a datagram had, so the limit assumes the shorter one.
-        min_wire_bytes = wire_bytes - UPLOAD_TAG_BYTES + LEGACY_UPLOAD_TAG_BYTES
-        if state["wire_bytes"] + min_wire_bytes > byte_limits[row]:
+        if state["wire_bytes"] + wire_bytes > byte_limits[row]:
             ungranted_count += is_new
             continue
         state["received_mask"] |= 1 << ordinal
-        state["wire_bytes"] += min_wire_bytes
+        state["wire_bytes"] += wire_bytes
         if is_new:
             arrival = (row, ordinal, wire_bytes, entry["offset_ns"])
             arrival_count = _append_column(arrivals, arrival_count, arrival)

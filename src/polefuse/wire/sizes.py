@@ -23,14 +23,16 @@ PROTECTION_REPEAT: Final = 1  # one copy of the first datagram
 REPEAT_DELAY_NS: Final = 35 * MILLISECOND_NS
 
 UPLOAD_HEADER_BYTES: Final = 4
-# Failed verifications are not limited, because forgeries could then silence a pole. Ten years of
-# guesses, as fast as three replicas can verify them, succeed with a probability below 2^-29.
-UPLOAD_TAG_BYTES: Final = 10
-LEGACY_UPLOAD_TAG_BYTES: Final = 8
+UPLOAD_TAG_BYTES: Final = 8
+# A replica asks for this tag once many verifications have failed. The pole counts the difference
+# like extra_header_bytes.
+LONG_UPLOAD_TAG_BYTES: Final = 10
+LONG_TAG_EXTRA_BYTES: Final = LONG_UPLOAD_TAG_BYTES - UPLOAD_TAG_BYTES
+UPLOAD_TAG_LENGTHS: Final = UPLOAD_TAG_BYTES, LONG_UPLOAD_TAG_BYTES
 DATAGRAM_OVERHEAD_BYTES: Final = IP_UDP_HEADER_BYTES + UPLOAD_HEADER_BYTES + UPLOAD_TAG_BYTES
 MAX_SUMMARY_BYTES: Final = 16
 MAX_DATA_DATAGRAMS: Final = 60
-MAX_BODY_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - DATAGRAM_OVERHEAD_BYTES
+MAX_BODY_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - DATAGRAM_OVERHEAD_BYTES - LONG_TAG_EXTRA_BYTES
 # The token bytes that one datagram holds, and so the highest usable rate.
 MAX_DATAGRAM_TOKEN_BYTES: Final = MAX_BODY_BYTES - MAX_INDEX_CODE_BYTES - MAX_SUMMARY_BYTES
 

@@ -19,10 +19,10 @@ from polefuse.constants import IP_UDP_HEADER_BYTES, MAX_DATAGRAM_WIRE_BYTES
 from polefuse.jit import inline_kernel
 from polefuse.wire.crypto import NONCE_BYTES, UploadCipher
 from polefuse.wire.sizes import (
-    LEGACY_UPLOAD_TAG_BYTES,
     MAX_DATA_DATAGRAMS,
     PROTECTION_REPEAT,
     UPLOAD_HEADER_BYTES,
+    UPLOAD_TAG_BYTES,
 )
 
 # Pole row, ordinal, is_last, plaintext body.
@@ -43,7 +43,7 @@ ROW_MASK: Final = (1 << _FRAME_SHIFT) - 1
 _LAST_FLAG: Final = MAX_ORDINAL + 1
 NEEDS_GRANT_FLAG: Final = 2 * _LAST_FLAG
 NOT_AN_UPLOAD: Final = -1
-_MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + LEGACY_UPLOAD_TAG_BYTES
+_MIN_BYTES: Final = UPLOAD_HEADER_BYTES + 1 + UPLOAD_TAG_BYTES
 _MAX_BYTES: Final = MAX_DATAGRAM_WIRE_BYTES - IP_UDP_HEADER_BYTES
 
 

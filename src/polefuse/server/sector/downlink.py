@@ -6,7 +6,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import GRANT_WINDOW_FRAMES, LATEST_CLOSE_NS, PLAN_HORIZON_FRAMES
+from polefuse.constants import (
+    FRAMES_PER_SECOND,
+    GRANT_WINDOW_FRAMES,
+    LATEST_CLOSE_NS,
+    PLAN_HORIZON_FRAMES,
+)
 from polefuse.replication.values import NO_FRAME, Owner
 from polefuse.server.native_ciphers import NativeCipher
 from polefuse.server.sector.bundles import SectorBundles
@@ -30,6 +35,8 @@ from polefuse.wire.hello import Hello
 # A boot's first grant is planned for at most this many frames after its hello.
 _NEW_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + GRANT_WINDOW_FRAMES
 _MAX_CACHED_TARGET_TABLES: Final = 4 * GRANT_WINDOW_FRAMES
+# A request for long tags lasts this long, and is renewed every second.
+_LONG_TAG_FRAMES: Final = 60 * FRAMES_PER_SECOND
 
 # Frames, their grants, the pole rows to include (None: all), and the collection whose receivers
 # apply.
@@ -59,6 +66,7 @@ class Downlink:
         self._request_frames: dict[int, int] = {}  # by pole row
         self._newest: FrameCollection | None = None
         self._rerouted_frame = NO_FRAME  # the newest whose plan changed the receivers
+        self._long_tag_end_frame = 0
 
     def take_datagrams(self) -> bytes:
         """Return the batch of the datagrams queued since the previous call."""
@@ -106,8 +114,17 @@ class Downlink:
         """Use settings in hello replies. Announce changed addresses or bundles, twice."""
         previous, self._settings = self._settings, settings
         has_same_bundles = settings.sector.bundle_hashes == previous.sector.bundle_hashes
-        if has_same_bundles and settings.addresses == previous.addresses:
-            return
+        if not has_same_bundles or settings.addresses != previous.addresses:
+            self._queue_announcements()
+
+    def request_long_tags(self, current_frame: int) -> None:
+        """Ask all poles for long upload tags, in announcements and in hello replies."""
+        end_frame = current_frame + _LONG_TAG_FRAMES
+        if end_frame >= self._long_tag_end_frame + FRAMES_PER_SECOND:
+            self._long_tag_end_frame = end_frame
+            self._queue_announcements()
+
+    def _queue_announcements(self) -> None:
         announcements = [
             pack_entry(self._seal_reply(pole, session.boot_id, None, 0, 0), address)
             for pole, session in self._sessions.by_pole.items()
@@ -199,6 +216,8 @@ class Downlink:
     ) -> bytes:
         revision, addresses = self._settings.revision, self._settings.addresses
         hashes = self._bundles.list_hashes(self._settings)
-        reply = HelloReply(hello_frame, arrival_ns, time_ns, hashes, revision, addresses)
+        reply = HelloReply(
+            hello_frame, arrival_ns, time_ns, hashes, revision, addresses, self._long_tag_end_frame
+        )
         key, body = self._sessions.by_pole[pole].key, encode_downlink_body(reply)
         return self._sealer.seal_datagram(key, HELLO_REPLY_TYPE, boot_id, pole, 0, body)

@@ -33,6 +33,10 @@ from polefuse.wire.upload import (
 _RETAINED_FRAME_COUNT: Final = 12
 # Several times what a pole sends in a frame with 64 float16 tokens of 128 values.
 _MAX_QUEUED_DATAGRAMS_PER_POLE: Final = 64
+# Wrong short tags in one run of a replica. From the first count, it asks the poles for long tags.
+# From the second, which takes over a second longer, it verifies no short tag.
+LONG_TAG_GUESS_COUNT: Final = 2**20
+MAX_GUESS_COUNT: Final = 2**22
 
 
 class Ingest:
@@ -60,6 +64,7 @@ class Ingest:
         self._direct_hellos: list[Hello] = []
         self.relayed_batches_ns: dict[int, int] = {}
         self._queue: list[bytes] = []  # batches
+        self._guess_count = 0
         self._node, self._get_frame = node, layout.get_frame
         # What follows the prefix of a nonce: space for the header, and the associated data.
         self._context_suffix = bytes(UPLOAD_HEADER_BYTES) + encode_destination(node)
@@ -105,6 +110,8 @@ class Ingest:
                 self._receive_uploads(collection, batch, entries, len(residues), clock_offset_ns)
             else:
                 drop_counts[DropReason.UNGRANTED] += residues.count(residue)
+        if self._guess_count >= LONG_TAG_GUESS_COUNT:
+            self._downlink.request_long_tags(current_frame)
         index = -1
         for _ in range(residues.count(NOT_AN_UPLOAD)):
             index = residues.index(NOT_AN_UPLOAD, index + 1)
@@ -157,7 +164,7 @@ class Ingest:
     ) -> None:
         """Log the new, authentic uploads of collection."""
         buffer = np.empty(len(batch), np.uint8)
-        log_bytes, verdict_count = open_uploads(
+        log_bytes, verdict_count, guess_count = open_uploads(
             batch,
             entries,
             entry_count,
@@ -168,7 +175,9 @@ class Ingest:
             self._sessions.addresses,
             collection.received_masks,
             buffer,
+            MAX_GUESS_COUNT - self._guess_count,
         )
+        self._guess_count += guess_count
         for verdict, row in entries[2:, :verdict_count].T.tolist() if verdict_count else ():
             if verdict == NEEDS_GRANT:
                 self._downlink.request_window(row, collection.frame)

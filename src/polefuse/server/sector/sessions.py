@@ -19,11 +19,11 @@ from polefuse.server.sector.address_table import (
 )
 from polefuse.server.sector.datagram_batch import Address
 from polefuse.server.sector.frame_plan import Boot, decode_boots, encode_plan_part
-from polefuse.server.sector.upload_opening import NO_SESSION, UPLOAD_KEY
+from polefuse.server.sector.upload_opening import MAX_UPLOAD_CIPHERS, NO_SESSION, UPLOAD_KEY
 from polefuse.wire.crypto import PoleKey
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import Hello, compute_bundle_tag
-from polefuse.wire.sizes import LEGACY_UPLOAD_TAG_BYTES
+from polefuse.wire.sizes import UPLOAD_TAG_LENGTHS
 
 NO_BOOT_ID: Final = 0
 # Ages, in frames, at which a hello is current.
@@ -31,24 +31,28 @@ _CURRENT_HELLO_AGES: Final = range(-1, 6)
 _PREVIOUS_BOOT_FRAMES: Final = PLAN_HORIZON_FRAMES + _CURRENT_HELLO_AGES.stop
 # Three of the longest hello periods.
 _CONFLICT_FRAMES: Final = 3 * MAX_HELLO_PERIOD
+_MAX_FRAME: Final = 2**63 - 1
 
 
 class _UploadCiphers(NamedTuple):
-    """The native form of one boot's UploadCipher."""
+    """The native form of an UploadCipher."""
 
     cipher: NativeCipher
     mask_cipher: NativeCipher | None
+    tag_bytes: int
 
 
-def _derive_upload_ciphers(pole_key: PoleKey, boot_id: int) -> _UploadCiphers:
-    key, mask_key = pole_key.derive_upload_keys(boot_id)
-    if mask_key is None:
-        return _UploadCiphers(
-            NativeCipher(key, Operation.DECRYPT_CCM, LEGACY_UPLOAD_TAG_BYTES), None
-        )
-    return _UploadCiphers(
-        NativeCipher(key, Operation.DECRYPT_CCM), NativeCipher(mask_key, Operation.ENCRYPT_GCM)
-    )
+def _derive_upload_ciphers(pole_key: PoleKey, boot_id: int) -> list[_UploadCiphers]:
+    """Return the ciphers of each tag length that boot_id can use."""
+    ciphers, mask_cipher = [], None
+    for tag_bytes in UPLOAD_TAG_LENGTHS:
+        key, mask_key = pole_key.derive_upload_keys(boot_id, tag_bytes)
+        cipher = NativeCipher(key, Operation.DECRYPT_CCM, tag_bytes)
+        if mask_key is None:
+            return [_UploadCiphers(cipher, None, tag_bytes)]
+        mask_cipher = mask_cipher or NativeCipher(mask_key, Operation.ENCRYPT_GCM)
+        ciphers.append(_UploadCiphers(cipher, mask_cipher, tag_bytes))
+    return ciphers
 
 
 @dataclass(slots=True)
@@ -61,7 +65,7 @@ class PoleSession:
     boot_frame: int = 0
     previous_boot_id: int = NO_BOOT_ID
     # Of boot_id, then of previous_boot_id, whose grants a pole spends after a change of key.
-    upload_ciphers: tuple[_UploadCiphers, ...] = ()
+    upload_ciphers: tuple[list[_UploadCiphers], ...] = ()
     downlink_ciphers: dict[int, NativeCipher] = field(default_factory=dict)  # by boot ID
     bundle_tag: int = 0
     heard_frame: int = 0  # of the newest hello, received directly or through a peer
@@ -85,10 +89,16 @@ class PoleSession:
         """Return whether key leaves the ciphers of boot_id as they are."""
         return key.get_boot_secret(boot_id) == self.key.get_boot_secret(boot_id)
 
-    def build_upload_key(self) -> tuple[int, ...]:
+    def build_upload_key(self) -> tuple[object, ...]:
         """Return this session's UPLOAD_KEY."""
-        handles = [item.handle if item else 0 for boot in self.upload_ciphers for item in boot]
-        return self.index, *(handles + [0] * 4)[:4], self.boot_frame + _PREVIOUS_BOOT_FRAMES
+        last_frames = _MAX_FRAME, self.boot_frame + _PREVIOUS_BOOT_FRAMES
+        rows = [
+            (cipher.handle, mask_cipher.handle if mask_cipher else 0, tag_bytes, last_frame)
+            for boot, last_frame in zip(self.upload_ciphers, last_frames, strict=False)
+            for cipher, mask_cipher, tag_bytes in boot
+        ]
+        padding = [(0, 0, 0, 0)] * (MAX_UPLOAD_CIPHERS - len(rows))
+        return self.index, len(rows), *zip(*rows, *padding, strict=True)
 
     @property
     def boot_secret(self) -> bytes:

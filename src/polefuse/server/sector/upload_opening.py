@@ -20,7 +20,7 @@ from polefuse.server.sector.datagram_batch import (
 from polefuse.wire.crypto import FULL_TAG_BYTES, NONCE_BYTES
 from polefuse.wire.drops import DropReason
 from polefuse.wire.reassembly import ENTRY_HEADER, write_entry_header
-from polefuse.wire.sizes import LEGACY_UPLOAD_TAG_BYTES, UPLOAD_HEADER_BYTES, UPLOAD_TAG_BYTES
+from polefuse.wire.sizes import UPLOAD_HEADER_BYTES, UPLOAD_TAG_BYTES
 from polefuse.wire.upload import (
     FRAME_WINDOW,
     read_frame_residue,
@@ -29,15 +29,17 @@ from polefuse.wire.upload import (
 )
 
 NO_SESSION: Final = -1
-# Per pole row. The ciphers are handles of NativeCipher, or 0. A legacy boot has no mask cipher.
+# Two boots, each with both tag lengths.
+MAX_UPLOAD_CIPHERS: Final = 4
+# Per pole row, in the order in which they are tried.
 UPLOAD_KEY: Final = np.dtype(
     [
         ("session_index", "i8"),
-        ("cipher", "i8"),
-        ("mask_cipher", "i8"),
-        ("previous_cipher", "i8"),
-        ("previous_mask_cipher", "i8"),
-        ("previous_last_frame", "i8"),  # for which the previous boot may have a grant
+        ("cipher_count", "i8"),
+        ("ciphers", "i8", MAX_UPLOAD_CIPHERS),  # handles of NativeCipher, like the next
+        ("mask_ciphers", "i8", MAX_UPLOAD_CIPHERS),  # 0 for a legacy boot
+        ("tag_bytes", "i8", MAX_UPLOAD_CIPHERS),
+        ("last_frames", "i8", MAX_UPLOAD_CIPHERS),  # for which the boot may have a grant
     ]
 )
 # The verdict on an upload is one of the first two, or a key of DROP_REASONS.
@@ -50,6 +52,8 @@ DROP_REASONS: Final = {
 }
 _LOG_HEADER_BYTES: Final = ENTRY_HEADER.size
 _NONCE_PREFIX_BYTES: Final = NONCE_BYTES - UPLOAD_HEADER_BYTES
+# The context (the nonce, the destination and a C int), scratch space, and the body to write.
+_Buffers = tuple[Bytes, Bytes, Bytes]
 
 
 @kernel
@@ -69,10 +73,10 @@ def index_batch(batch: bytes, entries: NDArray[np.int64]) -> int:
 
 @kernel
 def _decrypt_body(
-    cipher: int, mask_cipher: int, sealed: Bytes, context: Bytes, scratch: Bytes, body: Bytes
+    cipher: int, mask_cipher: int, tag_bytes: int, sealed: Bytes, buffers: _Buffers
 ) -> int:
     """Write body as UploadCipher.decrypt does. Return its size, or 0 if sealed is not authentic."""
-    tag_bytes = UPLOAD_TAG_BYTES if mask_cipher else LEGACY_UPLOAD_TAG_BYTES
+    context, scratch, body = buffers
     body_bytes = len(sealed) - tag_bytes
     if body_bytes <= 0:
         return 0
@@ -88,26 +92,30 @@ def _decrypt_body(
 
 @kernel
 def _authenticate_upload(
-    datagram: Bytes, frame: int, key: np.void, context: Bytes, scratch: Bytes, body: Bytes
-) -> tuple[int, int]:
-    """Return the verdict and the size of body. context has the nonce, destination and a C int."""
+    datagram: Bytes,
+    frame: int,
+    key: np.void,
+    buffers: _Buffers,
+    max_guess_count: int,
+) -> tuple[int, int, int]:
+    """Return the verdict, the size of the body, and the short tags that a forgery has tried."""
     if key["session_index"] == NO_SESSION:
-        return _UNKNOWN_POLE, 0
-    if not key["cipher"]:
-        return _UNGRANTED, 0
-    write_bytes(context, _NONCE_PREFIX_BYTES, datagram[:UPLOAD_HEADER_BYTES])
-    sealed = datagram[UPLOAD_HEADER_BYTES:]
-    for cipher, mask_cipher in (
-        (key["cipher"], key["mask_cipher"]),
-        (
-            key["previous_cipher"] * (frame <= key["previous_last_frame"]),
-            key["previous_mask_cipher"],
-        ),
-    ):
-        size = _decrypt_body(cipher, mask_cipher, sealed, context, scratch, body) if cipher else 0
+        return _UNKNOWN_POLE, 0, 0
+    if not key["cipher_count"]:
+        return _UNGRANTED, 0, 0
+    write_bytes(buffers[0], _NONCE_PREFIX_BYTES, datagram[:UPLOAD_HEADER_BYTES])
+    sealed, guess_count = datagram[UPLOAD_HEADER_BYTES:], 0
+    for index in range(key["cipher_count"]):
+        mask_cipher, tag_bytes = key["mask_ciphers"][index], key["tag_bytes"][index]
+        # A legacy boot has no long tag, so a limit would let forgeries silence it.
+        is_limited = tag_bytes == UPLOAD_TAG_BYTES and mask_cipher != 0
+        if frame > key["last_frames"][index] or (is_limited and guess_count >= max_guess_count):
+            continue
+        size = _decrypt_body(key["ciphers"][index], mask_cipher, tag_bytes, sealed, buffers)
         if size:
-            return ACCEPTED, size
-    return _UNAUTHENTICATED, 0
+            return ACCEPTED, size, 0
+        guess_count += is_limited
+    return _UNAUTHENTICATED, 0, guess_count
 
 
 @kernel
@@ -122,11 +130,13 @@ def open_uploads(
     addresses: NDArray[np.int64],
     received_masks: bytearray,
     log: Bytes,
-) -> tuple[int, int]:
+    max_guess_count: int,
+) -> tuple[int, int, int]:
     """Write the new, authentic uploads of frame to log, and record their senders' addresses.
 
     entries is [4, entry]: the two results of index_batch, then space for the verdict and the pole
-    row of each upload that is not just ACCEPTED. Returns the bytes in log and the verdict count.
+    row of each upload that is not just ACCEPTED. Returns the bytes in log, the verdict count and
+    the number of wrong short tags. After max_guess_count of those, only long tags are verified.
     """
     content, words = np.frombuffer(batch, np.uint8), np.frombuffer(batch, np.int64)
     masks = np.frombuffer(received_masks, np.int64)
@@ -134,7 +144,7 @@ def open_uploads(
     context = np.empty(NONCE_BYTES + 8, np.uint8)
     write_bytes(context, 0, np.frombuffer(nonce_and_destination, np.uint8))
     positions, residues, verdicts, verdict_rows = entries[0], entries[1], entries[2], entries[3]
-    log_bytes = verdict_count = 0
+    log_bytes = verdict_count = guess_count = 0
     for index in range(entry_count):
         if residues[index] != frame % FRAME_WINDOW:
             continue
@@ -143,8 +153,10 @@ def open_uploads(
         row, ordinal, _ = read_upload_header(datagram, 0)
         verdict, body_bytes, body = _UNKNOWN_POLE, 0, log[log_bytes + _LOG_HEADER_BYTES :]
         if row < len(keys):
-            key = keys[row]
-            verdict, body_bytes = _authenticate_upload(datagram, frame, key, context, scratch, body)
+            verdict, body_bytes, added_count = _authenticate_upload(
+                datagram, frame, keys[row], (context, scratch, body), max_guess_count - guess_count
+            )
+            guess_count += added_count
         if verdict == ACCEPTED:
             is_new, address_end = masks[row] >> ordinal & 1 == 0, start // WORD_BYTES
             address_words = words[address_end - ADDRESS_WORDS : address_end]
@@ -160,4 +172,4 @@ def open_uploads(
         if verdict != ACCEPTED:
             verdicts[verdict_count], verdict_rows[verdict_count] = verdict, row
             verdict_count += 1
-    return log_bytes, verdict_count
+    return log_bytes, verdict_count, guess_count
