@@ -148,6 +148,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [two-agents-with-one-key](bug-two-agents-with-one-key.md)
 
 **Failover and recovery:**
+[change-with-node-down-hangs](bug-change-with-node-down-hangs.md),
 [crash-during-seal-blocks-two-nodes](bug-crash-during-seal-blocks-two-nodes.md),
 [epoch-list-grows](bug-epoch-list-grows.md),
 [false-no-evidence-after-inbound-cut](bug-false-no-evidence-after-inbound-cut.md),

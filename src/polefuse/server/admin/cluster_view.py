@@ -105,11 +105,12 @@ def list_pending_work(
     Without includes_move, the revision must be in force, but the history copy may continue.
     """
     retiring = sector.retiring if includes_move else ()
+    required_down_ids = view.list_down_members(site, sector)
     for replica in sector.replicas + retiring:
         subject = f"sector {sector.id} on node {site.get_node(replica.node).name}"
         status = view.get_sector_status(replica.node, sector.id)
         if replica.node not in view.reachable_ids:
-            if replica in sector.replicas:
+            if replica in sector.replicas and replica.node in required_down_ids:
                 yield PendingWork(f"{subject} is unreachable")
         elif status is None or status.worker != replica.worker:
             yield PendingWork(f"{subject} has not started")
