@@ -112,6 +112,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [removed-intersection-blocks-new-subscriptions](bug-removed-intersection-blocks-new-subscriptions.md),
 [replay-hangs-on-partitioned-replica](bug-replay-hangs-on-partitioned-replica.md),
 [request-body-stalls-worker](bug-request-body-stalls-worker.md),
+[simultaneous-requests-stall-worker](bug-simultaneous-requests-stall-worker.md),
 [slow-consumer-gets-only-gaps](bug-slow-consumer-gets-only-gaps.md)
 
 **Storage, backups and clocks:**

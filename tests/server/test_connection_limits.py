@@ -186,6 +186,33 @@ def test_only_the_start_of_a_body_is_parsed(run_worker, monkeypatch, token, head
     assert 0 < sum(sizes) <= 32 << 10
 
 
+def test_requests_of_open_connections_are_parsed_within_the_throttle(run_worker, monkeypatch):
+    """Many connections can send at once, long after the throttle has admitted each of them."""
+    slice_sizes, data_received = [], web.RequestHandler.data_received
+
+    def record_size(handler, data):
+        slice_sizes[-1] += len(data)
+        data_received(handler, data)
+
+    async def acquire_slice():
+        slice_sizes.append(0)
+
+    async def send_bodies(worker):
+        worker.throttle.acquire_slice = acquire_slice
+        await acquire_slice()
+        headers, body = "Transfer-Encoding: chunked\r\n", b"1\r\nx\r\n" * 5000 + b"0\r\n\r\n"
+        connections = [await worker.open_connection() for _ in range(MAX_ANONYMOUS_COUNT)]
+        answers = await asyncio.gather(
+            *(worker.send_request("/v1/site", "", headers, body, item) for item in connections)
+        )
+        assert all(" 401 " in answer for answer in answers)
+        await wait_until(lambda: sum(slice_sizes) > len(body) * len(connections))
+
+    monkeypatch.setattr("aiohttp.web.RequestHandler.data_received", record_size)
+    run_worker(send_bodies)
+    assert max(slice_sizes) <= 1 << 10
+
+
 def test_administrator_sends_large_bodies_over_one_connection(run_worker):
     async def send_bodies(worker):
         connection = await worker.open_connection()

@@ -12,12 +12,16 @@ from aiohttp import web
 
 from polefuse.server.api.call_pacer import CallPacer
 from polefuse.server.api.responses import ApiError
+from polefuse.server.api.throttle import BackgroundThrottle
+from polefuse.server.logs import log_warning
 
 _MAX_AUTHENTICATED_COUNT: Final = 10_000
 _MAX_ANONYMOUS_COUNT: Final = 2048
 # Of one request with its body, unless it has an admin token.
 _MAX_REQUEST_BYTES: Final = 32 << 10
 _OVERSIZED_REQUEST_TIMEOUT_S: Final = 1.0
+# Parsing this many bytes of one-byte chunks or of pipelined requests takes less than one slice.
+_PARSED_BATCH_BYTES: Final = 1 << 10
 
 
 class ConnectionPool:
@@ -29,11 +33,19 @@ class ConnectionPool:
 
     def __init__(self, descriptor_limit: int) -> None:
         self.closings = CallPacer()
+        self.unparsed_connections = asyncio.Queue["ApiConnection"]()
         self._max_anonymous_count = min(_MAX_ANONYMOUS_COUNT, descriptor_limit // 8)
         self._max_authenticated_count = min(_MAX_AUTHENTICATED_COUNT, descriptor_limit * 5 // 8)
         self._anonymous = OrderedDict["ApiConnection", None]()  # oldest first, like _idle
         self._idle = OrderedDict["ApiConnection", None]()
         self._busy: set[ApiConnection] = set()
+
+    async def parse_requests(self, throttle: BackgroundThrottle) -> None:
+        """Parse the connections' received bytes in turn, within throttle, until cancelled."""
+        while True:
+            connection = await self.unparsed_connections.get()
+            await throttle.acquire_slice()
+            connection.parse_batch()
 
     def add_connection(self, connection: "ApiConnection") -> None:
         """Add an anonymous connection, and close the oldest one if there are too many."""
@@ -68,15 +80,19 @@ class ConnectionPool:
 
 
 class ApiConnection(asyncio.Protocol):
-    """Passes a connection's events to handler, which parses all bytes that it gets at once."""
+    """Passes a connection's events to handler, which parses all bytes that it gets at once.
+
+    Bytes therefore wait for ConnectionPool.parse_requests, unless they follow an admin token.
+    """
 
     abort_connection: Callable[[], object]  # Until connection_made, it must cancel the handshake.
 
     def __init__(self, pool: ConnectionPool, handler: asyncio.Protocol) -> None:
         self._pool, self._handler = pool, handler
         self._remaining_bytes = _MAX_REQUEST_BYTES
+        self._unparsed = bytearray()  # within the limit
         self._withheld = b""  # beyond the limit; the transport is paused
-        self._has_request = False
+        self._has_request = self._is_queued = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -84,6 +100,7 @@ class ApiConnection(asyncio.Protocol):
         self._handler.connection_made(transport)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._unparsed.clear()
         self._pool.closings.add_call(functools.partial(self._close_handler, exc))
 
     def _close_handler(self, error: Exception | None) -> None:
@@ -100,19 +117,42 @@ class ApiConnection(asyncio.Protocol):
         self._handler.resume_writing()
 
     def data_received(self, data: bytes) -> None:
+        if self._remaining_bytes > _MAX_REQUEST_BYTES:
+            self._handler.data_received(data)
+            return
         allowed, excess = data[: self._remaining_bytes], data[self._remaining_bytes :]
         self._remaining_bytes -= len(allowed)
-        if allowed:
-            self._handler.data_received(allowed)
+        self._unparsed += allowed
+        self._enqueue_unparsed()
         if excess and not self._transport.is_closing():
             self._withheld += excess
             self._transport.pause_reading()
-            asyncio.get_running_loop().call_later(
-                _OVERSIZED_REQUEST_TIMEOUT_S, self._abort_if_stuck
-            )
+            self._schedule_timeout()
+
+    def _enqueue_unparsed(self) -> None:
+        if self._unparsed and not self._is_queued:
+            self._is_queued = True
+            self._pool.unparsed_connections.put_nowait(self)
+
+    def parse_batch(self) -> None:
+        """Pass the oldest waiting bytes to handler."""
+        batch, self._is_queued = bytes(self._unparsed[:_PARSED_BATCH_BYTES]), False
+        del self._unparsed[:_PARSED_BATCH_BYTES]
+        if batch and not self._transport.is_closing():
+            try:
+                self._handler.data_received(batch)
+            except Exception as error:  # As in a transport, it must end only this connection.
+                log_warning("request_parsing_failed", error=error)
+                self.abort_connection()
+            self._enqueue_unparsed()
+
+    def _schedule_timeout(self) -> None:
+        asyncio.get_running_loop().call_later(_OVERSIZED_REQUEST_TIMEOUT_S, self._abort_if_stuck)
 
     def _abort_if_stuck(self) -> None:
-        if self._withheld and not self._has_request:
+        if self._unparsed:
+            self._schedule_timeout()
+        elif self._withheld and not self._has_request:
             self.abort_connection()
 
     def start_request(self) -> None:
@@ -125,7 +165,10 @@ class ApiConnection(asyncio.Protocol):
         self._pool.mark_busy(self, is_subscriber=role == "subscriber")
         if role == "admin":
             self._remaining_bytes = sys.maxsize
-            if (data := self._withheld) and not self._transport.is_closing():
+            if (
+                data := bytes(self._unparsed) + self._withheld
+            ) and not self._transport.is_closing():
+                self._unparsed.clear()
                 self._withheld = b""
                 self._transport.resume_reading()
                 self._handler.data_received(data)
@@ -135,7 +178,8 @@ class ApiConnection(asyncio.Protocol):
         self._has_request = False
         self._pool.mark_idle(self)
         if not self._withheld:
-            self._remaining_bytes = max(self._remaining_bytes, _MAX_REQUEST_BYTES)
+            free_bytes = _MAX_REQUEST_BYTES - len(self._unparsed)
+            self._remaining_bytes = max(self._remaining_bytes, free_bytes)
         return not self._withheld
 
 

@@ -84,7 +84,8 @@ async def serve_application(
     # With the first message already received, a handshake runs within its slice of throttle.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 1)
     listener.listen(_BACKLOG)
-    async with asyncio.TaskGroup() as handshakes:
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(pool.parse_requests(throttle))
         while True:
             try:
                 connection, _ = await loop.sock_accept(listener)
@@ -98,6 +99,6 @@ async def serve_application(
                 connection.close()
                 continue
             protocol = ApiConnection(pool, server())
-            handshake = handshakes.create_task(start_connection(connection, protocol))
+            handshake = tasks.create_task(start_connection(connection, protocol))
             protocol.abort_connection = handshake.cancel
             pool.add_connection(protocol)
