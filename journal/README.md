@@ -124,6 +124,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
 [mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
+[returned-results-have-one-copy](bug-returned-results-have-one-copy.md),
+[zeroed-vote-block](bug-zeroed-vote-block.md),
+[backup-refuses-full-server](bug-backup-refuses-full-server.md),
 [older-backup-host-unexpires-frames](bug-older-backup-host-unexpires-frames.md),
 [restore-ignores-former-members-backup](bug-restore-ignores-former-members-backup.md),
 [single-backup-lacks-10-s](bug-single-backup-lacks-10-s.md),

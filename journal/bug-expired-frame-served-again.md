@@ -12,7 +12,7 @@ that the replica knows. It knew neither those of its absence nor those that the 
 following the service then asks whether the frame would have expired had the service continued: until now if
 it reaches no confirmed peer, and otherwise for the 3 s that a disk may lack. If so, it answers 503.
 
-The host record keeps the highest expiry frame, and a directory that is behind it adopts that, up to its own newest frame.
+The host record keeps the highest expiry frame, and a directory that is behind it [adopts that](bug-older-backup-host-unexpires-frames.md).
 
 **What failed.** We first counted the frames that `site restore` declares lost as served, up to the administrator's clock. A tester
 model then restored a site whose nodes and command shared a clock 40 days ahead (restore-with-clocks-ahead-deletes-history), and

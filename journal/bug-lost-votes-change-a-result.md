@@ -25,8 +25,8 @@ rule would turn true outages into lost frames whenever a pole misses a grant.
 K1 and K2 end as lost frames, not as other outcomes: no remaining disk or record differs from one after a power failure in which the poles
 rebooted too. In K8, one copy's vote is also what a proposal that lost leaves, so adopting it would be K3 again.
 
-A returning original's results are not copied to its peers, so they have one copy, and read 410 while it is down. We first
-answered 503 then. A tester model showed that this stopped every export across such lost frames while any node was down
+A returning original's results are [copied to its peers](bug-returned-results-have-one-copy.md). We first
+answered 503 while it was down instead. A tester model showed that this stopped every export across such lost frames while any node was down
 (lost-frames-503-with-one-node-down).
 
 **Cost.** A frame of K7 needs `site restore` even if the remaining vote was right. After a power failure, an undelivered proposal

@@ -1,11 +1,14 @@
-# Expired frames return with a newer backup (open)
+# Expired frames return with a newer backup
 
-**Found by** a tester model, on real processes.
+**Found by** a tester model, on real processes. A second lead, a period that was lowered and raised again before the restore, has the same cause.
 
 **Symptom.** After a restore, 100 of 100 frames that had read 410 read 200. The one server that had kept its cache directory had the oldest backup.
 
-**Cause,** from reading the code. `Learner.restore_expiry` caps the host record's expiry at the highest frame of its own backup, and never applies it to its peers' frames.
+**Cause.** A start capped the host record's expiry at the highest frame of that node's own backup, and ignored it if the node had none.
 
-**Fix.** None has been tried yet.
+**Fix.** Heartbeats carry the host records' expiry, and no replica serves a frame before it. Each replica expires the frames that it knows up to there. It
+does not pass an unknown frame, because that would end a seal without its epoch. It waits for the group's clock, and then discards an expiry of the future.
 
-**Test.** `test_expired_frame_stays_expired_if_the_surviving_host_has_the_older_backup` is expected to fail. It passes with backups of one age.
+**Cost.** One field in heartbeats. Such frames read 503 instead of 410 until the earlier ones are copied or decided.
+
+**Test.** `test_expired_frame_stays_expired_if_the_surviving_host_has_the_older_backup`.

@@ -6,7 +6,7 @@ A reviewer model that wrote none of the fixes read the changed lines of existing
 | Change | Verdict |
 |---|---|
 | `check_agreement` and `check_plans` excused differing plans and revisions after several faults. | Weaker, and restored. One scripted schedule fails: known issue `forgotten_epoch`. |
-| A result of a returned disk may read 410 instead of 503 while that node is down. | Weaker. The earlier demand is the known issue `returned_disk`. |
+| A result of a returned disk may read 410 instead of 503 while that node is down. | Weaker. The test now [demands 200](bug-returned-results-have-one-copy.md). |
 | P6 required overlapping views. | A narrower promise; restored. |
 | The floor of two grants in three frames needs 0.1 Mbit/s per 25 intersections, not 0.09. Two planner tests have 2 more bytes. | A cost of the longer tag; kept. |
 | Pair routing at 0.03 Mbit/s needs three receivers in over half of 60 frames, not in one given frame. | Kept, since the rule is also checked in every frame. |

@@ -88,10 +88,13 @@ def test_earlier_restore_does_not_give_up_frames_that_become_unreadable_for_a_wh
         assert {read_frame(cluster, node, frame).status for node in NODES} == {ReadStatus.UNKNOWN}
 
 
-def reread_result_of_returned_disk():
-    """Return the status of a result that a disk brought back after a restore, once it is down."""
+@pytest.mark.parametrize("restarts_peers", [False, True])
+def test_results_of_a_disk_that_returns_after_a_restore_reach_all_replicas(restarts_peers):
     faults = *build_restart(15), build_fault(25, 1, FaultKind.CRASH, 0)
-    cluster = build_cluster(*faults, build_fault(45, 9, FaultKind.CRASH, 0), is_single_fault=False)
+    faults += (build_fault(45, 30, FaultKind.CRASH, 0),)
+    if restarts_peers:  # They must remember which frames they have stored as lost.
+        faults += tuple(build_fault(24.6, 1, FaultKind.CRASH, node) for node in (1, 2))
+    cluster = build_cluster(*faults, is_single_fault=False)
     backups, originals = take_backups(cluster, 5), take_backups(cluster, 15.2)
     original_times = cluster.disks[0].get_times("identity")
     for node in NODES:
@@ -107,11 +110,10 @@ def reread_result_of_returned_disk():
     run_until(cluster, 35)
     assert [read_frame(cluster, node, frame).outcomes for node in NODES] == [[outcome]] * 3
     run_until(cluster, 48)
-    return read_frame(cluster, 1, frame).status
-
-
-def test_results_of_a_disk_that_returns_after_a_restore_read_alike_on_all_replicas():
-    assert reread_result_of_returned_disk() is ReadStatus.LOST  # A replay can continue.
+    for frame, outcome in list(list_outcomes(cluster, 4, 14.8).items())[::9]:
+        assert [read_frame(cluster, node, frame).outcomes for node in (1, 2)] == [[outcome]] * 2
+    # No disk has this frame, and a replay can continue past it while a node is down.
+    assert read_frame(cluster, 1, get_frame(16 * SECOND_NS)).status is ReadStatus.LOST
 
 
 @pytest.mark.parametrize("members", [(0, 1, 3), (0, 3, 4)])

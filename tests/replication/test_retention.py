@@ -103,3 +103,32 @@ def test_expiry_of_a_run_with_clocks_ahead_does_not_outlive_the_restore():
     assert get_status_at(cluster, 43, 0).is_ready
     assert get_status_at(cluster, 49, 0).is_ready
     assert read_frame(cluster, 0, get_frame(43 * SECOND_NS)).status is ReadStatus.FOUND
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+@pytest.mark.parametrize("retention_frames", [150, 10**6], ids=["constant", "lowered and raised"])
+def test_expired_frame_stays_expired_if_the_surviving_host_has_the_older_backup(
+    retention_frames, has_backup
+):
+    faults = *build_restart(30), build_fault(45, 99, FaultKind.CRASH, 0)
+    cluster = build_cluster(*faults, is_single_fault=False, retention_frames=retention_frames)
+    older_backups, newer_backups = take_backups(cluster, 4), take_backups(cluster, 14)
+    frame = get_frame(10 * SECOND_NS)
+    for revision, time_s, frame_count in ((2, 15, 150), (3, 27, retention_frames)):
+        cluster.environment.run_until(time_s * SECOND_NS)
+        for process in cluster.processes.values():
+            configuration = process.replica.get_epoch(frame).configuration
+            if retention_frames != 150:
+                target = replace(configuration, revision=revision, retention_frames=frame_count)
+                process.replica.set_target(target)
+    assert read_frame(cluster, 0, frame).status is ReadStatus.EXPIRED
+    install_backup(cluster, 30.5, 0, older_backups[0] if has_backup else {})
+    for node in (1, 2):
+        cluster.disks[node].restore_snapshot(newer_backups[node])
+    for index in range(10):
+        restore_site(cluster, 32 + index / 2)
+        assert read_frame(cluster, 1 + index % 2, frame).status is not ReadStatus.FOUND
+    assert {read_frame(cluster, node, frame).status for node in ALL_NODES} == {ReadStatus.EXPIRED}
+    cluster.environment.run_until(48 * SECOND_NS)
+    assert read_frame(cluster, 1, frame).status is ReadStatus.EXPIRED
+    assert read_frame(cluster, 1, get_frame(40 * SECOND_NS)).status is ReadStatus.FOUND

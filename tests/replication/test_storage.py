@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from polefuse.errors import InputError
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.framing import RECORD_HEADER_BYTES, RecordFormat
+from polefuse.replication.framing import DISK_BLOCK_BYTES, RECORD_HEADER_BYTES, RecordFormat
 from polefuse.replication.history_files import HistoryFiles
 from polefuse.replication.limits import SEGMENT_FRAMES
 from polefuse.replication.replica_directory import FILE_HEADER_BYTES, ReplicaDirectory
@@ -25,7 +25,7 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import HistoryEntry
+from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
 from polefuse.simulation.memory_disk import MemoryDisk
 
 FRAME = 4_400_000 * SEGMENT_FRAMES
@@ -130,6 +130,22 @@ def test_generation_that_corruption_repeats_does_not_revive_its_votes():
     assert not any(data[find_checkpoint_end(data) :])
 
 
+@pytest.mark.parametrize("filler", [b"\0", b"\xff"])
+@pytest.mark.parametrize("block_index", [0, 1, 4])
+@pytest.mark.parametrize(("name", "is_newest"), [("votes-0.data", False), ("votes-1.data", True)])
+def test_votes_behind_a_damaged_block_reveal_the_loss(name, is_newest, block_index, filler):
+    disk = MemoryDisk()
+    write_generations(open_storage(disk), [9, 5])
+    disk.overwrite(name, block_index * DISK_BLOCK_BYTES, filler * DISK_BLOCK_BYTES)
+    disk.write_host_record(b"")
+    completion = execute_request(Storage(disk), LoadVotes())
+    assert completion.is_copy == is_newest
+    if is_newest:
+        assert completion.corrupt_record_count == 1
+    else:
+        assert completion.records == [SealRecord(1)] * 6
+
+
 def test_overwrite_is_synchronous_and_completes_short_writes(tmp_path, monkeypatch):
     pwrite, flags = os.pwrite, []
 
@@ -217,6 +233,34 @@ def test_history_reads_across_segments_outages_and_write_order(file_system):
     ]
     assert read_entries(storage, FRAME - 4, FRAME) == []
     assert count_bytes(file_system) < 500 + 6 * FILE_HEADER_BYTES
+
+
+@pytest.mark.parametrize("is_loss_first", [False, True])
+def test_outcomes_replace_the_stored_loss_of_their_frames(file_system, is_loss_first):
+    storage, later_frame = Storage(file_system), FRAME + 3 * SEGMENT_FRAMES
+    losses = [(FRAME - 9, FRAME - 8), (FRAME - 8, FRAME + 10**7)]
+    outcomes = [
+        *build_entries(FRAME - 9, FRAME - 8),
+        *build_entries(FRAME - 2, FRAME + 2),
+        HistoryEntry(FRAME + 5, FRAME + 9, b"out"),
+        *build_entries(later_frame, later_frame + 1),
+    ]
+    writes = [
+        WriteHistory(outcomes),
+        WriteHistory([HistoryEntry(*item, LOST_OUTCOME) for item in losses]),
+    ]
+    storage.execute_requests(writes[::-1] if is_loss_first else writes)
+    remaining = [
+        HistoryEntry(FRAME - 8, FRAME - 2, LOST_OUTCOME),
+        HistoryEntry(FRAME + 2, FRAME + 5, LOST_OUTCOME),
+        HistoryEntry(FRAME + 9, later_frame, LOST_OUTCOME),
+        HistoryEntry(later_frame + 1, FRAME + 10**7, LOST_OUTCOME),
+    ]
+    expected = sorted(outcomes + remaining, key=lambda entry: entry.start)
+    assert read_entries(storage, FRAME - 9, FRAME + 10**8) == expected
+    for entry in expected:
+        [single] = read_entries(storage, entry.start, entry.start + 1)
+        assert single.outcome == entry.outcome
 
 
 def test_history_read_stops_once_it_holds_max_bytes(file_system):

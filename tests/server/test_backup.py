@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.codec.bundle import load_bundle
 from polefuse.codec.bundle_archive import pack_bundle
@@ -51,12 +52,12 @@ LATER_ENTRIES = build_entries(OUTAGE.stop, SEGMENT_FRAMES + 50)
 ALL_ENTRIES = FIRST_ENTRIES + LATER_ENTRIES
 
 
-def save_entries(data, entries, stored_bounds=None, expiry_frame=0, logged=()):
+def save_entries(data, entries, stored_bounds=None, expiry_frame=0, logged=(), lost_bounds=()):
     """Write entries to the history files, and those of logged as decided votes."""
     votes = [AcceptRecord(Ballot(0, 0, 0), Span(e.start, e.stop, Value(e.outcome))) for e in logged]
     logged_bounds = [logged[0].start, logged[-1].stop] if logged else []
     manifest = ManifestRecord(
-        stored_bounds or [0, entries[-1].stop], expiry_frame, [], logged_bounds
+        stored_bounds or [0, entries[-1].stop], expiry_frame, [], logged_bounds, [*lost_bounds]
     )
     checkpoint = WriteVotes([*build_checkpoint().records, *votes, manifest], is_checkpoint=True)
     execute_requests(
@@ -130,6 +131,28 @@ def test_results_in_the_vote_log_are_copied(paths):
     save_entries(data, LATER_ENTRIES[:40], logged=LATER_ENTRIES[40:])
     assert back_up_node(data, backup).problems == []
     assert read_listed_entries(backup) == ALL_ENTRIES
+
+
+def test_backup_continues_while_a_full_disk_holds_results_only_as_votes(paths):
+    data, backup = paths
+    save_entries(data, LATER_ENTRIES[:40], logged=LATER_ENTRIES[40:])
+    assert back_up_node(data, backup).problems == []
+    *records, manifest = execute_requests(data / "sector-1")[0].records
+    records.append(replace(manifest, logged_bounds=[]))  # The replica's cache has overflowed.
+    execute_requests(data / "sector-1", WriteVotes(records, is_checkpoint=True))
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == ALL_ENTRIES
+
+
+def test_results_that_replace_lost_frames_are_copied(paths):
+    data, backup = paths
+    bounds = [OUTAGE.stop, LATER_ENTRIES[-1].stop]
+    save_entries(data, [HistoryEntry(*bounds, LOST_OUTCOME)], lost_bounds=bounds)
+    assert back_up_node(data, backup).problems == []
+    save_entries(data, LATER_ENTRIES)
+    assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == ALL_ENTRIES
+    assert back_up_node(data, backup).copied_bytes == 0
 
 
 def test_empty_or_rebuilt_directory_does_not_overwrite_a_backup(paths):

@@ -47,7 +47,7 @@ def restore_records(
         elif not isinstance(record, FingerprintRecord):
             acceptor.restore_record(record)
     learner.restore_spans(acceptor.list_accepted_spans())
-    learner.restore_expiry(completion.host_expiry_frame)
+    learner.restore_expiry(completion.host_history_id, completion.host_expiry_frame)
     losses.add_confirmations(completion.host_confirmations)
     if completion.is_copy or not epochs.items:
         losses.declare_all_votes_lost()

@@ -78,6 +78,8 @@ class Heartbeats:
         if self._membership.epochs.items:  # Until then, node may hold another history.
             self._losses.merge_confirmations(summary.losses)
             self._losses.clear_repaired_losses()
+            history_id = self._membership.epochs.history_id
+            self._learner.restore_expiry(history_id, summary.host_expiry_frame)
         if echo is not None and is_fresh:
             self._timeline.clock.add_sample(self._timeline.now, node, summary, echo)
             # The first decision takes three fenced votes, so all three disks hold the founding
@@ -116,4 +118,6 @@ class Heartbeats:
             sealed_members=self._acceptor.get_sealed_members(),
             served_bounds=self._learner.service.frames.bounds,
             witness=self._witnesses.build_report(),
+            host_expiry_frame=self._learner.host_expiry_frame,
+            lost_bounds=self._learner.lost.bounds,
         )

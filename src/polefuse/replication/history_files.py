@@ -3,6 +3,8 @@
 A segment is a data file of checksummed records in arrival order, and an index file of fixed-size
 rows. Entries of more than one frame go to one extra segment, so an outage of any length takes one
 record. Nothing is cached, so memory and start-up time do not depend on the stored history.
+
+A record with LOST_OUTCOME applies only to the frames for which no other record has an outcome.
 """
 
 import struct
@@ -12,6 +14,7 @@ from typing import Final
 
 import numpy as np
 
+from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.limits import (
     BULK_BATCH_BYTES,
     MAX_FRAME,
@@ -21,7 +24,7 @@ from polefuse.replication.limits import (
 )
 from polefuse.replication.replica_directory import STAGED_PREFIX, STAGED_SUFFIX, ReplicaDirectory
 from polefuse.replication.storage_requests import InstallSegment
-from polefuse.replication.values import HistoryEntry
+from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
 
 _SEGMENT_PREFIX: Final = "history-"
 _OUTAGE_SEGMENT: Final = "outages"
@@ -60,7 +63,8 @@ class HistoryFiles:
         self, start: int, stop: int, max_bytes: int = MAX_READ_BYTES
     ) -> list[HistoryEntry]:
         """Return consecutive entries from start, up to stop, max_bytes or a damaged record."""
-        if stop == start + 1 and (entry := self._probe_entry(start)):
+        entry = self._probe_entry(start) if stop == start + 1 else None
+        if entry and entry.outcome != LOST_OUTCOME:
             return [entry]
         entries: list[HistoryEntry] = []
         previous_start = None
@@ -71,9 +75,12 @@ class HistoryFiles:
                 for entry in self._iterate_entries(segment, start, window_stop, max_bytes):
                     if entry.start > start:
                         break
-                    if entry.stop > start:
-                        entries.append(HistoryEntry(start, min(entry.stop, stop), entry.outcome))
-                        start = entry.stop
+                    entry_stop = min(entry.stop, stop)
+                    if entry_stop > start and entry.outcome == LOST_OUTCOME:
+                        entry_stop = self._find_loss_stop(start, entry_stop)
+                    if entry_stop > start:
+                        entries.append(HistoryEntry(start, entry_stop, entry.outcome))
+                        start = entry_stop
                         max_bytes -= len(entry.outcome)
                         if start >= stop or max_bytes <= 0 or len(entries) == MAX_READ_ENTRIES:
                             return entries
@@ -138,6 +145,19 @@ class HistoryFiles:
         for name in self._directory.list_files(_SEGMENT_PREFIX):
             if name < first_retained_segment:
                 self._directory.delete(name)
+
+    def _find_loss_stop(self, start: int, stop: int) -> int:
+        """Return the first frame of [start, stop) for which a record has an outcome, or stop."""
+        segments = [_get_segment(start)]
+        if _get_segment(stop - 1) != segments[0]:
+            names = self._directory.list_files(_SEGMENT_PREFIX)
+            segments = sorted({name.partition(".")[0] for name in names})
+        for segment in (*segments, _OUTAGE_SEGMENT):
+            frames = find_file_frames(f"{segment}.data")
+            if max(start, frames.start) < min(stop, frames.stop):
+                entries = self._iterate_entries(segment, start, stop)
+                stop = next((item.start for item in entries if item.outcome != LOST_OUTCOME), stop)
+        return max(start, stop)
 
     def _find_stored_rows(
         self, segment: str, entries: list[HistoryEntry]
@@ -224,6 +244,15 @@ class HistoryFiles:
             payload = record_format.decode_record(data, offset - data_offset)
             if payload is not None and _ENTRY_HEADER.unpack_from(payload) == (row_start, row_stop):
                 yield HistoryEntry(row_start, row_stop, bytes(payload[_ENTRY_HEADER.size :]))
+
+
+def update_lost_frames(lost: FrameSet, entries: list[HistoryEntry]) -> None:
+    """Add to lost the frames of entries that have LOST_OUTCOME, and remove the others."""
+    for entry in entries:
+        if entry.outcome == LOST_OUTCOME:
+            lost.add_range(entry.start, entry.stop)
+        elif lost.bounds:
+            lost.remove_range(entry.start, entry.stop)
 
 
 def find_file_frames(name: str) -> range:

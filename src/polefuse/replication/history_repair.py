@@ -20,7 +20,7 @@ from polefuse.replication.outbox import Outbox
 from polefuse.replication.segment_copier import SegmentCopier
 from polefuse.replication.storage_requests import ScrubHistory, StorageCompletion, WriteHistory
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import NO_FRAME, HistoryEntry
+from polefuse.replication.values import LOST_OUTCOME, NO_FRAME, HistoryEntry
 from polefuse.replication.worker_load import WorkerLoad
 
 _BATCH_INTERVAL_NS: Final = MAX_SCRUB_FRAMES * SCRUB_PAUSE_PER_FRAME_NS
@@ -38,7 +38,9 @@ class _Message(NamedTuple):
 class HistoryCopier:
     """Copies the missing frames that segments leaves out, through the replica's own messages.
 
-    It keeps one message in flight, and stores the entries of several with one write.
+    It keeps one message in flight, and stores the entries of several with one write. Frames that
+    are stored as lost are copied again from a peer that has their outcomes, as after the return of
+    an original disk.
     """
 
     def __init__(
@@ -73,9 +75,11 @@ class HistoryCopier:
         """Request the oldest missing frames. The peers that hold them take turns."""
         self.deadline_ns = NEVER_NS
         missing = self._segments.exclude_segments(self._learner.find_missing_frames())
+        lost = FrameSet(self._learner.lost.bounds)
         if self._unwritten:
             missing.remove_range(0, self._unwritten[-1].stop)
-        offers = self._list_offers(missing)
+            lost.remove_range(0, self._unwritten[-1].stop)
+        offers = self._list_offers(missing, lost)
         if not offers or self._learner.is_backlogged:
             self._write_entries()
             return
@@ -104,13 +108,17 @@ class HistoryCopier:
             message.start_ns, self._timeline.now.monotonic_ns, self._message_bytes, copy_share
         )
 
-    def _list_offers(self, missing: FrameSet) -> list[tuple[int, int, int]]:
-        """Return the node, start and stop of the ranges of missing that may be requested next."""
-        if not missing.bounds:
+    def _list_offers(self, missing: FrameSet, lost: FrameSet) -> list[tuple[int, int, int]]:
+        """Return the node, start and stop of the ranges that may be requested next."""
+        if not (missing.bounds or lost.bounds):
             return []
         offers, summaries = [], self._membership.get_current_summaries()
         for node, summary in summaries.items():
-            available = missing.subtract(missing.subtract(FrameSet(summary.known_bounds)))
+            needed = lost.subtract(FrameSet(summary.lost_bounds))
+            needed.remove_range(0, summary.expiry_frame)
+            for start, stop in missing.list_ranges():
+                needed.add_range(start, stop)
+            available = needed.subtract(needed.subtract(FrameSet(summary.known_bounds)))
             offers += [(node, start, stop) for start, stop in available.list_ranges()[:1]]
         # Two members must rule out an epoch that this disk lost.
         if offers or sum(map(self._membership.confirms_epochs, summaries)) < REPLICA_COUNT - 1:
@@ -122,6 +130,13 @@ class HistoryCopier:
         if self._is_writing or message is not self._message:
             return
         self.deadline_ns = NEVER_NS
+        # A peer that has not yet stored a loss, or noticed it, does not report it.
+        stored = self._learner.stored
+        entries = [
+            item
+            for item in entries
+            if item.outcome != LOST_OUTCOME or not stored.covers(item.start, item.stop)
+        ]
         self._message_bytes = _count_bytes(entries)
         self._unwritten += entries
         has_more = entries and entries[-1].stop < message.stop

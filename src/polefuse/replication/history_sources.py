@@ -116,7 +116,9 @@ class HistorySources:
             stop = min(max(completion.damage_stop, request.start + 1), stored_stop)
             self._fence.cover_lost_frame(stop - 1)
             self._learner.discard_damaged_frames(request.start, stop)
-        if not was_stored:
+        if was_stored:
+            self._learner.track_lost_frames(completion.entries)
+        else:
             self._record_service(completion.entries)
         self._disk_callbacks.pop(request.read_id)(completion.entries)
 

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.history_files import update_lost_frames
 from polefuse.replication.interface import Decision
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
@@ -32,7 +33,7 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
 )
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import NO_FRAME, Epoch, HistoryEntry, Span, Value
+from polefuse.replication.values import LOST_OUTCOME, NO_FRAME, Epoch, HistoryEntry, Span, Value
 from polefuse.replication.vote_writer import VoteWriter
 
 
@@ -53,6 +54,7 @@ class Learner:
         self.logged = FrameSet()  # decided with the value of this replica's vote, and not stored
         self.cache: dict[int, Span] = {}  # by start: unstored spans and the newest stored ones
         self.newest_frame = NO_FRAME  # learned by this incarnation
+        self.lost = FrameSet()  # stored with LOST_OUTCOME, as far as writes and reads have shown
         self.expiry_frame = 0
         self.joined_ns = -NEVER_NS  # when a replica with an empty disk learned its first epoch
         self.service = ServiceRecord()
@@ -69,6 +71,7 @@ class Learner:
         self._is_flushing = False
         self._flushed_ns: int | None = None  # None if the next flush is due at once
         self._deleted_segment = 0
+        self._host_expiry_frames: dict[int, int] = {}  # by history ID
 
     @property
     def is_backlogged(self) -> bool:
@@ -78,6 +81,11 @@ class Learner:
     @property
     def durable_manifest(self) -> ManifestRecord:
         return self._writer.durable_manifest
+
+    @property
+    def host_expiry_frame(self) -> int:
+        """The highest expiry of this history in the HostRecord of this replica or of a peer."""
+        return self._host_expiry_frames.get(self._membership.epochs.history_id, 0)
 
     def restore_epochs(self, record: EpochsRecord) -> None:
         """Adopt record, which lists all epochs. A merge would restore a dropped founding epoch."""
@@ -94,16 +102,17 @@ class Learner:
         self.stored = FrameSet(manifest.stored_bounds)
         self.known = FrameSet(manifest.stored_bounds)
         self.logged = FrameSet(manifest.logged_bounds)
+        self.lost = FrameSet(manifest.lost_bounds)
         self.expiry_frame = manifest.expiry_frame
         served_bounds = manifest.served_bounds
         self.service = ServiceRecord(self.stored.bounds if served_bounds is None else served_bounds)
         self._raise_highest_frame()
 
-    def restore_expiry(self, expiry_frame: int) -> None:
-        """Adopt the expiry that a later state of this disk had, for the frames that it has seen."""
-        self.expiry_frame = max(self.expiry_frame, min(expiry_frame, self._fence.highest_frame + 1))
-        self.stored.add_range(0, self.expiry_frame)
-        self._adopt_stored_frames()
+    def restore_expiry(self, history_id: int, expiry_frame: int) -> None:
+        """Adopt the expiry that a HostRecord holds for history_id, which the disks may predate."""
+        if expiry_frame <= self._timeline.get_current_frame():
+            frames = self._host_expiry_frames
+            frames[history_id] = max(frames.get(history_id, 0), expiry_frame)
 
     def restore_spans(self, accepted_spans: list[Span]) -> None:
         """Learn again those of the accepted_spans of the vote log that its manifest lists."""
@@ -127,7 +136,9 @@ class Learner:
             frames.add_range(start, stop)
         served_bounds = self.service.frames.bounds.copy()
         self._saved_logged_bounds = logged_bounds = self.logged.bounds.copy()
-        return ManifestRecord(frames.bounds, self.expiry_frame, served_bounds, logged_bounds)
+        return ManifestRecord(
+            frames.bounds, self.expiry_frame, served_bounds, logged_bounds, self.lost.bounds.copy()
+        )
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
         """Adopt decided epochs. They reach the vote log before any vote that depends on them.
@@ -279,7 +290,18 @@ class Learner:
             self._flushed_ns = None if has_recovered else self._timeline.now.monotonic_ns
         self.error = error
         if error is None:
+            self.track_lost_frames(request.entries)
             self.add_stored_ranges([(entry.start, entry.stop) for entry in request.entries])
+
+    def track_lost_frames(self, entries: list[HistoryEntry]) -> None:
+        """Update lost from entries, which were written to or read from the history files."""
+        previous = FrameSet(self.lost.bounds)
+        update_lost_frames(self.lost, entries)
+        # A cached loss would hide the outcomes that have replaced it.
+        for start, stop in previous.subtract(self.lost).list_ranges():
+            for span in self.list_cached_spans(start, stop):
+                if span.value.outcome == LOST_OUTCOME and self.stored.covers(span.start, span.stop):
+                    del self.cache[span.start]
 
     def add_stored_ranges(self, ranges: list[tuple[int, int]]) -> None:
         """Record that the history files durably hold each (start, stop) of ranges."""
@@ -293,6 +315,7 @@ class Learner:
     def discard_damaged_frames(self, start: int, stop: int) -> None:
         """Drop [start, stop), whose stored records are corrupt, so that they are repaired."""
         self.stored.remove_range(start, stop)
+        self.lost.remove_range(start, stop)
         self.damaged.add_range(start, stop)
         self._rebuild_known()
 
@@ -302,15 +325,19 @@ class Learner:
         for summary in self._membership.get_current_summaries().values():
             expiry_frame = max(expiry_frame, summary.expiry_frame)
             self.service.merge_bounds(summary.served_bounds)
+        expiry_frame = self._apply_host_expiry(expiry_frame)
         # Full disks cannot decide an epoch, so a lower retention applies without one.
         if retention_frames := self._find_retention(self._membership.is_target_shared):
             expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames, self.known)
         self.expiry_frame = expiry_frame
         self.stored.add_range(0, expiry_frame)
+        self.lost.remove_range(0, expiry_frame)
         self._adopt_stored_frames()
 
     def may_have_expired(self, frame: int) -> bool:
         """Return whether frame has expired, or another member may have said so."""
+        if frame < self.host_expiry_frame:
+            self.advance_expiry()
         retention_frames = self._find_retention(trusts_target=True)
         current_frame = self._timeline.get_current_frame()
         if retention_frames and frame < current_frame - retention_frames:
@@ -322,7 +349,7 @@ class Learner:
                     current_frame = min(current_frame, self.service.stop_frame + MAX_UNSAVED_FRAMES)
                 if frame < self.service.compute_expiry(retention_frames, current_frame):
                     return True
-        return frame < self.expiry_frame
+        return frame < max(self.expiry_frame, self.host_expiry_frame)
 
     def delete_expired_history(self) -> None:
         """Delete the segments below the watermark that is already in the vote log."""
@@ -332,6 +359,18 @@ class Learner:
         if durable_expiry_frame // SEGMENT_FRAMES > self._deleted_segment:
             self._deleted_segment = durable_expiry_frame // SEGMENT_FRAMES
             self._outbox.effects.storage_requests.append(DeleteHistory(durable_expiry_frame))
+
+    def _apply_host_expiry(self, expiry_frame: int) -> int:
+        """Return expiry_frame, raised over the known frames that precede host_expiry_frame.
+
+        An unknown frame may decide an epoch, so it must not count as known by expiring.
+        """
+        if self.host_expiry_frame <= expiry_frame or not self._timeline.clock.is_synchronized:
+            return expiry_frame
+        if self.host_expiry_frame > self._timeline.get_current_frame():
+            self._host_expiry_frames.clear()  # It stems from a run with clocks ahead.
+        first_frame = max(expiry_frame, self._membership.epochs.items[0].first_frame)
+        return max(expiry_frame, min(self.host_expiry_frame, self.known.find_absent(first_frame)))
 
     def _find_retention(self, trusts_target: bool) -> int | None:
         """Return the retention period in frames; None before the first served frame."""

@@ -176,6 +176,8 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sealed_members: tuple[int, ...]  # of the epoch that sealed_frame may decide
     served_bounds: list[int]  # of its ServiceRecord
     witness: WitnessReport
+    host_expiry_frame: int  # of its Learner
+    lost_bounds: list[int]  # the known frames that it has stored with LOST_OUTCOME
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

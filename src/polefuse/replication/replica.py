@@ -399,7 +399,7 @@ class Replica:
         )
         self._sources.corrupt_record_count += completion.corrupt_record_count
         self._witnesses.host_first_frame = completion.host_first_frame
-        self._membership.had_history = completion.had_history
+        self._membership.had_history = completion.host_history_id != NO_HISTORY
         self._is_loaded = True
         self._write_checkpoint()
         self._reconfigurer.apply_permit(self._early_permit)

@@ -90,6 +90,7 @@ class SegmentCopier:
                 self._outbox.effects.storage_requests.append(DeleteHistory(expiry_frame))
         else:
             self._is_copying = False
+            self._learner.track_lost_frames(request.outages)
             self._learner.add_stored_ranges([(request.start, request.stop)])
             self.request_segment()
 

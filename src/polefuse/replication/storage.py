@@ -176,7 +176,7 @@ class Storage:
                 raise MisplacedFileError(name, "it belongs to another site or sector")
         if not has_identity and is_format_1:
             directory.adopt_headerless_files("")
-        self._is_copy = detect_copy(self._file_system, records)
+        self._is_copy = detect_copy(self._file_system, records) or self._vote_log.has_lost_batches
         self._start_frame = request.current_frame
         payload = directory.record_format.decode_record(self._file_system.read_host_record())
         if payload is not None:
@@ -194,8 +194,8 @@ class Storage:
             corrupt_record_count=damaged_file_count,
             is_copy=self._is_copy,
             host_first_frame=host.first_frame if is_followed and not self._is_copy else MAX_FRAME,
-            host_expiry_frame=host.expiry_frame if is_followed else 0,
-            had_history=host.history_id != NO_HISTORY,
+            host_expiry_frame=host.expiry_frame,
+            host_history_id=host.history_id,
             host_confirmations=host.confirmations if is_followed else [],
         )
 

@@ -10,7 +10,7 @@ from typing import ClassVar, Final
 import msgspec
 
 from polefuse.replication.limits import MAX_FRAME, MAX_READ_BYTES
-from polefuse.replication.values import NO_FRAME, Ballot, Epoch, HistoryEntry, Span
+from polefuse.replication.values import NO_FRAME, NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -56,6 +56,7 @@ class ManifestRecord(_Record, frozen=True, tag=5):
     served_bounds: list[int] | None = None  # of the ServiceRecord; None in storage format 1
     # The other frames whose decided value is in the vote log, as their newest vote.
     logged_bounds: list[int] = []
+    lost_bounds: list[int] = []  # the stored frames that are known to have LOST_OUTCOME
 
 
 class LossRecord(_Record, frozen=True, tag=6):
@@ -215,11 +216,11 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     corrupt_record_count: int = 0
     damage_stop: int = 0  # of a ReadHistory without entries: the end of the unreadable frames
     intact_stop: int = 0  # of a BulkRequest: the end of the verified or fetched frames
-    is_copy: bool = False  # of a LoadVotes: the files are a copy of the replica's directory
+    is_copy: bool = False  # of a LoadVotes: the files are a copy, or otherwise lack later votes
     # Of a LoadVotes: the HostRecord shows that the files were not rolled back since this frame.
     host_first_frame: int = MAX_FRAME
     host_expiry_frame: int = 0  # of a LoadVotes: that of the HostRecord
-    had_history: bool = False  # of a LoadVotes: a directory with a history has run on this machine
+    host_history_id: int = NO_HISTORY  # of a LoadVotes: that of the HostRecord
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.
     host_confirmations: list[tuple[int, int]] = msgspec.field(default_factory=list)

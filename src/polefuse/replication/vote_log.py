@@ -40,6 +40,7 @@ class VoteLog:
     """Reads and writes the vote log of one sector replica."""
 
     def __init__(self, directory: ReplicaDirectory) -> None:
+        self.has_lost_batches = False  # A later batch has outlived one that load_records needed.
         self._directory = directory
         self._generation = 0
         self._offset = self._encoded_offset = 0  # of the end marker in the newest file
@@ -58,21 +59,27 @@ class VoteLog:
     def load_records(self) -> tuple[list[LogRecord], int]:
         """Return the records of the newest generation and the number of damaged files."""
         newest_records: list[LogRecord] = []
-        damaged_file_count = 0
+        damaged_names: set[str] = set()
+        unread_generations: dict[str, int] = {}
         unreadable_count = self._directory.unreadable_block_count
         for name in VOTE_FILE_NAMES:
             data = self._directory.read(name, 0, self._directory.get_size(name))
-            generation, records, offset = _decode_file(
-                data, self._directory.get_record_format(name)
-            )
+            record_format = self._directory.get_record_format(name)
+            generation, records, offset = _decode_file(data, record_format)
+            unread_generations[name] = _find_unread_generation(data, offset, record_format)
             self._own_headers[name] = {data[:RECORD_HEADER_BYTES]}
-            damaged_file_count += bool(data) and not data.startswith(_END_MARKER, offset)
+            if data and not data.startswith(_END_MARKER, offset):
+                damaged_names.add(name)
             if generation > self._generation:
                 self._generation, self._offset, newest_records = generation, offset, records
         if not self._generation and self._directory.unreadable_block_count > unreadable_count:
             # The error may be temporary, and a checkpoint would delete the files.
             raise OSError(errno.EIO, f"no vote file is readable: {os.strerror(errno.EIO)}")
-        return newest_records, damaged_file_count
+        for name, generation in unread_generations.items():
+            if generation >= max(self._generation, 1):
+                self.has_lost_batches = True
+                damaged_names.add(name)
+        return newest_records, len(damaged_names)
 
     def verify_files(self) -> None:
         """Raise ReplacedFilesError if a file holds a checkpoint that this log does not know."""
@@ -161,3 +168,14 @@ def _decode_file(data: bytes, record_format: RecordFormat) -> tuple[int, list[Lo
         records.extend(batch.records)
         offset += RECORD_HEADER_BYTES + len(payload)
     return file_generation, records, offset
+
+
+def _find_unread_generation(data: bytes, end_offset: int, record_format: RecordFormat) -> int:
+    """Return the newest generation of an intact batch after end_offset, or 0 if there is none.
+
+    A block that the disk has zeroed looks like _END_MARKER. Only the batches behind it reveal it.
+    """
+    first_offset = end_offset + -(FILE_HEADER_BYTES + end_offset) % DISK_BLOCK_BYTES
+    offsets = range(first_offset, len(data), DISK_BLOCK_BYTES)
+    payloads = filter(None, (record_format.decode_record(data, offset) for offset in offsets))
+    return max((_decode_batch(payload).generation for payload in payloads), default=0)

@@ -18,7 +18,7 @@ from polefuse.errors import InputError
 from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.frame_set import FrameSet
-from polefuse.replication.history_files import HistoryFiles, find_file_frames
+from polefuse.replication.history_files import HistoryFiles, find_file_frames, update_lost_frames
 from polefuse.replication.limits import BULK_BATCH_BYTES
 from polefuse.replication.replica_directory import (
     IDENTITY_FILE_NAME,
@@ -32,7 +32,7 @@ from polefuse.replication.storage_requests import (
     LogRecord,
     ManifestRecord,
 )
-from polefuse.replication.values import HistoryEntry
+from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
 from polefuse.replication.vote_log import VOTE_FILE_NAMES, VoteLog
 
 # This file names the instance of the directory from which the backup was made.
@@ -130,16 +130,19 @@ def _continues_history(source_path: Path, output_path: Path) -> bool:
         return True
     expiry_frame = max((epoch.expiry_frame for epoch in source.epochs), default=0)
     first_frames = {epoch.first_frame for epoch in source.epochs}
+    absent = backup.known.subtract(source.known)
+    # A replica that cannot write its history stops listing its votes as decided, but keeps them.
+    for vote in source.votes:
+        absent.remove_range(vote.span.start, vote.span.stop)
     newest = FrameSet((backup.stop_frame - 1, backup.stop_frame))
-    outcomes = {
-        entry.outcome for item in (backup, source) for entry in item.iterate_entries(newest)
-    }
+    outcomes = {entry.outcome for entry in backup.iterate_entries(newest)} - {LOST_OUTCOME}
+    outcomes.update(entry.outcome for entry in source.iterate_entries(newest))
     return (
         all(
             epoch.first_frame in first_frames or epoch.first_frame < expiry_frame
             for epoch in backup.epochs
         )
-        and not backup.known.subtract(source.known).bounds
+        and not absent.bounds
         and len(outcomes) <= 1
     )
 
@@ -153,6 +156,7 @@ class SectorBackup:
         self._backup = backup = SavedReplica(output_path, source.location)
         backup.directory.history_id = source.directory.history_id
         self.held = FrameSet(backup.manifest.stored_bounds)
+        self._lost = FrameSet(backup.manifest.lost_bounds)
 
     def update_files(self) -> None:
         """Copy the frames that the backup lacks. It can be restored at every moment."""
@@ -176,7 +180,9 @@ class SectorBackup:
         self._commit_entries(sorted(backup.logged_entries.values(), key=lambda item: item.start))
         backup.history.delete_segments(source.manifest.expiry_frame)
         entries, byte_count = [], 0
-        for entry in source.iterate_entries(source.known.subtract(self.held)):
+        # The source may have received the outcomes of frames that it had stored as lost.
+        recovered = self._lost.subtract(FrameSet(source.manifest.lost_bounds))
+        for entry in source.iterate_entries(source.known.subtract(self.held.subtract(recovered))):
             entries.append(entry)
             byte_count += len(entry.outcome)
             if byte_count >= _COMMIT_BYTES:
@@ -217,6 +223,8 @@ class SectorBackup:
             self.held.add_range(entry.start, entry.stop)
             self.copied_bytes += len(entry.outcome)
         self.held.add_range(0, source.manifest.expiry_frame)
+        update_lost_frames(self._lost, entries)
+        self._lost.remove_range(0, source.manifest.expiry_frame)
         pending = source.known.subtract(self.held)
         # The source has dropped its votes on the frames that it has stored since the previous run.
         records: list[LogRecord] = [
@@ -224,8 +232,9 @@ class SectorBackup:
         ]
         records += [record for record in source.records if not isinstance(record, ManifestRecord)]
         logged = FrameSet(source.manifest.logged_bounds).subtract(self.held)
+        manifest = replace(source.manifest, logged_bounds=logged.bounds)
         records.append(
-            replace(source.manifest, stored_bounds=self.held.bounds, logged_bounds=logged.bounds)
+            replace(manifest, stored_bounds=self.held.bounds, lost_bounds=self._lost.bounds)
         )
         for _ in VOTE_FILE_NAMES:  # Either file is then enough.
             backup.vote_log.write_checkpoint(records)
