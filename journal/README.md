@@ -125,6 +125,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
 [mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
 [returned-results-have-one-copy](bug-returned-results-have-one-copy.md),
+[longer-retention-undone-by-cut-node](bug-longer-retention-undone-by-cut-node.md),
+[drained-node-backup-refused-forever](bug-drained-node-backup-refused-forever.md),
+[proposal-bypasses-witness](bug-proposal-bypasses-witness.md),
 [zeroed-vote-block](bug-zeroed-vote-block.md),
 [backup-refuses-full-server](bug-backup-refuses-full-server.md),
 [older-backup-host-unexpires-frames](bug-older-backup-host-unexpires-frames.md),

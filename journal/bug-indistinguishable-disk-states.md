@@ -29,5 +29,5 @@ was sent before its rollback, and two set their fences from each other's old dis
 **Checkers (T1).** No result is exempt any more. `check_erased_results` runs every checker on the whole trace, and `check_newest_losses` has no
 margin. They have their own names so that K3 and K8 hide no other violation.
 
-Of 10,000 accident schedules from seed 84000000, none failed. Of 10,000 compound ones, 53 showed K8, and 17 showed K3. In one of those
-(84004605), a worker noticed the second value and exited.
+Of 10,000 accident schedules from seed 84000000, none failed. Of 10,000 compound ones, 53 showed K8, and 17 showed K3. One of those
+(84004605) had [another cause](bug-proposal-bypasses-witness.md), which is fixed.

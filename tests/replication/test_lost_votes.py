@@ -67,6 +67,7 @@ def test_corrupt_record_and_a_lost_disk_change_no_result():
     [
         pytest.param(71000169, id="a member remembers that the frame was served"),
         pytest.param(71000877, id="all nodes are back while the frame is live"),
+        pytest.param(84004605, id="a proposal arrives while its round waits for a witness"),
     ],
 )
 def test_unmarked_snapshots_give_no_frame_another_outcome(seed):

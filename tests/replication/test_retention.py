@@ -48,6 +48,20 @@ def test_longer_retention_applies_before_its_epoch():
     assert read_frame(cluster, 0, get_frame(5 * SECOND_NS)).status is ReadStatus.FOUND
 
 
+def test_replica_that_lacks_the_site_file_expires_nothing_that_a_longer_retention_keeps():
+    cluster = build_cluster(build_fault(9, 12, FaultKind.ISOLATE, 2), retention_frames=50)
+    cluster.environment.run_until(10 * SECOND_NS)
+    for node in (0, 1):  # No epoch can apply this move, because node 3 does not run.
+        replica = cluster.processes[node].replica
+        configuration = replica.get_epoch(get_frame(0)).configuration
+        replica.set_target(
+            replace(configuration, revision=2, members=(0, 1, 3), retention_frames=1000)
+        )
+    cluster.environment.run_until(24 * SECOND_NS)
+    statuses = {read_frame(cluster, node, get_frame(6 * SECOND_NS)).status for node in ALL_NODES}
+    assert statuses == {ReadStatus.FOUND}
+
+
 def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down():
     faults = [build_fault(12, 6, FaultKind.CRASH, 2)]
     faults += [build_fault(17.9, 5, FaultKind.CRASH, node) for node in (0, 1)]

@@ -32,6 +32,7 @@ from polefuse.server import sector_backup
 from polefuse.server.backup import back_up_node
 from polefuse.server.bundle_store import BundleStore
 from polefuse.server.data_directory import DataDirectory
+from polefuse.server.node_assignment import read_assignment
 from tests.replication.test_replica_directory import (
     SEGMENT,
     build_checkpoint,
@@ -298,6 +299,19 @@ def test_only_the_assigned_sectors_are_required(tmp_path):
     shutil.rmtree(data / "sector-0")
     [problem] = back_up_node(data, tmp_path / "other").problems
     assert problem.startswith(f"{data / 'sector-0'} has no identity file")
+
+
+def test_backup_of_a_node_without_replicas_does_not_block_later_ones(tmp_path, monkeypatch):
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    data, backup = tmp_path / "node-0", tmp_path / "backup"
+    drained = read_assignment(data)._replace(sectors=[])
+    with monkeypatch.context() as patch:
+        patch.setattr("polefuse.server.backup.read_assignment", lambda _: drained)
+        assert [back_up_node(data, backup) for _ in range(2)] == [(0, 0, [])] * 2
+        assert back_up_node(tmp_path / "spare", backup) == (0, 0, [])
+    summary = back_up_node(data, backup)
+    assert (summary.sector_count, summary.problems) == (2, [])
 
 
 def test_backup_of_version_0_2_0_is_brought_up_to_date(tmp_path):

@@ -120,4 +120,6 @@ class Heartbeats:
             witness=self._witnesses.build_report(),
             host_expiry_frame=self._learner.host_expiry_frame,
             lost_bounds=self._learner.lost.bounds,
+            target_revision=self._membership.target.revision,
+            target_retention_frames=self._membership.target.retention_frames,
         )

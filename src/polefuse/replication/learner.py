@@ -376,12 +376,15 @@ class Learner:
         """Return the retention period in frames; None before the first served frame."""
         if (epoch := self._membership.epochs.get_epoch(self.service.stop_frame - 1)) is None:
             return None
-        retention_frames, target = epoch.configuration.retention_frames, self._membership.target
-        # A restore or a blocked change must not expire what a longer period keeps.
-        is_longer = target.retention_frames > retention_frames
-        if (trusts_target or is_longer) and target.revision > epoch.configuration.revision:
-            retention_frames = target.retention_frames
-        return max(retention_frames, MIN_RETENTION_FRAMES)
+        target, applied = self._membership.target, epoch.configuration
+        if trusts_target and target.revision > applied.revision:
+            applied = target
+        # A restore, a blocked change or a late site file must not expire what a later one keeps.
+        summaries = (peer.summary for peer in self._membership.peers.values())
+        periods = [(item.target_revision, item.target_retention_frames) for item in summaries]
+        periods.append((target.revision, target.retention_frames))
+        later = [frame_count for revision, frame_count in periods if revision > applied.revision]
+        return max(applied.retention_frames, MIN_RETENTION_FRAMES, *later)
 
     def _is_recovering(self, unstored: FrameSet) -> bool:
         """Return whether a disk error, a restart, an outage or a new epoch affects unstored."""

@@ -178,6 +178,8 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     witness: WitnessReport
     host_expiry_frame: int  # of its Learner
     lost_bounds: list[int]  # the known frames that it has stored with LOST_OUTCOME
+    target_revision: int
+    target_retention_frames: int
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

@@ -44,7 +44,7 @@ from polefuse.replication.witnesses import OutageWitnesses
 
 
 class _Round(msgspec.Struct, gc=False):
-    """One phase of one ballot. request is None while the application prepares a proposal."""
+    """One phase of one ballot. request is None between the phases."""
 
     start: int
     stop: int
@@ -60,6 +60,7 @@ class _Round(msgspec.Struct, gc=False):
     # A voter's heartbeats may come from another disk than its vote.
     losses: dict[int, LossRecord] = msgspec.field(default_factory=dict)
     is_restoration: bool = False  # Phase 1 has treated the frames as uncertain.
+    awaits_proposal: bool = False  # Phase 1 has ruled out an earlier value.
 
 
 class Proposer:
@@ -131,7 +132,7 @@ class Proposer:
         span = Span(frame, frame + 1, self.proposals.setdefault(frame, value))
         epoch, now_ns = self._membership.epochs.get_epoch(frame), self._timeline.now.monotonic_ns
         if (round_ := self.rounds.get(frame)) is not None:
-            if round_.request is None:
+            if round_.request is None and round_.awaits_proposal:
                 self._continue_round(round_, span)
         elif is_owner and epoch is not None and self._is_writable(frame):
             previous, voters = self._previous_round, self._find_voters(epoch, frame)
@@ -303,6 +304,7 @@ class Proposer:
                 value = self.proposals.get(start)
                 if value is None and self._timeline.get_age_ns(start) < LATEST_PROPOSAL_NS:
                     self._outbox.effects.proposal_requests.append(ProposalRequest(start, True))
+                    round_.awaits_proposal = True
                     return
                 # Naming an owner returns the sector to one-phase commits.
                 next_owner = self._membership.identity

@@ -96,16 +96,24 @@ def back_up_node(
     if source.is_relative_to(output) or output.is_relative_to(source):
         raise InputError(f"--output {output_path} overlaps the data directory {data_path}")
     try:
+        assignment = read_assignment(source)
+        if assignment and not assignment.sectors:
+            return BackupSummary(0, 0, [])  # Files without a sector would not count as a backup.
         if not any(source.glob("sector-*/*.index")):
             raise InputError(f"{data_path} holds no saved results; is its volume mounted?")
-        return _back_up_directory(DataDirectory(source), DataDirectory(output), timeout_s)
+        return _back_up_directory(
+            DataDirectory(source), DataDirectory(output), assignment, timeout_s
+        )
     except OSError as error:
         cause = error.strerror or error
         raise InputError(f"{error.filename or output_path}: {cause}") from None
 
 
 def _back_up_directory(
-    source: DataDirectory, output: DataDirectory, timeout_s: float
+    source: DataDirectory,
+    output: DataDirectory,
+    assignment: NodeAssignment | None,
+    timeout_s: float,
 ) -> BackupSummary:
     names = {path.name for path in output.path.glob("*")} - {LOCK_FILE_NAME, "lost+found"}
     if names and not output.list_sector_paths():
@@ -114,7 +122,7 @@ def _back_up_directory(
     output.acquire_lock()
     paths, is_running = source.list_sector_paths(), source.is_locked()
     # The directory of a replica that has left the node is of no use to a restore.
-    if assignment := read_assignment(source.path):
+    if assignment:
         paths = [source.get_sector_path(sector.id) for sector in assignment.sectors]
     start_frame = time.time_ns() // FRAME_PERIOD_NS
     jobs = [_SectorJob(path, output.path / path.name, is_running, start_frame) for path in paths]
