@@ -23,4 +23,8 @@ was learned within eight frames of the next one's start.
 its disk and the third is down, the sector serves the old settings until it learns the change again. Replicas can then deliver a frame with different
 plans or revisions, though with one outcome. `check_agreement` reports that, and it is the known issue `forgotten_epoch`.
 
+**Why that stays open.** If the lost disk took the site file with it, the two members are in the same state as if no change had been made, and then they must
+serve. If they know of the change, they could stop until they have decided it again, but a pending move would then stop them until the third returns. Three seals for every
+epoch would close the gap, and bring back K40. Letting the third member skip those frames would only hide the difference from the checker.
+
 **Tests.** `tests/replication/test_site_changes.py`, `spec/models/seals.pml` and the `epochs/*joint*` checks.

@@ -76,6 +76,7 @@ _EXHAUSTIVE_CHECKS = [
     Check("losses", "returning_disks", _RETURNING_DISKS),
     Check("losses", "host_records", _HOST_RECORDS),
     Check("losses", "restore", _RESTORE),
+    Check("handoff", "restore", ""),
     Check("founding", "two_revisions", ""),
     Check("founding", "two_new_members", "TWO_NEW_MEMBERS"),
     Check("clocks", "one_wrong_clock", ""),
@@ -191,6 +192,7 @@ _REMOVAL_CHECKS = [
     ),
     *_remove_each("losses", _HOST_RECORDS, "one_result", "host_record"),
     *_remove_each("losses", _RESTORE, "one_result", "restore_in_phase_1"),
+    *_remove_each("handoff", "", "saved_result", "abandon_after_reports abandon_after_handoff"),
     *_remove_each("clocks", "RUNNING_GROUP", "fence_covers_votes", "anchored_clock"),
     *_remove_each(
         "clocks",
@@ -220,6 +222,7 @@ _GOAL_CHECKS = [
     *_reach_each("founding", "", "old_founding_wins new_founding_wins"),
     *_reach_each("losses", _RETURNING_DISKS, "decision_by_replacements decision_after_return"),
     *_reach_each("losses", _RESTORE, "restored_value lost_value"),
+    *_reach_each("handoff", "", "abandoned_frame returned_result_copied"),
     *_reach_each("clocks", "", "resume_with_wrong_clock"),
 ]
 

@@ -27,6 +27,8 @@ QUICK_IDENTIFIERS = [
     "epochs/without_gate_on_planned_frame",
     "epochs/without_implicit_vote_if_destroyed",
     "losses/without_uncertain_frames",
+    "handoff/restore",
+    "handoff/without_abandon_after_handoff",
     "clocks/running_group",
     "clocks/one_wrong_clock",
     "clocks/without_median_clock",
