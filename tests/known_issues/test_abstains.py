@@ -1,23 +1,8 @@
 """Abstains although evidence had arrived, and abstains with a false reason."""
 
-from polefuse.results.packing import unpack_outcome
-from polefuse.results.tables import AbstainReason
 from tests.known_issues.marks import check_precondition, mark_known_issue
 from tests.sector.cluster import start_cluster
-from tests.sector.shared_workers import SharedWorkers
 from tests.simulation.test_virtual_run import compute_report
-
-
-@mark_known_issue("a round that finds no value for a frame over 400 ms old proposes `outage`")
-def test_overload_of_connected_nodes_is_not_saved_as_an_outage():
-    workers = SharedWorkers()
-    workers.set_cost_factor(3.3)
-    frames = workers.run_frames(40)
-    workers.set_cost_factor(0.5)
-    workers.run_frames(40)
-    outcomes = [cluster.outcomes.get(frame) for cluster in workers.clusters for frame in frames]
-    reasons = {unpack_outcome(packed).abstain_reasons[0] for packed in outcomes if packed}
-    assert AbstainReason.OUTAGE not in reasons
 
 
 @mark_known_issue("an intersection with few grants can lose all of three frames' uploads")

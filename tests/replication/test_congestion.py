@@ -17,8 +17,9 @@ from polefuse.replication.worker_load import LoadLevel
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
-from polefuse.simulation.schedules.trace import get_capture_ns, get_frame
+from polefuse.simulation.schedules.trace import OUTAGE_OUTCOME, get_capture_ns, get_frame
 from tests.replication.scripted_schedules import build_fault
+from tests.replication.test_recovery import read_frame
 
 
 def run_with_input_costs(cost_ms_by_end_s, faults=(), seed=1):
@@ -175,3 +176,15 @@ def test_slow_owner_does_not_hand_its_sector_to_a_node_that_has_just_died(crash_
     nodes = [item.decision.next_owner.node for item in deliveries if item.time_ns > now_ns]
     assert 1 not in nodes
     assert nodes[-1] == 2
+
+
+def test_outage_that_outlasts_an_overload_is_saved_as_an_outage():
+    faults = tuple(build_fault(5, 8, FaultKind.FILL_DISK, node) for node in range(3))
+    cluster = Cluster(Schedule(1, faults, is_single_fault=False))
+    cluster.environment.run_until(4 * SECOND_NS)
+    for level, end_s in ((LoadLevel.SATURATED, 8), (LoadLevel.NORMAL, 25)):
+        for process in cluster.processes.values():
+            process.replica._overloads._convert_outage = lambda _: b"overload"
+            process.worker_load.level = level
+        cluster.environment.run_until(end_s * SECOND_NS)
+    assert read_frame(cluster, 0, get_frame(9 * SECOND_NS)).outcomes == [OUTAGE_OUTCOME]

@@ -1,7 +1,10 @@
+import itertools
+
 import pytest
 
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from polefuse.replication.interface import ReadStatus
+from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.server.sector.shedding import is_frame_served
 from polefuse.wire.drops import DropReason
@@ -97,3 +100,26 @@ def test_overloaded_workers_abstain_on_time_for_the_excess(
     shares = workers.compute_outcome_shares(overloaded_frames)
     assert shares["late"] < 0.05 and shares["result"] > min_result_share
     assert workers.compute_outcome_shares(recovered_frames).keys() == {"result"}
+
+
+def test_overload_of_connected_nodes_is_not_saved_as_an_outage():
+    workers = SharedWorkers()
+    workers.set_cost_factor(3.3)
+    frames = workers.run_frames(40)
+    workers.set_cost_factor(0.5)
+    workers.run_frames(40)
+    outcomes = [cluster.outcomes.get(frame) for cluster in workers.clusters for frame in frames]
+    reasons = {unpack_outcome(packed).abstain_reasons[0] for packed in outcomes if packed}
+    assert AbstainReason.OUTAGE not in reasons
+
+
+def test_partition_of_overloaded_nodes_is_saved_as_an_outage():
+    cluster = start_cluster()
+    run_at_frame_share(cluster, 0.5, 15)
+    cluster.cut_links = set(itertools.permutations(range(3), 2))
+    frames = range(cluster.frame + 5, cluster.frame + 20)
+    run_at_frame_share(cluster, 0.5, 30)
+    cluster.cut_links = set()
+    run_at_frame_share(cluster, 0.5, 50)
+    outcomes = [unpack_outcome(answer.outcomes[0]) for answer in cluster.read_frames(frames)]
+    assert {outcome.abstain_reasons[0] for outcome in outcomes} == {AbstainReason.OUTAGE}

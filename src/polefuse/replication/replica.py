@@ -29,6 +29,7 @@ from polefuse.replication.limits import (
 from polefuse.replication.membership import MutableMembership
 from polefuse.replication.outages import OutageFiller
 from polefuse.replication.outbox import Outbox
+from polefuse.replication.overloads import OverloadRecord
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.proposer import Proposer
 from polefuse.replication.reader import Reader
@@ -68,7 +69,8 @@ class Replica:
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
     site_first_frame, once all members run with the same target, the same Permit and empty disks.
-    The replicas of one worker share worker_load. OutageWitnesses describes pole_timeout_ns.
+    The replicas of one worker share worker_load. OutageWitnesses describes pole_timeout_ns, and
+    OverloadRecord convert_outage.
     """
 
     def __init__(
@@ -80,6 +82,7 @@ class Replica:
         now: Instant,
         worker_load: WorkerLoad | None = None,
         pole_timeout_ns: int = 0,
+        convert_outage: Callable[[bytes], bytes] = bytes,
     ) -> None:
         self.identity = identity
         self._timeline = timeline = Timeline(phase_ns, now)
@@ -93,7 +96,10 @@ class Replica:
         self._writer = writer = VoteWriter(timeline, outbox)
         self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
         self._losses = losses = DiskLosses(timeline, membership, writer, learner.damaged)
-        self._witnesses = OutageWitnesses(timeline, membership, learner, pole_timeout_ns)
+        self._overloads = OverloadRecord(timeline, membership, worker_load, convert_outage)
+        self._witnesses = OutageWitnesses(
+            timeline, membership, learner, self._overloads, pole_timeout_ns
+        )
         self._acceptor = acceptor = Acceptor(
             timeline, membership, outbox, fence, learner, writer, losses
         )
@@ -427,6 +433,7 @@ class Replica:
         self._sources.expire_fetches()
         self._timing.update_round_trips()
         self._ownership.assess_members()
+        self._overloads.update_state()
         self._takeovers.discard_past_frames()
         self._witnesses.discard_decided_frames()
         self._takeovers.reset_deadline()

@@ -18,6 +18,7 @@ from polefuse.replication.learner import Learner
 from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import WitnessReport
+from polefuse.replication.overloads import OverloadRecord
 from polefuse.replication.storage_requests import AcceptRecord
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import LOST_OUTCOME, Epoch, Span, Value
@@ -36,13 +37,19 @@ class OutageWitnesses:
     """
 
     def __init__(
-        self, timeline: Timeline, membership: Membership, learner: Learner, pole_timeout_ns: int
+        self,
+        timeline: Timeline,
+        membership: Membership,
+        learner: Learner,
+        overloads: OverloadRecord,
+        pole_timeout_ns: int,
     ) -> None:
         # The host record would show a rollback since this frame, or since a later boot.
         self.host_first_frame = MAX_FRAME
         self._timeline = timeline
         self._membership = membership
         self._learner = learner
+        self._overloads = overloads
         self._pole_timeout_ns = pole_timeout_ns
         self._start_ns = timeline.now.monotonic_ns
         self._offset_ns = NEVER_NS  # the lowest one of the synchronized group clock
@@ -92,7 +99,7 @@ class OutageWitnesses:
         is_outage = self._confirm_outage(start, stop, epoch, accepted, has_vote=False)
         if is_outage is None:
             return None
-        return epoch.configuration.outage_outcome if is_outage else LOST_OUTCOME
+        return self._overloads.choose_abstain(start, stop, epoch) if is_outage else LOST_OUTCOME
 
     def choose_lone_value(
         self, span: Span, epoch: Epoch, accepted: list[AcceptRecord]

@@ -44,7 +44,7 @@ from polefuse.server.sector.proposer import FrameProposer
 from polefuse.server.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
 from polefuse.server.sector.sessions import SessionTable
 from polefuse.server.sector.settings import SectorSettings
-from polefuse.server.sector.shedding import RELEASE_SLACK_NS, EarlyAbstains
+from polefuse.server.sector.shedding import RELEASE_SLACK_NS, EarlyAbstains, convert_outage
 from polefuse.server.sector.status import SectorCounters, SectorStatus
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import compute_bundle_tag
@@ -90,6 +90,7 @@ class SectorReplica:
             now,
             load,
             _POLE_TIMEOUT_NS,
+            convert_outage,
         )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable()

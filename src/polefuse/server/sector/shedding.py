@@ -14,6 +14,8 @@ from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Decision, ReadAnswer, ReadStatus
 from polefuse.replication.limits import EARLIEST_VOTE_NS, NEVER_NS
 from polefuse.replication.worker_load import LoadLevel
+from polefuse.results.packing import pack_abstain, unpack_outcome
+from polefuse.results.tables import AbstainReason
 from polefuse.wire.plan import Plan
 
 # Offsets from the capture of a shed frame. The first leaves a margin for the voters' clocks.
@@ -37,6 +39,14 @@ _PLAN_MODES: Final = {
 def choose_plan_mode(level: LoadLevel, has_busy_peer: bool) -> PlanMode:
     """Return the mode of a plan by a worker at level. Peers pay for the uploads too."""
     return _PLAN_MODES.get(level, PlanMode.ECONOMY if has_busy_peer else PlanMode.NORMAL)
+
+
+def convert_outage(outage_outcome: bytes) -> bytes:
+    """Return outage_outcome with the reason `overload`."""
+    outcome = unpack_outcome(outage_outcome)
+    return pack_abstain(
+        outcome.model_hash, outcome.phase_ns, outcome.intersection_ids, AbstainReason.OVERLOAD
+    )
 
 
 def compute_served_count(frame_share: float) -> int:
