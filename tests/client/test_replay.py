@@ -170,6 +170,19 @@ def test_replay_of_a_removed_intersection_ends(first_frame):
     assert frames == list(range(first_frame, 106))
 
 
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_replay_continues_after_frames_of_another_layout(is_removed):
+    service_frames = [*range(FIRST_FRAME, 105), *range(180, 186)]
+
+    async def replay():
+        async with open_site([101], is_removed) as ([replica], client):
+            replica.driver.service_frames = service_frames
+            replica.driver.publish_frame(200)
+            return await replay_frames(client, FIRST_FRAME, 185)
+
+    assert asyncio.run(replay()) == service_frames
+
+
 def test_replay_that_is_overtaken_by_expiry_lacks_its_final_chunk():
     async def read_replay():
         async with open_site([1000]) as ([replica], client):

@@ -40,7 +40,6 @@ class Replay:
         self._is_removed = is_removed
         # Whether it asked for all saved frames, and has yet to find the oldest.
         self._is_seeking_start = False
-        self._has_result = False
         self._write_time_s = time.monotonic()
 
     async def read_next_batch(self, last_frame: int) -> ReadAnswer:
@@ -102,11 +101,10 @@ class Replay:
     async def _send_result(self, result: bytes | None) -> None:
         if result:
             await self._write_event(format_result_event(self.frame, result))
-            self._is_seeking_start, self._has_result = False, True
-        elif self._has_result or (
-            self._is_removed() and self.frame >= self._driver.feed.newest_frame
-        ):
-            self._last_frame = self.frame  # The ID of a removed intersection is never used again.
+            self._is_seeking_start = False
+        elif self._is_removed() and 0 <= self._driver.feed.newest_frame <= self.frame:
+            # An earlier frame proves no end: frames around a late epoch may alternate in layout.
+            self._last_frame = self.frame
         self.frame += 1
 
     async def _write_event(self, event: bytes) -> None:

@@ -1,0 +1,15 @@
+# A replay ends at an epoch that was learned late
+
+**Found by** a tester model, on real processes.
+
+**Symptom.** Power failed during a change that moved a replica and added or removed an intersection. Later replays of that intersection ended as a success
+before 91 to 168 saved results, and `export` exited 2.
+
+**Cause.** Two members served the old layout in joint rounds. The outage before those frames was filled later, with the new layout. A replay took the first frame
+that lacked its intersection, after one that had it, for its removal.
+
+**Fix.** A replay ends early only if the intersection is removed and the sector's newest frame lacks it.
+
+**Cost.** After the last result of a removed intersection, a replay reads on to `until` or to the newest frame before it ends. A single read of a frame of the other layout is a 404.
+
+**Test.** `test_replay_continues_after_frames_of_another_layout`.
