@@ -156,6 +156,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [two-agents-with-one-key](bug-two-agents-with-one-key.md)
 
 **Failover and recovery:**
+[empty-sector-abstaining-alert](bug-empty-sector-abstaining-alert.md),
+[simulate-load-crashes-on-added-node](bug-simulate-load-crashes-on-added-node.md),
 [change-with-node-down-hangs](bug-change-with-node-down-hangs.md),
 [crash-during-seal-blocks-two-nodes](bug-crash-during-seal-blocks-two-nodes.md),
 [epoch-list-grows](bug-epoch-list-grows.md),

@@ -10,5 +10,6 @@ This covers `third-bundle-check-skipped` and `retire-ignores-added-pole`. A test
 ## third-bundle-locks-out-unheard-pole
 
 A tester model of that fix restarted all nodes while a pole with the first bundle was offline. The new primary had never heard which bundle it had, so it was
-not lagging, and a third bundle locked it out. The check now counts unheard poles, as `retire-pole-keys` does. A sector with a dead pole therefore needs `--force`.
+not lagging, and a third bundle locked it out. The check now counts unheard poles, as `retire-pole-keys` does. A primary that has run throughout the retained history has forgotten
+no pole, so it counts none: a site whose poles have never started can change bundles freely. Otherwise, a sector with a dead pole needs `--force`.
 The test is `test_third_bundle_is_refused_while_a_pole_has_not_named_its_bundle`.

@@ -1,8 +1,13 @@
-import numpy as np
+from types import SimpleNamespace
 
+import numpy as np
+from msgspec.structs import replace
+
+from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.results.packing import pack_outcome
 from polefuse.results.tables import HazardTable
 from polefuse.server.sector.outcomes import DecidedOutcomes
+from tests.config.sites import build_test_site
 from tests.results.outcomes import build_outcome
 from tests.sector.cluster import start_cluster
 
@@ -31,3 +36,16 @@ def test_totals_keep_the_outcomes_of_a_removed_intersection():
         outcomes.add_outcome(frame, pack_outcome(outcome), is_own=False)
     outcomes.read_outcomes()
     assert (outcomes.result_count, outcomes.abstain_count) == (8, 5)
+
+
+def test_totals_omit_the_abstains_of_a_sector_without_intersections():
+    (sector,) = build_test_site(1, 1).sectors
+    empty = replace(sector, intersections=(), removed_intersection_ids=(0,), removed_pole_ids=(0,))
+    sectors = [sector, fill_empty_sector(empty), fill_empty_sector(empty)]
+    outcomes = DecidedOutcomes(lambda frame: SimpleNamespace(sector=sectors[frame]))
+    for frame in range(3):
+        outcome = build_outcome(0, 1, object_count=0, token_count=0)
+        outcome.abstain_reasons[:] = 1
+        outcomes.add_outcome(frame, pack_outcome(outcome), is_own=False)
+    outcomes.read_outcomes()
+    assert (outcomes.result_count, outcomes.abstain_count) == (1, 1)

@@ -123,3 +123,29 @@ def test_former_member_that_is_down_blocks_a_move_only_while_it_votes():
     check_with_members((0, 1, 3))
     with pytest.raises(ClusterError, match="is down"):
         check_with_members((0, 1, 2))
+
+
+def test_destroyed_member_is_replaced_although_another_is_down():
+    node = SITE.get_node(1)
+    status = build_replica_status(1, (0, 1, 2), is_ready=False)
+    statuses = {node: build_node_status(node, status)}
+    site = replace(SITE, destroyed_node_ids=(2,))
+    with pytest.raises(ClusterError, match="n3 is down"):
+        check_move(site, INITIAL.sectors[0], MOVING_SECTOR, ClusterView(statuses))
+    node = SITE.get_node(3)
+    statuses[node] = build_node_status(node, build_replica_status(3, (0, 1, 2), is_ready=False))
+    check_move(site, INITIAL.sectors[0], MOVING_SECTOR, ClusterView(statuses))
+    node = SITE.get_node(2)
+    statuses[node] = build_node_status(node, build_replica_status(2, (0, 1, 2)))
+    with pytest.raises(ClusterError, match="n0 is down"):
+        check_move(SITE, INITIAL.sectors[0], MOVING_SECTOR, ClusterView(statuses))
+
+
+def test_move_with_frames_that_no_member_can_prove_fails_with_its_remedy(clock):
+    replicas = {
+        node: replace(replica, uncertain_frame_count=62)
+        for node, replica in build_copying_replicas(62).items()
+    }
+    with pytest.raises(ClusterError, match=r"62 frames .* `polefuse site restore`, and repeat"):
+        wait_for_move(lambda: replicas)
+    assert clock.now_s < 11

@@ -54,8 +54,18 @@ def test_third_bundle_is_refused_without_an_answer_of_the_primary(cluster):
         roll_out_bundle(administrator, pack_bundle("detections"), cluster.site.sectors, force=False)
 
 
+def test_third_bundle_is_accepted_if_no_pole_has_ever_started(cluster):
+    cluster.run_command("site", "set-bundle", "dense")
+    cluster.run_command("site", "set-bundle", "detections")
+    cluster.run_command("site", "set-bundle", "compact")
+
+
 def test_third_bundle_is_refused_while_a_pole_has_not_named_its_bundle(cluster):
     cluster.run_command("site", "set-bundle", "dense")
+    for name in list(cluster.processes):
+        cluster.kill_node(name)
+        cluster.start_node(name)
+        cluster.wait_until_ready()
     completed = cluster.run_command("site", "set-bundle", "detections", expected_status=1)
     assert "are silent" in completed.stderr
 

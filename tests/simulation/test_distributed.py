@@ -1,6 +1,7 @@
 """`polefuse simulate` against nodes that run separately."""
 
 import contextlib
+import shutil
 
 import pytest
 
@@ -10,6 +11,7 @@ from tests.simulation.commands import (
     assert_safety_promises,
     run_command,
     start_command,
+    wait_until,
 )
 
 
@@ -31,3 +33,32 @@ def test_simulate_shards_merge_into_one_report(tmp_path):
     (tmp_path / "shard-1" / summary_name).rename(tmp_path / "shard-0" / summary_name)
     run_command("report", tmp_path / "shard-0")
     assert_safety_promises(tmp_path / "shard-0", expected_count=40)
+
+
+@pytest.mark.processes
+def test_simulated_poles_reach_a_node_that_their_site_file_lacks(tmp_path):
+    scenario, site = [*SMALL_SITE, "--set=duration_s=3"], ["--site", tmp_path / "site"]
+
+    def start_node(node):
+        stack.enter_context(
+            start_command("serve", "--node", node, *site, "--data", tmp_path / f"data-{node}")
+        )
+
+    def assert_success(*arguments):
+        result = run_command(*arguments)
+        assert result.returncode == 0, result.stderr
+
+    with contextlib.ExitStack() as stack:
+        port = stack.enter_context(reserve_ports(8))
+        servers = [f"127.0.0.1:{port + 2 * node}" for node in range(4)]
+        assert_success("simulate", "init", *scenario, *site, "--servers", ",".join(servers[:3]))
+        for node in range(3):
+            start_node(node)
+        assert_success("site", "bootstrap", *site)
+        old_site = ["--site", shutil.copytree(tmp_path / "site", tmp_path / "old-site")]
+        assert_success("site", "add-node", "node-3", servers[3], "--workers", 1, *site)
+        start_node(3)
+        wait_until(lambda: "node-3 is unreachable" not in run_command("status", *site).stdout, 120)
+        assert_success("site", "replace-node", "node-0", "node-3", *site)
+        result = run_command("simulate", "load", *scenario, *old_site, "--output", tmp_path / "run")
+    assert "Deadline misses" in result.stdout, result.stderr

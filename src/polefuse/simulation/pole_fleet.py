@@ -6,7 +6,7 @@ from random import Random
 import numpy as np
 
 from polefuse.codec.bundle import ModelBundle
-from polefuse.config.pole_file import build_pole_file
+from polefuse.config.pole_file import ReplicaAddress, build_pole_file
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, TOKENS_PER_POLE
 from polefuse.pole.agent import PoleAgent
 from polefuse.pole.clock import ClockReading
@@ -71,6 +71,11 @@ class PoleFleet:
         if agent := self._agents[row]:
             agent.receive_datagram(self._read_clock(row), payload)
             self._set_timer(row, agent)
+
+    def find_replica(self, row: int, node: int) -> ReplicaAddress | None:
+        """Return the address under which the pole of row knows node."""
+        replicas = agent.replicas if (agent := self._agents[row]) else ()
+        return next((replica for replica in replicas if replica.node == node), None)
 
     def _schedule_installation(self) -> None:
         """Start each pole when it has a key file. Those of a new sector use no running uplink."""

@@ -1,10 +1,11 @@
 """The state of a running site, and how far its sectors have followed a change."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from polefuse.config.site import Node, Sector, Site
 from polefuse.constants import REPLICA_COUNT
+from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.admin.cluster_client import ClusterError, Failure
 from polefuse.server.admin.survival import find_members
 from polefuse.server.status import HostedSectorStatus, NodeStatus
@@ -52,7 +53,10 @@ class ClusterView:
 
 
 def check_move(site: Site, previous: Sector | None, sector: Sector, view: ClusterView) -> None:
-    """Raise ClusterError unless a sector that gains a replica has all its new members running."""
+    """Raise ClusterError unless a sector that gains a replica has all its new members running.
+
+    Replacing a destroyed replica costs no redundancy, so the remaining members may be down then.
+    """
     previous_replicas = previous.replicas if previous else ()
     if set(sector.replicas) == set(previous_replicas):
         return
@@ -68,7 +72,11 @@ def check_move(site: Site, previous: Sector | None, sector: Sector, view: Cluste
                 f"node {name} is down; start it or, if it will never run again, "
                 "pass --destroyed to remove-node or replace-node"
             )
+    leaving_ids = {item.node for item in previous_replicas if item not in sector.replicas}
+    replaces_destroyed = bool(leaving_ids) and leaving_ids <= set(site.destroyed_node_ids)
     for replica in sector.replicas:
+        if replaces_destroyed and replica in previous_replicas:
+            continue
         status = view.get_sector_status(replica.node, sector.id)
         # The joining replica of a stalled move has no vote, and is therefore not ready.
         is_joining = bool(members) and replica.node not in members
@@ -80,6 +88,16 @@ def check_move(site: Site, previous: Sector | None, sector: Sector, view: Cluste
                 f"sector {sector.id} cannot gain a replica while node "
                 f"{site.get_node(replica.node).name} is down or not ready"
             )
+
+
+def describe_uncertain_frames(name: str, replicas: Iterable[ReplicaStatus]) -> str | None:
+    """Return the remedy if none of the replicas of the sector name can prove some frames."""
+    if frame_count := min((replica.uncertain_frame_count for replica in replicas), default=0):
+        return (
+            f"sector {name}: {frame_count} frames may exist only on data directories that "
+            "were replaced; bring those back, or run `polefuse site restore`"
+        )
+    return None
 
 
 def describe_obstacle(site: Site, sector: Sector, view: ClusterView) -> str | None:
@@ -94,6 +112,10 @@ def describe_obstacle(site: Site, sector: Sector, view: ClusterView) -> str | No
                 f"node {site.get_node(node).name} has a disk error ({error}); correct it {remedy} "
                 "after stopping that node"
             )
+    statuses = (view.get_sector_status(node, sector.id) for node in sector.node_ids)
+    replicas = (status.replication for status in statuses if status)
+    if sector.retiring and (problem := describe_uncertain_frames(sector.name, replicas)):
+        return f"{problem}, and repeat the command"
     return None
 
 

@@ -11,6 +11,7 @@ from polefuse.config.site_edits import set_bundle
 from polefuse.durability import create_directory
 from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
+from polefuse.server.sector.status import SectorStatus
 
 
 def upload_bundle(administrator: Administrator, archive: bytes) -> str:
@@ -41,7 +42,7 @@ def roll_out_bundle(
                 f"the primary of sector {sector.name} did not answer, so its poles may still lack "
                 f"bundle {sector.bundle_hashes[0]}; repeat the command, or pass --force"
             )
-        if poles := sorted({*state.lagging_bundle_poles, *state.unheard_poles}):
+        if poles := _list_lagging_poles(state):
             raise ClusterError(
                 f"poles {poles[:10]} of sector {sector.name} are silent or still lack bundle "
                 f"{sector.bundle_hashes[0]}; install it, or pass --force to lock them out"
@@ -51,6 +52,17 @@ def roll_out_bundle(
     )
     administrator.change_site(set_bundle(administrator.site, sectors, bundle_hash, site_hash))
     return get_bundle_path(administrator.directory.path, bundle_hash)
+
+
+def _list_lagging_poles(state: SectorStatus) -> list[int]:
+    """Return the poles that may use the sector's previous bundle, given its primary's state.
+
+    An unheard pole counts, unless the primary has run throughout the retained history.
+    """
+    replica = state.replica
+    retained_count = (replica.newest_decided_frame or 0) - replica.first_retained_frame
+    unheard_poles = state.unheard_poles if state.decided_frame_count < retained_count else ()
+    return sorted({*state.lagging_bundle_poles, *unheard_poles})
 
 
 def _preserve_site_bundle(administrator: Administrator) -> str:

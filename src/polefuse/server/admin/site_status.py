@@ -16,6 +16,7 @@ from polefuse.constants import MILLISECOND_NS
 from polefuse.replication.interface import PeerStatus
 from polefuse.replication.timing import MAX_ROUND_TRIP_NS
 from polefuse.server.admin.cluster_client import ClusterClient, Failure
+from polefuse.server.admin.cluster_view import describe_uncertain_frames
 from polefuse.server.admin.disk_forecast import describe_disk_problem
 from polefuse.server.admin.survival import (
     LossForecast,
@@ -219,11 +220,8 @@ def _add_sector(
     ready_replicas = [(node, state) for node, state in replicas if node.id in voters]
     row = SectorSummary(sector.name, len(ready_replicas))
     summary.sectors.append(row)
-    if frame_count := min((item.replica.uncertain_frame_count for _, item in replicas), default=0):
-        summary.problems.append(
-            f"sector {sector.name}: {frame_count} frames may exist only on data directories that "
-            "were replaced; bring those back, or run `polefuse site restore`"
-        )
+    if problem := describe_uncertain_frames(sector.name, (item.replica for _, item in replicas)):
+        summary.problems.append(problem)
     members = find_members(state.replica for _, state in replicas)
     for node_id in set(members) - {node.id for node, _ in replicas}:
         if all(item.node != node_id for item in sector.replicas):

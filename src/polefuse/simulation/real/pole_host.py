@@ -1,9 +1,16 @@
 """The process that runs one sector's pole agents, each with its own key."""
 
+import msgspec
+
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.pole_fleet import PoleFleet
 from polefuse.simulation.real.event_loop import sleep_until_due
-from polefuse.simulation.real.pole_link import PoleLink, TimedDatagram, compute_batch_interval_ns
+from polefuse.simulation.real.pole_link import (
+    ADDRESS_ROW,
+    PoleLink,
+    TimedDatagram,
+    compute_batch_interval_ns,
+)
 from polefuse.simulation.real.view_ring import ViewRing
 from polefuse.simulation.recording.lag import LagRecorder
 from polefuse.simulation.scheduler import Scheduler
@@ -23,8 +30,11 @@ def run_pole_host(
     """
     scheduler = Scheduler(context.read_time_ns())
     uplink: list[TimedDatagram] = []
+    initial_node_ids = {node.id for node in context.site.nodes}
 
     def send_uplink(row: int, node: int, payload: bytes) -> None:
+        if node not in initial_node_ids and (replica := fleet.find_replica(row, node)):
+            uplink.append((ADDRESS_ROW, node, scheduler.now_ns, msgspec.msgpack.encode(replica)))
         uplink.append((row, node, scheduler.now_ns, payload))
 
     def flush_uplink() -> None:

@@ -16,6 +16,8 @@ from polefuse.simulation.scenario import RadioSettings, Scenario, SetRadio
 
 # Pole row, node ID, Unix time (uplink: of sending; downlink: of delivery), payload.
 TimedDatagram = tuple[int, int, int, bytes]
+# In place of a pole row: the payload is the ReplicaAddress of a node that joined during the run.
+ADDRESS_ROW = -1
 
 _BATCH_DATAGRAM_COUNT = 30
 _MAX_BATCH_BYTES = 65_507

@@ -7,12 +7,20 @@ import select
 import socket
 import struct
 
+import msgspec
+
+from polefuse.config.pole_file import ReplicaAddress
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.evaluation.records import RecordBuffer
 from polefuse.simulation.radio.link import SectorRadio
 from polefuse.simulation.real.event_loop import RealTimeLoop, sleep_until_due
 from polefuse.simulation.real.fault_board import FaultBoard
-from polefuse.simulation.real.pole_link import PoleLink, TimedDatagram, compute_batch_interval_ns
+from polefuse.simulation.real.pole_link import (
+    ADDRESS_ROW,
+    PoleLink,
+    TimedDatagram,
+    compute_batch_interval_ns,
+)
 from polefuse.simulation.real.ports import LOOPBACK_HOST
 from polefuse.simulation.real.recorder import RecorderQueue
 from polefuse.simulation.recording.datagrams import DatagramLog
@@ -56,11 +64,10 @@ class _RadioRelay:
         self._clock_offset_ns = context.clock_offset_ns
         self._log = DatagramLog([], [])
         self._radio = SectorRadio(context.scenario, context.layout, context.start_ns)
-        self._node_addresses = {
-            node.id: (socket.gethostbyname(node.host), node.get_pole_port(context.sector.id))
-            for node in context.site.nodes
-        }
-        self._nodes_by_address = {address: node for node, address in self._node_addresses.items()}
+        self._node_addresses: dict[int, tuple[str, int]] = {}
+        self._nodes_by_address: dict[tuple[str, int], int] = {}
+        for node in context.site.nodes:
+            self._add_node(node.id, node.host, node.get_pole_port(context.sector.id))
         host = LOOPBACK_HOST if all(node.is_loopback for node in context.site.nodes) else ""
         self._nat_sockets = [_open_nat_socket(host) for _ in range(context.layout.pole_count)]
         self._rows_by_descriptor = {
@@ -70,6 +77,11 @@ class _RadioRelay:
         for nat_socket in self._nat_sockets:
             self._poller.register(nat_socket, select.EPOLLIN)
 
+    def _add_node(self, node: int, host: str, port: int) -> None:
+        if node not in self._node_addresses:
+            address = self._node_addresses[node] = socket.gethostbyname(host), port
+            self._nodes_by_address[address] = node
+
     def take_log(self) -> DatagramLog:
         """Return the datagrams since the previous call."""
         log, self._log = self._log, DatagramLog([], [])
@@ -78,8 +90,15 @@ class _RadioRelay:
     def relay_uplink(self) -> None:
         """Schedule the delivery of what the poles have sent."""
         for row, node, sent_ns, payload in self._link.receive_datagrams():
+            if row == ADDRESS_ROW:
+                replica = msgspec.msgpack.decode(payload, type=ReplicaAddress)
+                self._add_node(node, replica.host, replica.port)
+                continue
             delivered_ns = self._radio.send_uplink(sent_ns, row, node, len(payload))
-            if self._fault_board.get_faults(node).drops_from_poles:
+            if (
+                node not in self._node_addresses
+                or self._fault_board.get_faults(node).drops_from_poles
+            ):
                 delivered_ns = None
             self._log.uplink.append((payload, sent_ns, delivered_ns))
             if delivered_ns:
