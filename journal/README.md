@@ -156,8 +156,6 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [two-agents-with-one-key](bug-two-agents-with-one-key.md)
 
 **Failover and recovery:**
-[empty-sector-abstaining-alert](bug-empty-sector-abstaining-alert.md),
-[simulate-load-crashes-on-added-node](bug-simulate-load-crashes-on-added-node.md),
 [change-with-node-down-hangs](bug-change-with-node-down-hangs.md),
 [crash-during-seal-blocks-two-nodes](bug-crash-during-seal-blocks-two-nodes.md),
 [epoch-list-grows](bug-epoch-list-grows.md),
@@ -194,6 +192,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [concurrent-commands-kill-workers](bug-concurrent-commands-kill-workers.md),
 [corrupt-configuration-resealed](bug-corrupt-configuration-resealed.md),
 [destroyed-targets-dead-node](bug-destroyed-targets-dead-node.md),
+[empty-sector-abstaining-alert](bug-empty-sector-abstaining-alert.md),
+[simulate-load-crashes-on-added-node](bug-simulate-load-crashes-on-added-node.md),
 [failed-command-takes-effect](bug-failed-command-takes-effect.md),
 [first-name-server-down](bug-first-name-server-down.md),
 [forgotten-configuration-vote](bug-forgotten-configuration-vote.md),

@@ -6,6 +6,7 @@ from typing import Final
 
 from polefuse.config.site import SECONDS_PER_DAY, Site
 from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.replication.interface import ReplicaStatus
 from polefuse.server.status import HostedSectorStatus, NodeStatus
 
 _FRAMES_PER_DAY: Final = SECONDS_PER_DAY * FRAMES_PER_SECOND
@@ -17,8 +18,8 @@ def _compute_frame_bytes(sector: HostedSectorStatus) -> float:
     return sector.serving.outcome_bytes / max(1, sum(sector.serving.latency_counts))
 
 
-def _count_retained_frames(sector: HostedSectorStatus) -> int:
-    replica = sector.replication
+def count_retained_frames(replica: ReplicaStatus) -> int:
+    """Return how many frames lie between the oldest and the newest of replica."""
     return max(0, (replica.newest_decided_frame or 0) - replica.first_retained_frame)
 
 
@@ -29,7 +30,7 @@ def estimate_days_until_full(node: NodeStatus, retention_days: float) -> float |
     for sector in node.sectors:
         frame_bytes = _compute_frame_bytes(sector)
         free_bytes -= sector.replication.missing_frame_count * frame_bytes
-        frame_count = retention_days * _FRAMES_PER_DAY - _count_retained_frames(sector)
+        frame_count = retention_days * _FRAMES_PER_DAY - count_retained_frames(sector.replication)
         growths.append((max(0.0, frame_count), frame_bytes))
     if free_bytes <= 0:
         return 0.0

@@ -8,9 +8,11 @@ from polefuse.config.files import replace_file
 from polefuse.config.site import Sector
 from polefuse.config.site_directory import get_bundle_path
 from polefuse.config.site_edits import set_bundle
+from polefuse.constants import FRAMES_PER_SECOND
 from polefuse.durability import create_directory
 from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
+from polefuse.server.admin.disk_forecast import count_retained_frames
 from polefuse.server.sector.status import SectorStatus
 
 
@@ -59,9 +61,9 @@ def _list_lagging_poles(state: SectorStatus) -> list[int]:
 
     An unheard pole counts, unless the primary has run throughout the retained history.
     """
-    replica = state.replica
-    retained_count = (replica.newest_decided_frame or 0) - replica.first_retained_frame
-    unheard_poles = state.unheard_poles if state.decided_frame_count < retained_count else ()
+    unseen_count = count_retained_frames(state.replica) - state.decided_frame_count
+    # The stream of a new sector can omit its first frames. A restart omits more than a second.
+    unheard_poles = state.unheard_poles if unseen_count > FRAMES_PER_SECOND else ()
     return sorted({*state.lagging_bundle_poles, *unheard_poles})
 
 
