@@ -170,6 +170,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [K39-small-budget-abstains](bug-K39-small-budget-abstains.md),
 [K41-L19-budget](bug-K41-L19-budget.md),
 [T18-pedestrian-priority](bug-T18-pedestrian-priority.md),
+[call-dropped-when-blind-pole-recovers](bug-call-dropped-when-blind-pole-recovers.md),
 [detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
 [healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md),
 [identical-detections-frozen](bug-identical-detections-frozen.md),
@@ -182,6 +183,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [radar-poles-lose-standing-users](bug-radar-poles-lose-standing-users.md),
 [rear-end-alarm-suppressed](bug-rear-end-alarm-suppressed.md),
 [score-dips-erase-waiting-pedestrian](bug-score-dips-erase-waiting-pedestrian.md),
+[second-camera-erases-waiting-user](bug-second-camera-erases-waiting-user.md),
+[slow-camera-beside-fast-sensor](bug-slow-camera-beside-fast-sensor.md),
 [slow-camera-loses-cars](bug-slow-camera-loses-cars.md),
 [unobservable-pole-errors](bug-unobservable-pole-errors.md)
 

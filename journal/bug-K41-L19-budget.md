@@ -5,8 +5,11 @@
 ## IPv6 headers (fixed)
 
 Wire bytes counted the IPv4 header, so each datagram over IPv6 took 20 bytes too many. An agent with an IPv6 route now counts them
-against its grant. Unless every replica's host is an IPv4 address, plans reserve 85 bytes per hello, and size probes and the smallest grants
-for the longer header. A site with host names pays that reservation even over IPv4: 400 bytes per frame for 100 poles at the shortest period.
+against its grant. Unless every replica's host is an IPv4 address, plans reserve 85 bytes per hello.
+A site with host names pays that reservation even over IPv4: 400 bytes per frame for 100 poles at the shortest period.
+
+The first fix also sized every grant for IPv6 at such a site. That raised the floor of grants by over a third, and virtual runs, whose
+hosts were names, fell from 83 to 48 points at 0.12 Mbit/s. Now a pole's hellos say whether it uses IPv6, and only that enlarges the grants.
 
 Agents of 0.2.0 do not count the bytes. The lowest budget that a site file accepts, at which only hellos fit, still assumes IPv4.
 

@@ -119,6 +119,7 @@ def get_grant(plan: Plan, pole_row: int) -> Grant:
         int(plan.bundle_tags[pole_row]),
         plan.token_rates[pole_row],
         plan.hints[pole_row, : plan.hint_lengths[pole_row]],
+        replaces_hello=bool(plan.replaces_hello[pole_row]),
     )
 
 

@@ -31,6 +31,7 @@ class Detector(NamedTuple):
     phase_s: float = 0.05
     noise_m: float = 0.1
     has_own_clock: bool = False  # which is right, even if the pole's is not
+    score: float = 0.9
 
 
 def build_cars(speed_m_s=13.0, spacing_m=35.0):
@@ -111,7 +112,7 @@ class DetectorCluster(Cluster):
         offset_m = user.position_m - complex(*layout.pole_xy_m[pole] - layout.intersection_xy_m[0])
         errors = self._random.normal(0, detector.noise_m, 3)
         local_m = offset_m * cmath.rect(1, -layout.pole_heading_rad[pole]) + complex(*errors[:2])
-        detection = {"x_m": local_m.real, "y_m": local_m.imag, "score": 0.9}
+        detection = {"x_m": local_m.real, "y_m": local_m.imag, "score": detector.score}
         if "radar" in detector.name:
             speed_m_s = (user.velocity_m_s * offset_m.conjugate()).real / abs(offset_m)
             detection["radial_speed_m_s"] = speed_m_s + errors[2]

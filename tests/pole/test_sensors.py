@@ -205,3 +205,58 @@ def test_wrong_clock_of_the_pole_displaces_no_object(has_own_clock, skew_ms, is_
         assert counts["incomplete"] == 50
     else:
         assert_correct(counts)
+
+
+WAITING_USERS = [
+    RoadUser("pedestrian", -9 - 9j),
+    RoadUser("pedestrian", 9 + 2j),
+    RoadUser("car", -15 - 2j),
+    RoadUser("cyclist", -30 - 4j),
+]
+
+
+def list_waiting_users(time_s):
+    return WAITING_USERS
+
+
+@pytest.mark.parametrize("scene", [list_waiting_users, list_pedestrians])
+@pytest.mark.parametrize(
+    ("confident", "doubtful"),
+    [
+        ({"rate_hz": 2, "score": 0.9}, {"score": 0.3}),
+        ({"rate_hz": 2, "score": 0.5}, {"score": 0.4}),
+        ({"rate_hz": 5, "score": 0.7}, {"score": 0.25}),
+        ({"rate_hz": 5, "score": 0.7}, {"rate_hz": 5, "delay_s": 0.12, "score": 0.3}),
+        ({"rate_hz": 3, "delay_s": 0.3, "score": 0.7}, {"score": 0.3}),
+    ],
+)
+def test_low_scores_of_a_second_camera_erase_no_road_user(scene, confident, doubtful):
+    cameras = [Detector(scene, "zoom", **confident), Detector(scene, "wide", **doubtful)]
+    assert_correct(DetectorCluster([cameras]).count_errors(scene, 150))
+
+
+@pytest.mark.parametrize("rate_hz", [2, 5, 10])
+@pytest.mark.parametrize("case", ["pole", "sensor", "takeover"])
+def test_results_are_incomplete_until_the_objects_of_a_recovered_camera_are_found(case, rate_hz):
+    camera, blind = Detector(list_waiting_users, rate_hz=rate_hz), Detector(lambda _: None)
+    others = [[EMPTY_RADAR]] * 3
+    cluster = DetectorCluster([[blind, EMPTY_RADAR] if case == "sensor" else [blind], *others])
+    cluster.run_frames(40)
+    cluster.detectors[0][0], outcomes = camera, []
+    for _ in range(40):
+        outcomes += cluster.run_frames(1)
+        if case == "takeover" and len(cluster.replicas) == 3 and outcomes[-1].objects.offsets[1]:
+            del cluster.replicas[cluster.owner_node]
+    for outcome in outcomes:
+        if not (outcome.is_incomplete[0] or outcome.abstain_reasons[0]):
+            assert (outcome.objects.scores >= 0.5).sum() == len(WAITING_USERS)
+    assert not outcomes[-1].is_incomplete[0]
+
+
+@pytest.mark.parametrize(("scene", "rate_hz"), [(list_waiting_users, 2), (CARS, 2), (CARS, 3)])
+def test_fast_radar_on_its_pole_does_not_keep_a_slow_camera_from_confirming_cars(scene, rate_hz):
+    camera, others = Detector(scene, rate_hz=rate_hz), [[EMPTY_RADAR]] * 3
+    reference = DetectorCluster([[camera], *others]).count_errors(scene, 100)
+    max_error_share = (reference["missed"] + reference["false"]) / reference["road_users"] + 0.01
+    cluster = DetectorCluster([[camera, EMPTY_RADAR], *others])
+    assert_correct(cluster.count_errors(scene, 100), max_error_share)

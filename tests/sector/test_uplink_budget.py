@@ -1,12 +1,17 @@
 """The bytes on the radio, with the real IP header and by the real time of sending (P4)."""
 
 from collections import Counter
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
 
 from polefuse.config.site import Node
 from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.server.sector.settings import build_sector_settings
+from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.simulated_site import build_unaddressed_site
+from polefuse.simulation.world.sector_world import SectorWorld
 from polefuse.wire.hello import compute_hello_bytes, parse_hello
 from tests.sector.cluster import inspect_traffic, list_fused_poles, start_cluster
 
@@ -41,6 +46,30 @@ def test_uplink_over_ipv6_fits_the_budget(monkeypatch, host, bundle, budget_mbit
         if not parse_hello(item.datagram):
             spare_bytes[frame, item.pole] -= len(item.datagram) + IPV6_UDP_HEADER_BYTES
     assert min(spare_bytes.values()) >= 0
+
+
+def test_host_names_leave_the_floor_of_grants_to_poles_that_use_ipv4(monkeypatch):
+    monkeypatch.setattr(
+        "tests.sector.cluster.Node", lambda *fields: replace(Node(*fields), host="node.example")
+    )
+    monkeypatch.setattr("polefuse.pole.agent.compute_extra_header_bytes", lambda _: 0)
+    world = SectorWorld(parse_scenario({"site": {"intersections": 25}}), 0)
+    cluster = start_cluster(world=world, budget_mbit_s=0.09 + 0.014)  # the second is for hellos
+    first_frame = cluster.frame
+    cluster.run_frames(30)
+    grants, _ = inspect_traffic(cluster)
+    rows = world.layout.pole_intersection_rows
+    counts = Counter(
+        (last_frame, rows[pole])
+        for frame, pole in set(zip(grants["frame"], grants["pole"], strict=True))
+        for last_frame in range(frame, frame + 3)
+    )
+    assert min(counts[key] for key in product(range(first_frame, cluster.frame), rows)) >= 2
+
+
+def test_simulated_sites_count_the_headers_of_ipv4():
+    site = build_unaddressed_site(parse_scenario({})).complete
+    assert build_sector_settings(site, site.sectors[0]).extra_header_bytes == 0
 
 
 def test_hellos_of_all_poles_in_one_frame_fit_a_budget_of_50_kbit_s_per_pole():

@@ -98,13 +98,14 @@ def place_sectors(
             sector,
             replicas=tuple(groups[sector.id]),
             phase_ms=phases[sector.id],
-            hello_period=sector.hello_period if sector.replicas else _choose_hello_period(sector),
+            hello_period=sector.hello_period if sector.replicas else choose_hello_period(sector),
         )
         for sector in sectors
     )
 
 
-def _choose_hello_period(sector: Sector) -> int:
+def choose_hello_period(sector: Sector) -> int:
+    """Return the hello_period of a new sector with the poles and the budget of sector."""
     period = len(sector.poles) * HELLO_WIRE_BYTES / (_HELLO_SHARE * max(1, sector.budget_bytes))
     return min(MAX_HELLO_PERIOD, HELLO_PERIOD_STEP * math.ceil(period / HELLO_PERIOD_STEP))
 

@@ -40,8 +40,10 @@ def compute_step_odds(table: SlotTable, slot_index: int, token: Record) -> float
         return 0.0
     link = get_link(table.links, slot_index, link_index)
     frame_count = count_frames(link.frame, table.counters[0].frame)
-    # A pole that still has the candidate, or has missed it, has had an image in between.
-    if link.alive_frame != link.frame or link.missed_frames >= 1:
+    # A pole that has missed the candidate has had an image in between. One that still has it,
+    # for example during the images of a faster sensor, sends it under the same index.
+    is_other_candidate = link.alive_frame != link.frame and token.index != link.token_index
+    if is_other_candidate or link.missed_frames >= 1:
         return 0.0
     interval_s = (frame_count + 0.5) * FRAME_PERIOD_S
     x_m, y_m = token.x_m - slot.birth_xy_m[0], token.y_m - slot.birth_xy_m[1]

@@ -11,6 +11,7 @@ from polefuse.constants import TOKENS_PER_POLE
 from polefuse.planner.allocation import RATE, Prices, grant_tokens, open_senders
 from polefuse.planner.candidates import build_candidates, tabulate_decays
 from polefuse.planner.grants import write_hints, write_limits, write_token_rates
+from polefuse.planner.hello_slots import add_slot_uploads, choose_slot_uploads
 from polefuse.planner.hints import (
     HINT_HEADER,
     RANK_BY_VALUE,
@@ -165,6 +166,12 @@ class MarginalPolicy(Policy):
         self._predict_tokens(request, self._decays, token_count, 0.0)
         senders, demands, targets, candidates = self.allocation
         header_bytes = HEADER_BYTES + request.extra_header_bytes
+        if (spare_bytes := request.spare_hello_bytes) is not None:
+            min_bytes = header_bytes + token_bytes
+            slot_limits = choose_slot_uploads(
+                senders, demands, spare_bytes, min_bytes, budget_bytes
+            )
+            budget_bytes -= int(np.maximum(slot_limits - spare_bytes, 0).sum())
         prices = Prices(
             budget_bytes,
             header_bytes,
@@ -178,7 +185,9 @@ class MarginalPolicy(Policy):
         price = token_bytes * grant_tokens(senders, targets, candidates, rates, prices)
         self._token_price *= (min(price, _MAX_TOKEN_PRICE) / self._token_price) ** _PRICE_SMOOTHING
         record_pending(self._slot_histories, targets)
-        record_grants(self._pole_histories, senders, frame)
         write_limits(plan, senders, (header_bytes, token_bytes), budget_bytes)
+        if spare_bytes is not None:
+            add_slot_uploads(plan, senders, spare_bytes, slot_limits)
+        record_grants(self._pole_histories, senders, frame)
         write_token_rates(plan, senders, candidates, self._rates, request.tracked_tokens, frame)
         return plan.byte_limits

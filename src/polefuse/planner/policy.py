@@ -23,6 +23,8 @@ class PlanRequest(NamedTuple):
     slots: SlotView
     tracked_tokens: TrackedTokens
     extra_header_bytes: int  # see polefuse.wire.sizes
+    # [pole], what its grant may add to budget_bytes if it has replaces_hello. None: no pole's.
+    spare_hello_bytes: NDArray[np.int64] | None = None
 
 
 class Feedback(NamedTuple):

@@ -110,6 +110,7 @@ class SectorPlanner:
         self._is_choosing = True  # the newest plan came from the policy, which needs feedback
         self._window: _WindowPlan | None = None
         self._decoded: tuple[FrameBatch, Summaries] | None = None
+        self._spare_hello_bytes: NDArray[np.int64] | None = None  # for the plan in progress
         self._set_header_size(0)
 
     def plan_frame(
@@ -120,15 +121,24 @@ class SectorPlanner:
         mode: PlanMode = PlanMode.NORMAL,
         other_bundles: BundleUsers | None = None,
         extra_header_bytes: int = 0,
+        spare_hello_bytes: NDArray[np.int64] | None = None,
     ) -> Plan:
         """Return grants for reachable poles, whose byte_limits sum to at most budget_bytes.
 
+        A grant with replaces_hello may add its pole's spare_hello_bytes to that sum.
         The caller must not modify the plan, which may be returned again.
         """
         if extra_header_bytes != self._extra_header_bytes:
             self._set_header_size(extra_header_bytes)
         link_bytes = self.radio.limit_budget(max(int(budget_bytes), 0))
-        budget_bytes = int(ON_TIME_LINK_FRACTION * link_bytes)
+        budget_bytes, self._spare_hello_bytes = int(ON_TIME_LINK_FRACTION * link_bytes), None
+        if spare_hello_bytes is not None:
+            total_bytes = link_bytes + int(spare_hello_bytes.sum())
+            if self.radio.limit_budget(total_bytes) == total_bytes:
+                link_bytes = total_bytes
+                self._spare_hello_bytes = (ON_TIME_LINK_FRACTION * spare_hello_bytes).astype(
+                    np.int64
+                )
         if not other_bundles:
             plan = self._plan_own_poles(frame, budget_bytes, link_bytes, is_reachable, mode)
             plan.bundle_tags.fill(self._bundle_tag)
@@ -177,6 +187,8 @@ class SectorPlanner:
         if window:
             plan = window.plan if is_live.all() else select_grants(window.plan, is_live)
         self._window = window
+        if self._spare_hello_bytes is not None:
+            budget_bytes += int(self._spare_hello_bytes[plan.replaces_hello].sum())
         add_probes(plan, links, probes, frame, self._probe, budget_bytes)
         return plan
 
@@ -236,6 +248,7 @@ class SectorPlanner:
             self._fusion.slots,
             self.tracked_tokens,
             self._extra_header_bytes,
+            self._spare_hello_bytes,
         )
 
     def _choose_tokens(

@@ -309,6 +309,7 @@ class PoleAgent:
             is_verified,
             self._hellos.is_uploading(frame),
             compute_grant_age(frame, self.newest_granted_frame),
+            self.extra_header_bytes > 0,
         )
         return [(node, seal_hello(self._boots[0].key, hello, node))]
 
@@ -342,6 +343,8 @@ class PoleAgent:
             return
         if (builder := self._builders.get(grant.bundle_tag)) is None:
             return
+        if grant.replaces_hello and not self._hellos.mark_slot_used(frame):
+            return  # the grant came after the hello
         if boot is not self._boots[0] or grant.bundle_tag != compute_bundle_tag(self.bundle_hash):
             self._hellos.request_hello()  # the planner has not learned of the change yet
         has_long_tag = frame < self._long_tag_end_frame

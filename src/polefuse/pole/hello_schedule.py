@@ -4,13 +4,13 @@ from typing import Final, NamedTuple
 
 from polefuse.config.pole_file import ReplicaAddress
 from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.wire.hello import KEEPALIVE_STRIDE
 
 # A pole that reboots with a slow clock revisits frames in which its previous boot may have sent a
-# hello. At the shortest period, attached poles use only every _KEEPALIVE_STRIDE-th slot, which
+# hello. At the shortest period, attached poles use only every KEEPALIVE_STRIDE-th slot, which
 # poles with an unverified clock avoid. Longer periods have no slots to spare, so there a pole
 # stays silent for _BOOT_QUIET_FRAMES, which covers a clock that is up to 3 s slow.
 _SHORTEST_PERIOD: Final = 5
-_KEEPALIVE_STRIDE: Final = 4
 _BOOT_QUIET_FRAMES: Final = 3 * FRAMES_PER_SECOND + 1
 _REMEMBERED_HELLOS: Final = 64
 # An upload this recent has kept the path to its replica open.
@@ -51,14 +51,20 @@ class HelloSchedule:
         """Return whether a hello may be sent in frame, and if so record the slot as used."""
         slot, remainder = divmod(frame + self._pole, self._period)
         is_quiet = frame in self._quiet_frames and not is_clock_verified
-        if remainder or frame in self._hellos or is_quiet:
+        if remainder or is_quiet:
             return False
         if self._has_spare_slots:
-            is_keepalive_slot = slot % _KEEPALIVE_STRIDE == 0
+            is_keepalive_slot = slot % KEEPALIVE_STRIDE == 0
             if is_keepalive_slot and not is_clock_verified:
                 return False
             if is_attached and is_clock_verified and not is_keepalive_slot:
                 return False
+        return self.mark_slot_used(frame)
+
+    def mark_slot_used(self, frame: int) -> bool:
+        """Record the slot frame as used, and return whether it was still free."""
+        if frame in self._hellos:
+            return False
         self._hellos[frame] = None
         if len(self._hellos) > _REMEMBERED_HELLOS:
             del self._hellos[next(iter(self._hellos))]

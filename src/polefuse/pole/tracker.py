@@ -128,6 +128,8 @@ class TrackedView(NamedTuple):
     unreadable_mask: int = 0  # the token head cannot read the tokens with most of the salience
     truncated_mask: int = 0  # a likely object has no readable token
     changing_mask: int = 0  # the next image of a working sensor cannot be identical
+    # Like tokens, but an index with is_held has the token of its sensor's newest image.
+    newest_tokens: Records | None = None
 
 
 @internal_kernel
@@ -455,6 +457,7 @@ class TokenTracker:
         self.bundle = bundle
         self._tracks = np.zeros(TOKENS_PER_POLE, _TRACK)
         self._tracks["unseen_s"] = 2 * _TRACK_TIMEOUT_S
+        self._newest_tokens = np.zeros(TOKENS_PER_POLE, TOKEN)
         self._capture_times_ns = [0] * MAX_SENSORS_PER_POLE
 
     def track_view(
@@ -475,4 +478,10 @@ class TokenTracker:
             self._capture_times_ns[sensor] = capture_ns
         arrays = bundle.get_token_bits(encoded.tokens), encoded.salience, encoded.location_xy_m
         inputs = arrays, rows, row_sensors, elapsed_s, bundle.object_log_odds
-        return TrackedView(*_track_tokens(self._tracks, bundle.reference, *inputs))
+        view = TrackedView(*_track_tokens(self._tracks, bundle.reference, *inputs))
+        tokens, is_held = view.tokens, view.sources["is_held"]
+        if is_held.any():
+            tokens = tokens.copy()
+            tokens[is_held] = self._newest_tokens[is_held]
+        self._newest_tokens = tokens
+        return view._replace(newest_tokens=tokens)

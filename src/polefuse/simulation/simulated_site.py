@@ -60,6 +60,7 @@ def build_simulated_site(
 
 
 def build_unaddressed_site(scenario: Scenario, created_at: datetime | None = None) -> SiteHistory:
-    """Return the site of scenario with placeholder addresses."""
-    addresses = [(f"node-{node}.invalid", DEFAULT_PORT) for node in range(scenario.cluster.nodes)]
+    """Return the site of scenario with placeholder addresses, of IPv4 like the simulated radio."""
+    hosts = [f"127.0.{node // 250}.{node % 250 + 1}" for node in range(scenario.cluster.nodes)]
+    addresses = [(host, DEFAULT_PORT) for host in hosts]
     return build_simulated_site(scenario, addresses, created_at)

@@ -17,20 +17,22 @@ from polefuse.constants import (
 from polefuse.wire.crypto import PoleKey
 
 BUNDLE_FINGERPRINT_BYTES: Final = 4
+# At the shortest period, a pole with grants sends hellos only in slots that are multiples of this.
+KEEPALIVE_STRIDE: Final = 4
 
-# The high bit is 0, unlike an upload's. Five bits of version and two flags follow.
+# The high bit is 0, unlike an upload's. A flag, four bits of version and two flags follow.
 _VERSION_SHIFT, _VERSION_BIAS = 2, 2
 _TYPE: Final = (POLE_PROTOCOL_VERSION + _VERSION_BIAS) << _VERSION_SHIFT
 _LEGACY_TYPE: Final = (LEGACY_POLE_PROTOCOL_VERSION + _VERSION_BIAS) << _VERSION_SHIFT
 _TYPES: Final = (_TYPE, _LEGACY_TYPE)
-_VERIFIED_FLAG, _UPLOADING_FLAG = 1, 2
-_TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG)
+_VERIFIED_FLAG, _UPLOADING_FLAG, _IPV6_FLAG = 1, 2, 0x40
+_TYPE_MASK: Final = ~(_VERIFIED_FLAG | _UPLOADING_FLAG | _IPV6_FLAG)
 _POLE_BYTES, _FRAME_BYTES, _AGE_BYTES, _TAG_BYTES = 3, 5, 3, 13
 _HEADER: Final = struct.Struct(
     f">B{_POLE_BYTES}s{_FRAME_BYTES}s{_AGE_BYTES}sq{BUNDLE_FINGERPRINT_BYTES}s"
 )
 # The nonce holds every field that varies within a boot, so equal nonces mean equal datagrams.
-_NONCE: Final = struct.Struct(f">{_FRAME_BYTES}s{_AGE_BYTES}sH??")  # frame, age, node, both flags
+_NONCE: Final = struct.Struct(f">{_FRAME_BYTES}s{_AGE_BYTES}sH?B")  # frame, age, node, the flags
 
 assert IP_UDP_HEADER_BYTES + _HEADER.size + _TAG_BYTES == HELLO_WIRE_BYTES <= MAX_HELLO_WIRE_BYTES
 
@@ -45,6 +47,7 @@ class Hello(NamedTuple):
     is_clock_verified: bool  # the pole has compared its clock with the service's since it booted
     is_uploading: bool  # the pole is spending grants, so the hello only keeps a path open
     grant_age: int = 0  # see compute_grant_age
+    uses_ipv6: bool = False  # the pole counts the longer header against its grants
 
 
 def compute_grant_age(frame: int, granted_frame: int) -> int:
@@ -74,6 +77,7 @@ def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
     frame = hello.frame.to_bytes(_FRAME_BYTES, signed=True)
     age = hello.grant_age.to_bytes(_AGE_BYTES)
     flags = hello.is_clock_verified * _VERIFIED_FLAG | hello.is_uploading * _UPLOADING_FLAG
+    flags |= hello.uses_ipv6 * _IPV6_FLAG
     header = _HEADER.pack(
         (_LEGACY_TYPE if key.is_legacy_boot(hello.boot_id) else _TYPE) | flags,
         hello.pole.to_bytes(_POLE_BYTES),
@@ -82,7 +86,7 @@ def seal_hello(key: PoleKey, hello: Hello, node: int) -> bytes:
         hello.boot_id,
         hello.bundle_fingerprint,
     )
-    nonce = _NONCE.pack(frame, age, node, hello.is_clock_verified, hello.is_uploading)
+    nonce = _NONCE.pack(frame, age, node, hello.is_clock_verified, flags >> 1)
     return header + key.get_hello_cipher(hello.boot_id).encrypt(nonce, b"", header)[:_TAG_BYTES]
 
 
@@ -93,7 +97,8 @@ def parse_hello(datagram: bytes) -> Hello | None:
     first_byte, pole, frame, age, boot_id, fingerprint = _HEADER.unpack_from(datagram)
     frame = int.from_bytes(frame, signed=True)
     flags = first_byte & _VERIFIED_FLAG != 0, first_byte & _UPLOADING_FLAG != 0
-    return Hello(int.from_bytes(pole), frame, boot_id, fingerprint, *flags, int.from_bytes(age))
+    pole, age, uses_ipv6 = int.from_bytes(pole), int.from_bytes(age), first_byte & _IPV6_FLAG != 0
+    return Hello(pole, frame, boot_id, fingerprint, *flags, age, uses_ipv6)
 
 
 def parse_foreign_hello(datagram: bytes) -> tuple[int, int] | None:

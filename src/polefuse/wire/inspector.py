@@ -87,10 +87,12 @@ class WireInspector:
         indices, columns = self._tabulate_fields(fields, ("pole", "frame", "grant_id", "grant_row"))
         plan, rows = _unpack_bodies(grant_rows), columns.pop("grant_row")
         hello_bytes = compute_hello_bytes(columns["pole"], columns["frame"], self._hello_period)
+        byte_limits = plan.byte_limits[rows]
+        shared_bytes = plan.replaces_hello[rows] * np.minimum(byte_limits, hello_bytes)
         token_rates = plan.token_rates[rows].ravel()
         named = np.flatnonzero(token_rates != 0)
         return indices, columns | {
-            "byte_limit": plan.byte_limits[rows] + hello_bytes,
+            "byte_limit": byte_limits + hello_bytes - shared_bytes,
             "wildcard_count": plan.wildcard_counts[rows],
             "token_offsets": np.searchsorted(named, TOKENS_PER_POLE * np.arange(len(rows) + 1)),
             "token_indices": named % TOKENS_PER_POLE,

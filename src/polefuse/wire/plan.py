@@ -26,6 +26,7 @@ class Plan(NamedTuple):
     hint_lengths: NDArray[np.int64]  # [pole]
     is_repeatable: NDArray[np.bool_]  # [pole], the row also suits the following frames
     bundle_tags: NDArray[np.int64]  # [pole], of the bundle that encodes and decodes its tokens
+    replaces_hello: NDArray[np.bool_]  # [pole], the upload takes the place of the frame's hello
 
 
 def allocate_plan(pole_count: int) -> Plan:
@@ -41,6 +42,7 @@ def allocate_plan(pole_count: int) -> Plan:
         hint_lengths=np.zeros(pole_count, np.int64),
         is_repeatable=np.zeros(pole_count, np.bool_),
         bundle_tags=np.zeros(pole_count, np.int64),
+        replaces_hello=np.zeros(pole_count, np.bool_),
     )
 
 

@@ -52,11 +52,12 @@ _REPORT: Final = np.dtype(
 
 
 class Evidence(NamedTuple):
-    """One row per intersection."""
+    """One row per intersection, except in is_lacking."""
 
     ages_ms: NDArray[np.int64]  # of the newest fused view of its own poles
     is_missing: NDArray[np.bool_]  # it must abstain
     is_truncated: NDArray[np.bool_]  # the tokens of one of its poles are known to lack objects
+    is_lacking: NDArray[np.bool_]  # [pole], it is excluded, or a sensor of it may be blind
 
 
 @kernel
@@ -96,17 +97,18 @@ def _collect_evidence(
         np.full(intersection_count, _MAX_AGE_MS),
         np.ones(intersection_count, np.bool_),
         np.zeros(intersection_count, np.bool_),
+        np.zeros(len(reports), np.bool_),
     )
     for pole, row in enumerate(intersection_rows):
         report = reports[pole]
         is_failed = report.state > _NO_NEW_IMAGE or report.fault_upload_count > 0
         if report.frame > foreign_frame:
-            evidence.is_truncated[row] |= is_failed
+            evidence.is_lacking[pole] = is_failed
         else:
-            evidence.is_truncated[row] |= (
+            evidence.is_lacking[pole] = (
                 was_incomplete[row] and frame - foreign_frame < _REPORT_TIMEOUT_FRAMES
             ) or (is_failed and frame - report.frame < _REPORT_TIMEOUT_FRAMES)
-        evidence.is_truncated[row] |= pole_weights[pole] == 0
+        evidence.is_lacking[pole] |= pole_weights[pole] == 0
         has_repeated = report.repeat_frame > max(report.frame, frame - EVIDENCE_WINDOW_FRAMES)
         evidence.is_missing[row] &= not (has_repeated and pole_weights[pole] > 0)
         if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
@@ -117,6 +119,8 @@ def _collect_evidence(
             evidence.is_missing[row] = False
         if report.frame == frame and report.state == _NEW_IMAGE:
             evidence.ages_ms[row] = min(evidence.ages_ms[row], round(1000 * ages_s[pole]))
+    for pole, row in enumerate(intersection_rows):
+        evidence.is_truncated[row] |= evidence.is_lacking[pole]
     return evidence
 
 
@@ -222,4 +226,4 @@ class ViewReports:
         np.copyto(ages_ms, evidence.ages_ms, where=is_newer & (evidence.ages_ms < _MAX_AGE_MS))
         is_missing = ages_ms >= np.where(evidence.is_missing, _WINDOW_MS, _MAX_AGE_MS)
         is_missing |= ages_ms == UNKNOWN_EVIDENCE_AGE_MS
-        return Evidence(ages_ms, is_missing, evidence.is_truncated)
+        return evidence._replace(ages_ms=ages_ms, is_missing=is_missing)

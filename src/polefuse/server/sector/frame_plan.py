@@ -44,7 +44,7 @@ class FramePlan(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=FORM
     first_batch_offset_ns: int  # from capture; the frame does not close before that batch
     is_shed: bool = False  # the proposer was overloaded, and the frame is an abstain
     revision: int | None = None  # of the settings assumed for the window's last frame
-    hello_bytes: int = 0  # reserved for the hellos of all poles
+    hello_bytes: int = 0  # reserved for the hellos of all poles, beyond the frame grants
     frame_grants: GrantSet = NO_GRANTS
     # A GrantSet from encode_plan_part. It rarely changes, and is decoded only when it has.
     window_content: bytes = b""

@@ -163,6 +163,7 @@ class SectorPipeline:
         mode: PlanMode,
         bundle_users: Mapping[int, NDArray[np.bool_]] = {},
         extra_header_bytes: int = 0,
+        spare_hello_bytes: NDArray[np.int64] | None = None,
     ) -> Plan:
         """Return the plan of frame. hello_poles have sent a hello since the previous plan."""
         if hello_poles:
@@ -175,7 +176,13 @@ class SectorPipeline:
             if (bundle := self._bundles.find_bundle(tag)) and bundle.hash != self._bundle.hash
         }
         return self._planner.plan_frame(
-            frame, budget_bytes, is_reachable, mode, other_bundles, extra_header_bytes
+            frame,
+            budget_bytes,
+            is_reachable,
+            mode,
+            other_bundles,
+            extra_header_bytes,
+            spare_hello_bytes,
         )
 
     def _resume_from_decided(self, frame: int) -> None:
@@ -185,6 +192,8 @@ class SectorPipeline:
             outcomes.is_result_foreign or fused_frame is None
         ):
             self.views.inherit_flags()
+            was_incomplete = outcomes.find_incomplete_results(self.layout.intersection_ids)
+            self._resumptions.inherit_flags(was_incomplete)
             objects = outcomes.extract_objects(frame)
             if objects is not None:
                 hazards = outcomes.extract_hazards(self.layout.intersection_ids)
@@ -217,7 +226,11 @@ class SectorPipeline:
         layout = self.layout
         evidence = self.views.assess_evidence(frame, self.fusion.pole_weights)
         is_resuming = self._resumptions.find_incomplete_results(
-            frame, ~evidence.is_missing, self.views.find_new_images, self.fusion.find_unconfirmed
+            frame,
+            ~evidence.is_missing,
+            evidence.is_lacking,
+            self.views.find_new_images,
+            self.fusion.find_unconfirmed,
         )
         return SectorOutcome(
             model_hash=self._bundle.hash,

@@ -2,6 +2,9 @@
 
 from collections.abc import Callable, Sequence
 
+import numpy as np
+from numpy.typing import NDArray
+
 from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
@@ -25,6 +28,12 @@ from polefuse.wire.grant import pack_grants, unpack_grants
 from polefuse.wire.plan import Plan
 
 
+def _compute_added_bytes(plan: Plan, settings: SectorSettings, frame: int) -> NDArray[np.int64]:
+    """Return the bytes that each grant of plan adds to the reserved hellos of frame."""
+    hello_bytes = settings.compute_spare_hello_bytes(frame, settings.layout.pole_ids)
+    return np.asarray(np.maximum(plan.byte_limits - plan.replaces_hello * hello_bytes, 0))
+
+
 class _Draft:
     """A planner's Plan, which it may return for many frames, and the grant sets taken from it."""
 
@@ -42,10 +51,14 @@ class _Draft:
     def granted_count(self) -> int:
         return len(self._rows)
 
-    def build_frame_grants(self, frame: int, ledger: GrantLedger) -> GrantSet:
-        """Return the frame grants of the plan of frame."""
-        rows = ledger.select_frame_rows(frame, self.settings, self._rows, self._byte_limits)
-        return self._build_grant_set(rows, self.roster.encoded_boots) if rows else NO_GRANTS
+    def build_frame_grants(self, frame: int, ledger: GrantLedger) -> tuple[GrantSet, int]:
+        """Return the frame grants of the plan of frame, and the hello bytes that they use."""
+        added_bytes = self._byte_limits
+        if self.settings.hello_stride > 1:
+            added_bytes = _compute_added_bytes(self.plan, self.settings, frame).tolist()
+        rows = ledger.select_frame_rows(frame, self.settings, self._rows, added_bytes)
+        grants = self._build_grant_set(rows, self.roster.encoded_boots) if rows else NO_GRANTS
+        return grants, grants.total_bytes - sum(map(added_bytes.__getitem__, rows))
 
     def build_window_content(self, frame: int) -> bytes:
         """Return the encoded window grants of the plan of frame."""
@@ -113,9 +126,11 @@ class PlanBuilder:
         if self._load.level is not LoadLevel.OVERLOADED:
             receivers = self.receivers.choose_receivers(settings, owner_node, draft.granted_count)
         first_ns = last_ns = SHED_CLOSE_OFFSET_NS
+        frame_grants, replaced_bytes = NO_GRANTS, 0
         if is_served:
             latest_ns = compute_latest_close_ns(receivers)
             first_ns, last_ns = pipeline.predict_batch_offsets_ns(draft.plan, latest_ns)
+            frame_grants, replaced_bytes = draft.build_frame_grants(frame, self._ledger)
         return FramePlan(
             receivers=receivers,
             first_batch_offset_ns=first_ns,
@@ -123,8 +138,8 @@ class PlanBuilder:
             is_shed=not is_served,
             served_count=served_count,
             revision=last_settings.revision,
-            hello_bytes=settings.get_hello_bytes(frame),
-            frame_grants=draft.build_frame_grants(frame, self._ledger) if is_served else NO_GRANTS,
+            hello_bytes=settings.get_hello_bytes(frame) - replaced_bytes,
+            frame_grants=frame_grants,
             window_content=draft.build_window_content(frame) if has_window else b"",
             excluded_nodes=self.receivers.excluded_nodes,
         )
@@ -155,6 +170,10 @@ class PlanBuilder:
         served_count: int,
     ) -> _Draft:
         roster = self._sessions.get_roster(pipeline.pole_ids)
+        spare_hello_bytes = None
+        if settings.hello_stride > 1:
+            spare_hello_bytes = settings.compute_spare_hello_bytes(frame, pipeline.layout.pole_ids)
+            spare_hello_bytes[roster.is_legacy] = 0
         plan = pipeline.plan_frame(
             frame,
             settings.compute_available_bytes(frame),
@@ -162,7 +181,8 @@ class PlanBuilder:
             self._sessions.take_hello_poles(),
             mode,
             roster.bundle_users,
-            settings.extra_header_bytes,
+            self._sessions.extra_header_bytes,
+            spare_hello_bytes,
         )
         if pipeline.pole_ids != settings.pole_ids:
             plan = transfer_plan(plan, pipeline.pole_ids, settings.pole_ids)

@@ -17,38 +17,53 @@ _GRANT_RAMP_FRAMES: Final = 4
 # Within this many frames of its first image, a pole at 2 Hz has sent two more.
 _CONFIRMATION_FRAMES: Final = 12
 _NEVER: Final = -(2**40)
+_NOT_LACKING: Final = 2**60
 
 
 class Resumptions:
-    """Follows each intersection from its first result after a gap until its poles are heard."""
+    """Follows each intersection from its first result after a gap until its poles are heard.
+
+    It also awaits a pole that has been blind, partly blind or excluded for as long as such a gap.
+    """
 
     def __init__(self, layout: SectorLayout) -> None:
         self._rows = layout.pole_intersection_rows
         self._result_frames = np.full(layout.intersection_count, _NEVER)
-        # [pole]: when its intersection resumed, and its first image since then.
+        # [pole]: when it or its intersection resumed, and its first image since then.
         self._resume_frames = np.full(layout.pole_count, _NEVER)
         self._image_frames = np.full(layout.pole_count, _NEVER)
+        self._had_gap = np.zeros(layout.pole_count, np.bool_)  # its intersection resumed then
         self._end_frame = _NEVER
+        self._lacking_frames = np.full(layout.pole_count, _NOT_LACKING)  # the first of a run
 
     def record_results(self, frame: int, has_result: NDArray[np.bool_]) -> None:
         """Record the intersections whose objects of frame the fusion has."""
         self._result_frames[has_result] = frame
 
+    def inherit_flags(self, was_incomplete: NDArray[np.bool_]) -> None:
+        """Await the poles of each intersection whose result from another replica was_incomplete."""
+        self._lacking_frames = np.where(was_incomplete[self._rows], _NEVER, _NOT_LACKING)
+
     def find_incomplete_results(
         self,
         frame: int,
         has_result: NDArray[np.bool_],
+        is_lacking: NDArray[np.bool_],
         find_new_images: Callable[[int], NDArray[np.bool_]],
         find_unconfirmed: Callable[[], NDArray[np.bool_]],
     ) -> NDArray[np.bool_]:
         """Record frame, and return by intersection whether objects may still be missing.
 
-        find_new_images is by pole, and find_unconfirmed by intersection.
+        is_lacking and find_new_images are by pole, and find_unconfirmed by intersection.
         """
-        is_resumed = has_result & (self._result_frames < frame - _MIN_GAP_FRAMES)
+        had_gap = (has_result & (self._result_frames < frame - _MIN_GAP_FRAMES))[self._rows]
+        is_resumed = had_gap | ~is_lacking & (self._lacking_frames <= frame - _MIN_GAP_FRAMES)
+        first_frames = np.minimum(self._lacking_frames, frame)
+        self._lacking_frames = np.where(is_lacking, first_frames, _NOT_LACKING)
         self.record_results(frame, has_result)
         if is_resumed.any():
-            self._resume_frames[is_resumed[self._rows]] = frame
+            self._resume_frames[is_resumed] = frame
+            self._had_gap[is_resumed] = had_gap[is_resumed]
             self._end_frame = frame + _POLE_TIMEOUT_FRAMES + _CONFIRMATION_FRAMES
         is_incomplete = np.zeros(len(has_result), np.bool_)
         if frame < self._end_frame:
@@ -58,4 +73,7 @@ class Resumptions:
             periods = np.where(find_unconfirmed(), _CONFIRMATION_FRAMES, _GRANT_RAMP_FRAMES)
             is_awaited |= frame < self._image_frames + periods[self._rows]
             is_incomplete[self._rows[is_awaited]] = True
+            # With continuous results, an object that is unconfirmed from now on is new traffic.
+            is_done = ~(is_awaited | self._had_gap)
+            self._resume_frames[is_done] = self._image_frames[is_done] = _NEVER
         return is_incomplete

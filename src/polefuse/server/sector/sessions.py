@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.site import MAX_HELLO_PERIOD
-from polefuse.constants import PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
+from polefuse.constants import IPV6_EXTRA_HEADER_BYTES, PLAN_HORIZON_FRAMES, POLE_PROTOCOL_VERSION
 from polefuse.server.logs import log_warning
 from polefuse.server.native_ciphers import NativeCipher, Operation
 from polefuse.server.sector.address_table import (
@@ -101,6 +101,10 @@ class PoleSession:
         return self.index, len(rows), *zip(*rows, *padding, strict=True)
 
     @property
+    def is_legacy(self) -> bool:
+        return self.upload_ciphers[0][0].mask_cipher is None
+
+    @property
     def boot_secret(self) -> bytes:
         return self.key.get_boot_secret(self.boot_id)
 
@@ -110,6 +114,7 @@ class Roster(NamedTuple):
 
     pole_ids: Sequence[int]
     is_booted: NDArray[np.bool_]  # [pole]
+    is_legacy: NDArray[np.bool_]  # [pole], its boot uses LEGACY_POLE_PROTOCOL_VERSION
     boots: dict[int, Boot]  # by pole row
     encoded_boots: bytes
     bundle_users: dict[int, NDArray[np.bool_]]  # by bundle tag, [pole]
@@ -135,6 +140,7 @@ class SessionTable:
         self._accepted_tags: set[int] = set()
         self._conflict_frames: dict[int, int] = {}  # by pole ID: when an earlier boot returned
         self._hello_poles: set[int] = set()
+        self._ipv6_poles: set[int] = set()
         self._roster: Roster | None = None
         self._upload_keys: tuple[Sequence[int], NDArray[np.void]] | None = None
         self._merged_boots = b""
@@ -238,8 +244,14 @@ class SessionTable:
         session.heard_frame = hello.frame
         self.foreign_versions.pop(hello.pole, None)
         self._hello_poles.add(hello.pole)
+        (self._ipv6_poles.add if hello.uses_ipv6 else self._ipv6_poles.discard)(hello.pole)
         boot = Boot(hello.boot_id, hello.frame, int.from_bytes(hello.bundle_fingerprint))
         self._set_boot(hello.pole, session, boot)
+
+    @property
+    def extra_header_bytes(self) -> int:
+        """The highest of any pole, by their newest hellos. See polefuse.wire.sizes."""
+        return IPV6_EXTRA_HEADER_BYTES * any(map(self.by_pole.__contains__, self._ipv6_poles))
 
     def take_hello_poles(self) -> set[int]:
         """Return the poles whose hellos were applied since the previous call."""
@@ -255,12 +267,14 @@ class SessionTable:
                 if session and session.boot_id != NO_BOOT_ID and not session.has_wrong_bundle
             }
             is_booted = np.array([row in boots for row in range(len(pole_ids))], np.bool_)
+            is_legacy = is_booted.copy()
+            is_legacy[is_booted] = [self.by_pole[pole_ids[row]].is_legacy for row in boots]
             tags = np.full(len(pole_ids), -1)
             tags[is_booted] = [boot.bundle_tag for boot in boots.values()]
             users = {tag: tags == tag for tag in sorted(set(tags[is_booted].tolist()))}
             is_unused = not boots and any(item.has_wrong_bundle for item in self.by_pole.values())
             self._roster = Roster(
-                pole_ids, is_booted, boots, encode_plan_part(boots), users, is_unused
+                pole_ids, is_booted, is_legacy, boots, encode_plan_part(boots), users, is_unused
             )
         return self._roster
 

@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 
 from polefuse.config.geography import build_layout
 from polefuse.config.layout import SectorLayout
+from polefuse.config.placement import choose_hello_period
 from polefuse.config.pole_file import ReplicaAddress, list_replica_addresses
 from polefuse.config.site import Sector, Site
 from polefuse.replication.values import Configuration, Epoch
 from polefuse.results.packing import pack_abstain
 from polefuse.results.tables import AbstainReason
-from polefuse.wire.hello import compute_hello_bytes
+from polefuse.wire.hello import KEEPALIVE_STRIDE, compute_hello_bytes
 from polefuse.wire.sizes import compute_extra_header_bytes
 
 
@@ -59,6 +60,31 @@ class SectorSettings:
     def pole_share_bytes(self) -> int:
         """The byte limit that all poles can have in the same frame, whichever frame it is."""
         return max(self.sector.budget_bytes - max(self.hello_bytes), 0) // len(self.pole_ids)
+
+    @functools.cached_property
+    def hello_stride(self) -> int:
+        """The hello slots per slot that a pole with grants needs; over 1 after a lower budget.
+
+        It is a power of two, so the slots that it keeps are among those of keep-alive hellos.
+        """
+        ratio = max(choose_hello_period(self.sector) // self.sector.hello_period, 1)
+        return 1 << ratio.bit_length() - 1
+
+    def compute_spare_hello_bytes(
+        self, frame: int, pole_ids: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        """Return the bytes of each pole's hello in frame, if an upload may take its place."""
+        period = self.sector.hello_period
+        slot_bytes = compute_hello_bytes(pole_ids, frame, period, self.extra_header_bytes)
+        # The reservation for IPv6 can exceed a budget that holds the hellos of IPv4.
+        slot_bytes = (
+            slot_bytes
+            * self.sector.budget_bytes
+            // max(*self.hello_bytes, self.sector.budget_bytes)
+        )
+        # Neighbouring poles keep different keep-alive slots, which would be in consecutive frames.
+        slots = (frame + pole_ids) // period + KEEPALIVE_STRIDE * pole_ids
+        return np.where(slots % self.hello_stride, slot_bytes, 0)
 
     def get_hello_bytes(self, frame: int) -> int:
         """Return the wire bytes that hellos may take in frame."""
