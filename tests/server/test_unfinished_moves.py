@@ -10,7 +10,7 @@ from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterError
 from polefuse.server.admin.histories import HistoryOperator
 from tests.server.cluster import Cluster, find_free_port, wait_until
-from tests.server.test_histories import restart_nodes
+from tests.server.test_histories import is_listening, restart_nodes
 
 pytestmark = pytest.mark.processes
 
@@ -91,7 +91,8 @@ def test_restore_repeats_a_move_that_the_copies_predate(cluster, command):
     assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]
 
 
-def test_restore_uses_the_backup_of_a_former_member(cluster):
+@pytest.mark.parametrize("options", [(), ("--without-data",)])
+def test_restore_uses_the_backup_of_a_former_member(cluster, options):
     results = cluster.receive_results(cluster.get_urls()[0], 0, 30)
     cluster.run_command("backup", "--data", cluster.path / "n2", "--output", cluster.path / "copy")
     cluster.run_command("site", "drain-node", "n2")
@@ -99,11 +100,50 @@ def test_restore_uses_the_backup_of_a_former_member(cluster):
         for name in ("n0", "n1", "n2", "n3"):
             shutil.rmtree(cluster.path / name)
         (cluster.path / "copy").rename(cluster.path / "n2")
-    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "restore", "--yes", *options)
     cluster.run_command("site", "apply")
     cluster.kill_node("n2")
     url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
     assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]
+
+
+def test_restore_uses_the_newer_backup_of_a_temporary_member(cluster):
+    def back_up_node(name):
+        options = ("--data", cluster.path / name, "--output", cluster.path / f"{name}-copy")
+        cluster.run_command("backup", *options)
+
+    cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    for name in ("n0", "n1", "n2"):
+        back_up_node(name)
+    cluster.run_command("site", "drain-node", "n2")
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 5)
+    back_up_node("n3")
+    cluster.run_command("site", "undrain-node", "n2")
+    cluster.run_command("site", "drain-node", "n3")
+    with restart_nodes(cluster, list(cluster.processes)):
+        for name in ("n0", "n1", "n2", "n3"):
+            shutil.rmtree(cluster.path / name)
+            (cluster.path / f"{name}-copy").rename(cluster.path / name)
+    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "apply")
+    cluster.kill_node("n3")
+    for frame, expected in results.items():
+        path = f"/v1/intersections/0/results/{frame}"
+        assert cluster.fetch_saved(cluster.get_urls()[0], path) == expected
+
+
+def test_restore_recalls_no_node_with_another_history(cluster):
+    cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    cluster.run_command("site", "drain-node", "n2")
+    cluster.kill_node("n2")
+    with restart_nodes(cluster, ("n0", "n1", "n3")):
+        for name in ("n0", "n1", "n3"):
+            shutil.rmtree(cluster.path / name / "sector-0")
+    cluster.run_command("site", "restore", "--yes", "--without-data")
+    cluster.start_node("n2")
+    wait_until(lambda: is_listening(cluster, "n2"))
+    cluster.run_command("site", "restore", "--yes")
+    assert cluster.site.sectors[0].retiring == ()
 
 
 @pytest.mark.parametrize("is_destroyed", [False, True])

@@ -67,14 +67,25 @@ def _decode_header(data: bytes) -> memoryview | None:
     return header_format.decode_record(data) if header_format else None
 
 
-def read_location(file_system: FileSystem, *names: str) -> ReplicaLocation | None:
-    """Return the location in the first intact header of the files names."""
+def _read_header(file_system: FileSystem, names: tuple[str, ...]) -> tuple[int, ...] | None:
     for name in names:
         with contextlib.suppress(OSError):
             data = file_system.read(name, 0, FILE_HEADER_BYTES)
             if (payload := _decode_header(data)) is not None:
-                return ReplicaLocation(*_FILE_HEADER.unpack(payload)[:-1])
+                return _FILE_HEADER.unpack(payload)
     return None
+
+
+def read_location(file_system: FileSystem, *names: str) -> ReplicaLocation | None:
+    """Return the location in the first intact header of the files names."""
+    header = _read_header(file_system, names)
+    return ReplicaLocation(*header[:-1]) if header else None
+
+
+def read_history_id(file_system: FileSystem, *names: str) -> int:
+    """Return the history in the first intact header of names; without one, that of format 1."""
+    header = _read_header(file_system, names)
+    return header[-1] if header else 0
 
 
 class _Block(NamedTuple):

@@ -10,7 +10,10 @@ from typing import Final
 from polefuse.durability import sync_directory
 from polefuse.errors import InputError
 from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
+from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.open_directory import OpenDirectory, ReplacedFilesError
+from polefuse.replication.replica_directory import read_history_id
+from polefuse.replication.vote_log import VOTE_FILE_NAMES
 
 LOCK_FILE_NAME: Final = "lock"
 # The workers of a killed predecessor hold the lock until they have exited.
@@ -43,11 +46,17 @@ class DataDirectory:
         """Return the existing directories of replicas."""
         return sorted(path for path in self.path.glob("sector-*") if path.is_dir())
 
-    def list_stored_sector_ids(self) -> list[int]:
-        """Return the sectors whose directories hold saved results."""
-        paths = (path for path in self.list_sector_paths() if any(path.glob("*.index")))
-        suffixes = (path.name.removeprefix("sector-") for path in paths)
-        return [int(suffix) for suffix in suffixes if suffix.isdecimal()]
+    def read_stored_histories(self) -> dict[int, str]:
+        """Return by sector ID the history of each directory that has results and a vote log."""
+        histories = {}
+        for path in self.list_sector_paths():
+            suffix = path.name.removeprefix("sector-")
+            with contextlib.suppress(OSError):
+                has_votes = any((path / name).exists() for name in VOTE_FILE_NAMES)
+                if suffix.isdecimal() and has_votes and any(path.glob("*.index")):
+                    history_id = read_history_id(LocalFileSystem(path), *VOTE_FILE_NAMES)
+                    histories[int(suffix)] = f"{history_id:016x}"
+        return histories
 
     def is_locked(self) -> bool:
         """Return whether a process holds the lock."""

@@ -74,7 +74,7 @@ class StatusExchange:
 
     def __init__(self, node: Node, model_hash: str, data_directory: Path) -> None:
         self._data_directory = data_directory
-        self._stored_sector_ids = DataDirectory(data_directory).list_stored_sector_ids()
+        self._stored_histories = DataDirectory(data_directory).read_stored_histories()
         self._disk = DiskUsage(0, 0)
         self._node = node
         self._model_hash = model_hash
@@ -158,5 +158,5 @@ class StatusExchange:
             + sum(worker.replica_failure_count for worker in workers),
             workers=workers,
             sectors=sorted((item for r in reports for item in r.sectors), key=lambda item: item.id),
-            stored_sector_ids=self._stored_sector_ids,
+            stored_histories=self._stored_histories,
         )

@@ -347,7 +347,7 @@ class Administrator:
         while True:  # The copy of a recalled member may name further members.
             previous = self.site
             operator = HistoryOperator(self.directory, previous, previous.sectors)
-            members = operator.fetch_members(allows_empty)
+            members = operator.fetch_members()
             if (recalled := recall_former_members(previous, members)) == previous:
                 break
             self.require_no_local_edits()
@@ -355,7 +355,6 @@ class Administrator:
             self._commit_configuration(step, self.fetch_view())
             with _report_as_applied(), self._lock_directory():
                 save_configuration(self.directory, self.site, self.access)
-            operator.wait_for_histories({sector for sector in members if members[sector]})
         operator.restore_sectors(allows_empty)
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")

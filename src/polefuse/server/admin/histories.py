@@ -89,31 +89,40 @@ class HistoryOperator:
         uptime_s = min(self._uptimes_s[name] for name in statuses[sector])
         return path.exists() and 0 <= time.time() - path.stat().st_mtime < uptime_s
 
-    def fetch_members(self, allows_empty: bool) -> dict[int, tuple[int, ...]]:
-        """Return by sector ID the members of the newest epoch that its copies hold.
+    def fetch_members(self) -> dict[int, tuple[int, ...]]:
+        """Return by sector ID the members of its newest epoch, and the nodes that have a copy.
 
-        Unless allows_empty, a sector whose replicas are empty gets the nodes that have a copy.
+        It first waits until the replicas have heard those of the nodes that are retiring.
         """
         self._upload_bundles()
-        statuses = self._wait_for_replicas(_list_disk_errors)
-        members = {sector: find_members(replicas.values()) for sector, replicas in statuses.items()}
-        if not allows_empty and (empty_ids := _list_empty_sectors(statuses)):
-            answers = self._client.fetch_statuses(self._site.trusted_nodes).values()
-            nodes = [answer for answer in answers if not isinstance(answer, Failure)]
-            for sector in empty_ids:
-                members[sector] = tuple(
-                    item.node for item in nodes if sector in item.stored_sector_ids
-                )
-        return members
+        holder_ids = self._fetch_holders(self._wait_for_replicas(_list_disk_errors))
 
-    def wait_for_histories(self, sector_ids: set[int]) -> None:
-        """Wait until a replica of each of sector_ids has a history, perhaps from a former one."""
-        self._wait_for_replicas(
-            lambda statuses: (
-                f"sector {sector} has not received the history of its former replica"
-                for sector in sector_ids.intersection(_list_empty_sectors(statuses))
-            )
-        )
+        def list_unheard_replicas(statuses: _Statuses) -> Iterator[str]:
+            for sector in self._sectors:
+                awaited_ids = holder_ids[sector.id] & {item.node for item in sector.retiring}
+                for name, replica in statuses[sector.id].items():
+                    heard = (peer.node for peer in replica.peers if peer.round_trip_ns is not None)
+                    for node in awaited_ids.difference(heard if replica.history_id else ()):
+                        yield (
+                            f"sector {sector.id} on node {name} has not received the history of "
+                            f"its former replica on node {self._site.get_node(node).name}"
+                        )
+
+        return {
+            sector: tuple(sorted({*find_members(replicas.values()), *holder_ids[sector]}))
+            for sector, replicas in self._wait_for_replicas(list_unheard_replicas).items()
+        }
+
+    def _fetch_holders(self, statuses: _Statuses) -> dict[int, set[int]]:
+        """Return by sector ID the running nodes that store its history, or any if it has none."""
+        answers = self._client.fetch_statuses(self._site.trusted_nodes).values()
+        holder_ids: dict[int, set[int]] = {sector: set() for sector in statuses}
+        for answer in (item for item in answers if not isinstance(item, Failure)):
+            for sector, history_id in answer.stored_histories.items():
+                replicas = statuses.get(sector, {}).values()
+                if replicas and all(item.history_id in (history_id, None) for item in replicas):
+                    holder_ids[sector].add(answer.node)
+        return holder_ids
 
     def restore_sectors(self, allows_empty: bool) -> None:
         """Resume service from copies. With allows_empty, a sector without one starts anew."""

@@ -1,0 +1,16 @@
+# restore-ignores-newer-backup-of-former-member, restore-without-data-discards-copy
+
+**Found by** a tester model, on real processes.
+
+**Symptom.** `site restore` exited 0 and declared results lost that a running node held. Its replica had left it, and either the members had older backups,
+or the command had `--without-data` for the sake of another sector.
+
+**Cause.** The command looked for copies on other nodes only if all members were empty, and only without that option.
+
+**Fix.** It recalls every running node that stores the sector's history, and sends no permit until all members have heard from it. A node's status names the history of
+each directory, so that one with an earlier history is left alone.
+
+**Cost.** A restore also recalls a drained node that has nothing to add. `site apply` then retires it again.
+
+**Tests.** `test_restore_uses_the_newer_backup_of_a_temporary_member`, `test_restore_uses_the_backup_of_a_former_member` and
+`test_restore_recalls_no_node_with_another_history`.
