@@ -31,3 +31,4 @@ margin. They have their own names so that K3 and K8 hide no other violation.
 
 Of 10,000 accident schedules from seed 84000000, none failed. Of 10,000 compound ones, 53 showed K8, and 17 showed K3. One of those
 (84004605) had [another cause](bug-proposal-bypasses-witness.md), which is fixed.
+After that fix, the first 3,000 of them showed K8 13 times and K3 three times. In those three, the votes and the poles' last grants match a power failure with one stale disk or none.

@@ -1,6 +1,7 @@
 # Expired frames return with a newer backup
 
-**Found by** a tester model, on real processes. A second lead, a period that was lowered and raised again before the restore, has the same cause.
+**Found by** a tester model, on real processes. Another found the same after a period was lowered and raised again, and the members
+started empty beside a former member's backup (former-member-restore-unexpires-frames).
 
 **Symptom.** After a restore, 100 of 100 frames that had read 410 read 200. The one server that had kept its cache directory had the oldest backup.
 

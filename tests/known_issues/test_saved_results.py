@@ -38,7 +38,7 @@ def list_outcomes(cluster, start_s, stop_s):
 @mark_known_issue("the poles' grants end within the tolerance of a true outage")
 def test_unmarked_snapshots_just_before_the_grants_end_change_no_result():
     assert roll_back_nodes(served_frame_count=8, drops_grants=True) == {ReadStatus.LOST}
-    for seed in (71000007, 71000565):
+    for seed in (71000007, 71000565, 84000171, 84000297, 84002067):
         assert AccidentCluster(generate_compound_accident(seed)).find_violations() == {}
 
 
