@@ -1,13 +1,28 @@
-# A mislabelled road user is published twice (open)
+# A mislabelled or noisy road user was published twice
 
-**Found by** a tester model, on real processes.
+**Found by** a tester model, on real processes. The fix for a pedestrian beside a cyclist had caused it.
 
 **Symptom.** With 0.5 m of noise and 20% of a pedestrian's detections labelled cyclist, 65 results had 71 duplicates and 15 ID changes.
 
-**Cause,** from reading the code. The fix for a pedestrian beside a cyclist separates labels at a fixed 1 m (`contradicts_label`), whatever the noise.
-One outlier starts a slot, and `has_other_label` keeps it from counting as a duplicate.
+**Causes.**
 
-**Fix.** None has been tried yet.
+- A token with another label started a slot beyond a fixed 1 m, whatever the noise. The distance ignored the token's age, so a delayed cyclist was always that far.
+- Slots with those labels never counted as duplicates, even at one position.
+- Correct labels gave a third as many duplicates. The shipped bundle assumes 0.15 m of noise near a pole. Calibration can only scale that, and only where views overlap.
 
-**Test.** `test_mislabelled_pedestrian_is_published_once` is expected to fail, with 93 false objects in 92 frames. Correct labels give 31,
-so the noise alone accounts for a third.
+**Fix.** `noise_floor.py` measures each sensor's scatter from image to image, and no detection's variance is lower. The distance for another label grows with that scatter.
+A pole that has just given a slot its label may change it at any distance. Two slots with those labels are duplicates if they nearly coincide, or if one pole alternates between them.
+
+**Tests.** `test_mislabelled_*` and `test_noisy_detections_cause_no_alarm_and_no_misplaced_objects`. The pedestrian beside a cyclist still passes.
+
+| Errors per 1,000 road users, at 0.5 m of noise | Before | After |
+|---|--:|--:|
+| One pedestrian, 20% mislabelled: false | 930 | 0 |
+| One pedestrian, whom one pole always mislabels: false | 530 | 44 |
+| 12 random sites: false, misplaced | 2.6, 3.6 | 0.1, 1.0 |
+| 12 with cameras and radars: false | 0.8 | 0.03 |
+| 6 whose views do not overlap: misplaced | 14 | 5 |
+
+**Still open.** Where one slow sensor alone sees a vehicle, its speed is uncertain enough for a misplaced object or a false rear-end alarm. A vehicle that starts just as it leaves
+the last view stays published where it stood, for about 2 s. `test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects` has all three. A wider outlier threshold,
+and estimating resting objects in every frame, each removed under a tenth of the misplaced objects, and were not kept.

@@ -51,4 +51,4 @@ With feature tokens, a candidate that one pole sees and that has never moved nee
 Which fix raised the false alarms at 0.25 Mbit/s is unknown. On PETS, the fitted AP is unchanged with seven cameras. With four, that at 0.5 m fell from about 77.5 to 76.2.
 
 Of 160 fresh sites of the sweep (seeds 5000 to 5159, with cameras, radars or both), five exceeded its limits, all with 0.5 m of noise. In total, 10 of 363,038 road users were missed and 74 misplaced, with 58 false objects and 9 alarm frames.
-No fix was attempted; the test is `test_noisy_detections_cause_no_alarm_and_no_misplaced_objects`.
+[Measuring the noise](bug-mislabelled-road-user-is-duplicated.md) has since removed most of them.

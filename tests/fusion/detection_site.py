@@ -21,7 +21,6 @@ _SENSOR_RANGE_M = 60.0
 _CHECKED_RADIUS_M = 38.0
 # A road user must be published after this time in a view, and two periods of the slowest sensor.
 _CONFIRMATION_S = 0.5
-_MATCH_DISTANCE_M = 3.0
 _MAX_ERROR_M = 1.5
 _MIN_TRAVEL_M = 5.0  # in view, after which a vehicle's heading must be known
 
@@ -49,6 +48,7 @@ class Case(NamedTuple):
     radar_rate_factor: float = 1.3  # relative to the pole's rate
     camera_range_m: float = _SENSOR_RANGE_M  # if it is shorter, a radar must cover the rest
     speed_noise_m_s: float = 0.15
+    match_distance_m: float = 3.0  # of a road user and the object that reports it
 
 
 class Sensor(NamedTuple):
@@ -219,7 +219,7 @@ class DetectionSite(Cluster):
                 continue
             errors_m = np.append(np.abs(positions_m - true_m), np.inf)
             nearest = errors_m.argmin()
-            if is_matched := errors_m[nearest] < _MATCH_DISTANCE_M:
+            if is_matched := errors_m[nearest] < self.case.match_distance_m:
                 is_unexplained[nearest] = False
             if not any(self.is_in_view(sensor, true_m) for sensor in sensors):
                 view_starts_s.pop((row, index), None)

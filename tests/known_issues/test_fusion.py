@@ -1,6 +1,7 @@
 """Wrong objects and alarms, and accuracy below the promised one."""
 
 import numpy as np
+import pytest
 
 from benchmarks.pole_calibration import record_health
 from polefuse.constants import CYCLIST, PEDESTRIAN
@@ -74,10 +75,17 @@ def test_alarms_find_nine_of_ten_conflicts_in_the_field_world():
         assert compute_report(document | world).conflicts.recall >= 0.9
 
 
-@mark_known_issue("the noise exceeds what the shipped bundle assumes", is_deterministic=False)
-def test_noisy_detections_cause_no_alarm_and_no_misplaced_objects():
-    for seed in (5072, 5120):
-        check_site(DetectionSite(draw_case(seed)))
+@mark_known_issue("a few noisy images of one sensor do not show a vehicle's motion well enough")
+@pytest.mark.parametrize(
+    "case",
+    [
+        draw_case(303, noise_m=0.5, pole_count=4, outward_count=4, field_deg=90),
+        draw_case(400, noise_m=0.25, pole_count=4, outward_count=4, field_deg=90),
+        draw_case(1028),
+    ],
+)
+def test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects(case):
+    check_site(DetectionSite(case))
 
 
 @mark_known_issue("they look like one road user that a pole has mislabelled")

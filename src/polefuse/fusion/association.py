@@ -29,7 +29,7 @@ from polefuse.fusion.slots import (
     SlotTable,
 )
 from polefuse.fusion.tokens import MAX_VARIANCE, RADAR_MASK
-from polefuse.fusion.unanimity import contradicts_label, update_streak
+from polefuse.fusion.unanimity import contradicts_label, record_votes
 from polefuse.fusion.workspace import Workspace
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import get_block_rows, prefetch_rows
@@ -76,7 +76,7 @@ def _score_pairs(table: SlotTable, tokens: RecordArray, pairs: RecordArray) -> i
         slot_index = np.int64(pair.slot_index).item()
         if lacks_velocity(table.slots[slot_index]):
             pair.odds = max(pair.odds, compute_step_odds(table, slot_index, tokens[pair.token_row]))
-        if contradicts_label(table.slots[slot_index], tokens[pair.token_row], table.parameters[0]):
+        if contradicts_label(table, slot_index, tokens[pair.token_row]):
             pair.odds = 0.0
         pairs[count] = pair
         count += pair.odds > MIN_PAIR_ODDS
@@ -97,7 +97,7 @@ def _link_token(table: SlotTable, token: Record) -> None:
     link.token_index, link.missed_frames = token.index, 0.0
     link.sensor_mask = link.sensor_mask * (link.frame == frame) | 1 << token.sensor_index
     slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
-    update_streak(link, token, table.parameters[0])
+    record_votes(link, slot, token, table.parameters[0])
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     prefetch_rows(table.sensor_tracks, token.track_row, 1)
     prefetch_rows(table.sums, slot_index, 1)

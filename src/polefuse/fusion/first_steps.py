@@ -14,8 +14,8 @@ from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
 
 _MIN_UNKNOWN_M2_S2: Final = 20.0  # the trace of the velocity's covariance
-_MAX_SPEED_M_S: Final = 45.0
-_MAX_INTERVAL_FRAMES: Final = 7
+MAX_SPEED_M_S: Final = 45.0
+MAX_INTERVAL_FRAMES: Final = 7
 # The odds for one class at a low speed. They halve at _TYPICAL_SPEED_M_S.
 _STEP_ODDS: Final = 3.0
 _TYPICAL_SPEED_M_S: Final = 30.0
@@ -30,6 +30,14 @@ def lacks_velocity(slot: Record) -> bool:
     """Return whether the slot is probably real, and its tokens have not shown its velocity yet."""
     variance = slot.covariance[ENTRY[VX, VX]] + slot.covariance[ENTRY[VY, VY]]
     return bool((variance > _MIN_UNKNOWN_M2_S2) & (slot.existence_votes > 0))
+
+
+@internal_kernel
+def is_speed_plausible(token: Record, vx_m_s: float, vy_m_s: float) -> bool:
+    """Return whether the token has no radial speed, or one that agrees with a step's velocity."""
+    error_m_s = abs(vx_m_s * token.unit_x + vy_m_s * token.unit_y - token.radial_speed_m_s)
+    limit_m_s = _MAX_SPEED_ERROR_M_S + (vx_m_s * vx_m_s + vy_m_s * vy_m_s) ** 0.5 / 4
+    return bool(token.speed_variance >= MAX_VARIANCE or error_m_s < limit_m_s)
 
 
 @internal_kernel
@@ -48,11 +56,8 @@ def compute_step_odds(table: SlotTable, slot_index: int, token: Record) -> float
     interval_s = (frame_count + 0.5) * FRAME_PERIOD_S
     x_m, y_m = token.x_m - slot.birth_xy_m[0], token.y_m - slot.birth_xy_m[1]
     speed_m_s = (x_m * x_m + y_m * y_m) ** 0.5 / interval_s
-    is_possible = speed_m_s < _MAX_SPEED_M_S and frame_count <= _MAX_INTERVAL_FRAMES
-    if token.speed_variance < MAX_VARIANCE:
-        radial_m_s = (x_m * token.unit_x + y_m * token.unit_y) / interval_s
-        error_m_s = abs(radial_m_s - token.radial_speed_m_s)
-        is_possible &= error_m_s < _MAX_SPEED_ERROR_M_S + speed_m_s / 4
+    is_possible = speed_m_s < MAX_SPEED_M_S and frame_count <= MAX_INTERVAL_FRAMES
+    is_possible &= is_speed_plausible(token, x_m / interval_s, y_m / interval_s)
     if token.heading_variance < MAX_VARIANCE:
         along_m, across_m = rotate_vector(x_m, y_m, slot.cosine, -slot.sine)
         is_possible &= abs(across_m) < _MAX_ACROSS_M + _MAX_ACROSS_SHARE * abs(along_m)

@@ -91,6 +91,20 @@ def insert_slot(grid: SlotGrid, slot_index: int, slot: Record) -> None:
 
 
 @internal_kernel
+def move_slot(grid: SlotGrid, slot_index: int, slot: Record) -> None:
+    """Update the position of a slot that is in the grid."""
+    chunk_index, row = slot.intersection_row, slot.intersection_row
+    while chunk_index != _NO_CHUNK:
+        chunk = grid.chunks[chunk_index]
+        for entry in range(chunk.count):
+            if chunk.slot_indices[entry] == slot_index:
+                chunk.x_m[entry], chunk.y_m[entry] = slot.state[X], slot.state[Y]
+        chunk_index = chunk.next
+    x_m, y_m = slot.state[X] - grid.centres_xy_m[0, row], slot.state[Y] - grid.centres_xy_m[1, row]
+    grid.extents_m[row] = max(grid.extents_m[row], math.sqrt(x_m * x_m + y_m * y_m))
+
+
+@internal_kernel
 def list_slots(grid: SlotGrid, out: NDArray[np.int32]) -> int:
     """Write the indices of all slots to out, by intersection, and count them."""
     count = 0

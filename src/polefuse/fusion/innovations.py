@@ -76,7 +76,7 @@ def predict_position(slot: Record | Block, token: Record | Block) -> tuple[Value
 
 
 @internal_kernel
-def get_track_age(track: Block, token: Block, frame: int) -> Vector:
+def get_track_age(track: Record | Block, token: Record | Block, frame: int) -> Value:
     """Return the age in seconds of the sensor's previous measurement, which precedes token."""
     age_s = count_frames(track.frame, frame) * FRAME_PERIOD_S + track.age_s
     return max(age_s, token.age_s + _MIN_INTERVAL_S)

@@ -62,10 +62,11 @@ def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
     slot.link_pole_rows[link_index] = pole_row
     link = get_link(table.links, slot_index, link_index)
     link.first_frame, link.modality_mask, link.sensor_mask = frame, 0, 0
+    link.label_frame = frame - MAX_LINK_AGE
     for sensor_index in range(SENSORS_PER_POLE):
         track: Record = table.sensor_tracks[get_track_row(slot_index, link_index, sensor_index)]
         clear_record(track)
-        link.streaks[sensor_index] = 0
+        link.vote_balances[sensor_index] = 0
         track.frame = frame - MAX_LINK_AGE
     return int(link_index)
 

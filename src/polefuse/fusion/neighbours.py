@@ -20,7 +20,7 @@ from polefuse.fusion.slots import (
     Y,
     count_frames,
 )
-from polefuse.fusion.unanimity import has_other_label
+from polefuse.fusion.unanimity import has_other_label, has_recent_label
 from polefuse.jit import internal_kernel
 
 _NEIGHBOUR_RADIUS_M: Final = 8.0
@@ -32,6 +32,11 @@ _MIN_DUPLICATE_PROBABILITY: Final = 0.08
 _MIN_DUPLICATE_EVIDENCE: Final = -40.0
 # With more evidence of being a duplicate, a slot's tokens report the stronger slot's object.
 _MAX_DISTINCT_EVIDENCE: Final = 2.0
+# Unlike a shared view, a distance lowers the evidence only to this.
+_MIN_DISTANCE_EVIDENCE: Final = -8.0
+# A pedestrian and another class are one object within this distance, beyond their uncertainty.
+_MISLABEL_DISTANCE_M: Final = 0.5
+_MISLABEL_WEIGHT: Final = 2.0
 _IMAGE_PERIOD_FRAMES: Final = 6  # of the slowest sensor, with jitter
 _PARALLEL_SINE: Final = 0.25
 
@@ -78,6 +83,17 @@ def _count_shared_poles(table: SlotTable, first_index: int, second_index: int) -
 
 
 @internal_kernel
+def _has_relabelling_pole(table: SlotTable, first_index: int, second_index: int) -> bool:
+    """Return whether one pole has recently reported each slot with that slot's own label."""
+    first, has_pole = table.slots[first_index], False
+    for first_link in range(first.link_count):
+        second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
+        if second_link != NO_LINK and has_recent_label(table, first_index, first_link):
+            has_pole |= has_recent_label(table, second_index, second_link)
+    return has_pole
+
+
+@internal_kernel
 def _compute_similarity(slot: Record, other: Record) -> float:
     """Return the probability that both slots have the same class."""
     similarity = 0.0
@@ -85,6 +101,27 @@ def _compute_similarity(slot: Record, other: Record) -> float:
         probability = slot.estimate.class_probabilities[index]
         similarity += probability * other.estimate.class_probabilities[index]
     return similarity
+
+
+@internal_kernel
+def _weigh_single_view(table: SlotTable, index: int, primary_index: int) -> float:
+    """Return the evidence for a duplicate from one pole that sees only one of two slots."""
+    slot, primary, parameters = table.slots[index], table.slots[primary_index], table.parameters[0]
+    offset_m2 = (slot.state[X] - primary.state[X]) ** 2 + (slot.state[Y] - primary.state[Y]) ** 2
+    scale_m2 = parameters.duplicate_distance_m**2 + 4 * slot.bias_variance_m2
+    if has_other_label(primary, slot.estimate.class_probabilities[PEDESTRIAN] > 0.5, parameters):
+        # A slot that takes only mislabelled tokens has too few for a useful velocity.
+        variance_m2 = 0.0
+        for entry in (ENTRY[X, X], ENTRY[Y, Y]):
+            variance_m2 += slot.covariance[entry] + primary.covariance[entry]
+        is_near = offset_m2 < _MISLABEL_DISTANCE_M**2 + variance_m2
+        if is_near or _has_relabelling_pole(table, index, primary_index):
+            return float(_MISLABEL_WEIGHT / (1 + (offset_m2 / (scale_m2 + variance_m2)) ** 2))
+        return -1.0
+    for component in (VX, VY):  # a difference of 1 m/s counts like 1 m
+        offset_m2 += (slot.state[component] - primary.state[component]) ** 2
+    weight = _compute_similarity(slot, primary) / (1 + (offset_m2 / scale_m2) ** 2)
+    return float(weight - parameters.duplicate_view_margin * (1 - weight))
 
 
 @internal_kernel
@@ -97,18 +134,12 @@ def _check_duplicate(table: SlotTable, index: int, primary_index: int) -> None:
     shared_count = _count_shared_poles(table, index, primary_index)
     single_count = _count_shared_poles(table, index, index) - 2 * shared_count
     single_count += _count_shared_poles(table, primary_index, primary_index)
-    distance_m2 = 0.0  # a difference of 1 m/s counts like 1 m
-    for component in (X, Y, VX, VY):
-        distance_m2 += (slot.state[component] - primary.state[component]) ** 2
-    scale_m2 = parameters.duplicate_distance_m**2 + 4 * slot.bias_variance_m2
-    weight = _compute_similarity(slot, primary) / (1 + (distance_m2 / scale_m2) ** 2)
-    is_pedestrian = slot.estimate.class_probabilities[PEDESTRIAN] > 0.5
-    if has_other_label(primary, is_pedestrian, parameters):
-        weight = 0.0
+    weight = _weigh_single_view(table, index, primary_index)
     # A slot without tokens may be hidden behind the other.
     weight *= primary.estimate.existence * (slot.alive_frame == table.counters[0].frame)
     evidence = slot.duplicate_evidence * (slot.primary_index == primary_index)
-    evidence += weight * single_count - parameters.shared_view_weight * shared_count
+    evidence = max(evidence + weight * single_count, min(evidence, _MIN_DISTANCE_EVIDENCE))
+    evidence -= parameters.shared_view_weight * shared_count
     slot.primary_index, slot.duplicate_evidence = (
         primary_index,
         max(evidence, _MIN_DUPLICATE_EVIDENCE),

@@ -92,6 +92,8 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     speed_mismatch_ratio: Positive = 0.01
     class_mismatch_ratio: Positive = 0.02
 
+    # Whether the tokens are detections. It enables noise_floor.py and third_steps.py.
+    reads_detections: bool = False
     # The log-odds of a real object for a token whose objectness is 0. It defaults to the bundle's.
     object_log_odds: LogOdds = 0.0
     # Added to each token's objectness, which the networks read as a log-likelihood ratio.
@@ -100,6 +102,8 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # sensor casts 0.6 votes a second, or more with a high objectness. See unanimity.py.
     confirmation_votes: Positive = 15.0
     label_votes: Positive = 4.0
+    # Other sensors cannot outvote one that has more than this many positive tokens per negative.
+    negative_token_weight: Annotated[int, msgspec.Meta(ge=1, le=100)] = 3
 
     # A slot is a duplicate of its neighbour once poles have seen only one of the two this many
     # times. Each time that a pole sees both cancels shared_view_weight of them.
@@ -107,6 +111,8 @@ class FilterParameters(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     shared_view_weight: Positive = 5.0
     # Such a view counts half if the two are this far apart, beyond their own uncertainty.
     duplicate_distance_m: Positive = 1.0
+    # A view that would count less than this is evidence that the two are distinct.
+    duplicate_view_margin: Fraction = 0.1
 
     # The frames between two estimates of a slot that is near no hazard. See deferral.py.
     clutter_period_frames: Positive = 16.0
@@ -175,6 +181,7 @@ def _derive_filter_defaults(bundle: ModelBundle) -> dict[str, float]:
         # is evidence for the object, and a few images suffice.
         defaults["objectness_offset"] = bundle.object_log_odds
         defaults |= {"confirmation_votes": 1.15, "label_votes": 0.9}
+        defaults |= {"negative_token_weight": 1, "reads_detections": True}
     return defaults
 
 

@@ -18,6 +18,7 @@ from polefuse.fusion.lifecycle import advance_slots
 from polefuse.fusion.links import prefetch_links
 from polefuse.fusion.misses import describe_misses, select_due_slots
 from polefuse.fusion.neighbours import relate_slot
+from polefuse.fusion.noise_floor import apply_noise_floor, update_noise_floor
 from polefuse.fusion.overlap import ERROR_SAMPLES
 from polefuse.fusion.pair_features import PAIR_FEATURE_DTYPE
 from polefuse.fusion.pair_history import PAIR_DTYPE
@@ -29,6 +30,7 @@ from polefuse.fusion.publication import (
     select_objects,
 )
 from polefuse.fusion.slots import RecordArray
+from polefuse.fusion.third_steps import correct_steps, record_steps
 from polefuse.fusion.tokens import NO_TRACK, Batch, convert_block, sort_tokens
 from polefuse.fusion.update import sum_block
 from polefuse.fusion.workspace import Workspace
@@ -37,6 +39,20 @@ from polefuse.simd.arrays import prefetch_rows
 from polefuse.simd.blocks import clear_record
 from polefuse.simd.reference import Reference
 from polefuse.simd.vectors import LANE_COUNT
+
+
+@internal_kernel
+def _associate_detections(workspace: Workspace, pole_row: int) -> None:
+    """Associate one pole's tokens, whose noise and image rate the bundle does not know."""
+    table, pole = workspace.table, workspace.poles[pole_row]
+    tokens = workspace.tokens[pole.token_start : pole.token_end if pole.weight > 0 else 0]
+    for token in tokens:
+        apply_noise_floor(pole, token)
+    correct_steps(workspace.step_histories[pole_row], table, workspace.grid, tokens)
+    associate_pole(workspace, pole)
+    record_steps(workspace.step_histories[pole_row], table, tokens)
+    for token in tokens:
+        update_noise_floor(table, pole, token)
 
 
 @internal_kernel
@@ -55,7 +71,10 @@ def _measure_poles(workspace: Workspace, batch: Batch, token_lags_s: NDArray[np.
                 converted_count += LANE_COUNT
             for token in tokens[pole.token_start : pole.token_end]:
                 token.age_s += token_lags_s[pole.batch_rows[token.index]]
-            associate_pole(workspace, pole)
+            if workspace.table.parameters[0].reads_detections:
+                _associate_detections(workspace, pole_row)
+            else:
+                associate_pole(workspace, pole)
             for row in range(pole.token_start, pole.token_end):
                 rows[assigned_count] = row
                 assigned_count += tokens[row].track_row != NO_TRACK

@@ -7,7 +7,7 @@ import numpy as np
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.interface import NO_SLOT, Coverage
-from polefuse.fusion.slots import Record, RecordArray
+from polefuse.fusion.slots import SENSORS_PER_POLE, Record, RecordArray
 from polefuse.jit import internal_kernel
 
 BEARING_BIN_COUNT: Final = 32
@@ -32,6 +32,9 @@ POLE_DTYPE: Final = np.dtype(
         # The share of its tokens that do not continue an earlier one, and its excess (CUSUM).
         *((name, np.float32) for name in ("anomaly_rate", "anomaly_excess")),
         ("configured_heading_rad", np.float32),
+        # By sensor, along and across the line of sight. See noise_floor.py.
+        ("scatter_sums_m2", np.float32, (SENSORS_PER_POLE, 2)),
+        ("scatter_weights", np.float32, (SENSORS_PER_POLE, 2)),
         ("visibilities", np.float32, BEARING_BIN_COUNT),  # see get_visibility
         ("batch_rows", np.int32, TOKENS_PER_POLE),  # defined where sent_mask is set
         # The slot that last fused each token index, or NO_SLOT. It may have been reused since.

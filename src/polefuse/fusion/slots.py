@@ -69,7 +69,8 @@ LINK_DTYPE: Final = np.dtype(
         ("modality_mask", np.int8),  # of all its tokens
         ("sensor_mask", np.int8),  # bit i is set if sensor_index i had a token in `frame`
         ("missed_frames", np.float32),  # expected count since alive_frame
-        ("streaks", np.int16, SENSORS_PER_POLE),  # see unanimity.update_streak
+        ("vote_balances", np.int16, SENSORS_PER_POLE),  # see unanimity.record_votes
+        ("label_frame", np.int32),  # of the newest token without another label than the slot's
     ]
 )
 

@@ -79,6 +79,7 @@ TOKEN_DTYPE: Final = np.dtype(
         ("class_evidence", np.float32, CLASS_COUNT),  # log-likelihood minus its mean
         ("objectness_evidence", np.float32),
         *((name, np.float32, 2) for name in ("log_sizes", "log_size_variances")),  # length, width
+        ("scatter_m2", np.float32),  # of its sensor, summed over both axes; see noise_floor.py
     ]
 )
 

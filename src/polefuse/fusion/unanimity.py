@@ -9,8 +9,9 @@ from typing import Final
 
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import clip_magnitude
-from polefuse.fusion.links import get_link
-from polefuse.fusion.slots import Record, SlotTable, X, Y, count_frames
+from polefuse.fusion.innovations import predict_position
+from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.slots import NO_LINK, Record, SlotTable, count_frames
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block
 from polefuse.simd.vectors import Vector, select_lanes
@@ -21,9 +22,13 @@ MIN_CONFIRMED_SCORE: Final = 0.52
 _POSITIVE_VOTE_RANGE: Final = (1.0, 3.0)
 _QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
 _MAX_NEGATIVE_VOTE: Final = 0.75
-# No sensor can outvote one that has cast no negative vote in this many tokens.
-_STREAK_TOKENS: Final = 8
-_MAX_MISLABEL_DISTANCE_M: Final = 1.0  # between a pedestrian and its report as another class
+# No sensor can outvote one with a positive balance, which is limited to this many tokens.
+_MAX_BALANCE: Final = 8
+# A pedestrian's report as another class lies within this distance, or within a squared distance of
+# this many times its sensor's scatter.
+_MAX_MISLABEL_DISTANCE_M: Final = 1.0
+_MISLABEL_SCATTER_FACTOR: Final = 8.0
+_LABEL_MEMORY_FRAMES: Final = 15
 _MAX_SURPLUS: Final = 3.0  # of votes, beyond those that confirm a slot or its class
 # These votes confirm a slot that several poles see, or that the network is this certain of.
 _CORROBORATED_VOTES: Final = 4.0
@@ -59,15 +64,6 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
 
 
 @internal_kernel
-def update_streak(link: Record, token: Record, parameters: Record) -> None:
-    """Set the streak of token's sensor to 1, or to minus the positive tokens that it lacks."""
-    streak = link.streaks[token.sensor_index]
-    streak = streak + 1 if streak < -1 else 1
-    is_positive = token.objectness + parameters.object_log_odds > -_QUANTIZATION_MARGIN
-    link.streaks[token.sensor_index] = streak if is_positive else -_STREAK_TOKENS
-
-
-@internal_kernel
 def has_other_label(slot: Record, is_pedestrian: bool, parameters: Record) -> bool:
     """Return whether one token fixes a class, and the slot's class contradicts is_pedestrian."""
     has_other_class = is_pedestrian != (slot.estimate.class_probabilities[PEDESTRIAN] > 0.5)
@@ -75,20 +71,53 @@ def has_other_label(slot: Record, is_pedestrian: bool, parameters: Record) -> bo
 
 
 @internal_kernel
-def contradicts_label(slot: Record, token: Record, parameters: Record) -> bool:
-    """Return whether token has another label and is too far to be mislabelled."""
+def _reports_other_label(slot: Record, token: Record, parameters: Record) -> bool:
+    """Return whether token has a clear label, and has_other_label holds for it."""
     lead = math.inf
     for index in range(CLASS_COUNT):
         if index != PEDESTRIAN:
             lead = min(lead, token.class_evidence[PEDESTRIAN] - token.class_evidence[index])
-    distance_m2 = (token.x_m - slot.state[X]) ** 2 + (token.y_m - slot.state[Y]) ** 2
-    is_clear = abs(lead) > _MIN_LABEL_LEAD and distance_m2 > _MAX_MISLABEL_DISTANCE_M**2
-    return bool(is_clear and has_other_label(slot, lead > 0, parameters))
+    return abs(lead) > _MIN_LABEL_LEAD and has_other_label(slot, lead > 0, parameters)
+
+
+@internal_kernel
+def record_votes(link: Record, slot: Record, token: Record, parameters: Record) -> None:
+    """Update the link's label_frame, and its sensor's balance of positive over negative tokens."""
+    is_positive = token.objectness + parameters.object_log_odds > -_QUANTIZATION_MARGIN
+    balance = link.vote_balances[token.sensor_index]
+    balance += 1 if is_positive else -int(parameters.negative_token_weight)
+    link.vote_balances[token.sensor_index] = min(max(balance, -_MAX_BALANCE), _MAX_BALANCE)
+    if not _reports_other_label(slot, token, parameters):
+        link.label_frame = link.frame
+
+
+@internal_kernel
+def has_recent_label(table: SlotTable, slot_index: int, link_index: int) -> bool:
+    """Return whether the link's pole has recently reported the slot with the slot's label."""
+    label_frame = get_link(table.links, slot_index, link_index).label_frame
+    return bool(count_frames(label_frame, table.counters[0].frame) <= _LABEL_MEMORY_FRAMES)
+
+
+@internal_kernel
+def contradicts_label(table: SlotTable, slot_index: int, token: Record) -> bool:
+    """Return whether token has another label than the slot, and cannot just be mislabelled.
+
+    It can be if it is near, or if its own pole has recently given the slot's label to the slot.
+    """
+    slot, parameters = table.slots[slot_index], table.parameters[0]
+    if not _reports_other_label(slot, token, parameters):
+        return False
+    link_index = find_link(slot, token.pole_row)
+    if link_index != NO_LINK and has_recent_label(table, slot_index, link_index):
+        return False
+    x_m, y_m = predict_position(slot, token)
+    limit_m2 = max(_MAX_MISLABEL_DISTANCE_M**2, _MISLABEL_SCATTER_FACTOR * token.scatter_m2)
+    return bool((token.x_m - x_m) ** 2 + (token.y_m - y_m) ** 2 > limit_m2)
 
 
 @internal_kernel
 def check_reports(table: SlotTable, slot_index: int) -> None:
-    """Set whether a pole still sees the slot. Cancel the negative votes if it has a streak."""
+    """Set whether a pole still sees the slot. A positive balance cancels the negative votes."""
     slot, frame = table.slots[slot_index], table.counters[0].frame
     has_report = slot.link_count == 0 and count_frames(slot.birth_frame, frame) <= _SEEDED_FRAMES
     max_missed = _MAX_MISSED_IMAGES if slot.existence_votes > _MIN_PROVEN_VOTES else 0.5
@@ -97,7 +126,8 @@ def check_reports(table: SlotTable, slot_index: int) -> None:
         is_recent = count_frames(link.alive_frame, frame) <= _MAX_SILENT_FRAMES
         if is_recent and link.missed_frames < max_missed:
             has_report = True
-            table.sums[slot_index].negative_votes *= max(link.streaks[0], link.streaks[1]) <= 0
+            balance = max(link.vote_balances[0], link.vote_balances[1])
+            table.sums[slot_index].negative_votes *= balance <= 0
     table.sums[slot_index].is_reported = has_report
 
 

@@ -23,6 +23,7 @@ from polefuse.fusion.slots import (
     SlotTable,
     allocate_slot_table,
 )
+from polefuse.fusion.third_steps import STEP_HISTORY_DTYPE
 from polefuse.fusion.tokens import TOKEN_DTYPE
 from polefuse.fusion.view import allocate_view
 from polefuse.simd.arrays import allocate_aligned
@@ -54,6 +55,7 @@ class Workspace(NamedTuple):
 
     grid: SlotGrid
     pole_weights: NDArray[np.float32]  # [pole]
+    step_histories: RecordArray  # [pole] of STEP_HISTORY_DTYPE
     tokens: RecordArray  # [token] of TOKEN_DTYPE
     batch_rows: NDArray[np.int32]  # [token]
     indices: NDArray[np.int32]  # of the tokens or the slots that a step processes
@@ -97,6 +99,7 @@ def allocate_workspace(
         networks=tile_networks(networks),
         grid=allocate_grid((layout.intersection_xy_m - origin_xy_m).astype(np.float32), slot_count),
         pole_weights=np.ones(layout.pole_count, np.float32),
+        step_histories=np.zeros(layout.pole_count, STEP_HISTORY_DTYPE),
         tokens=allocate_aligned(token_count, TOKEN_DTYPE),
         batch_rows=np.empty(token_count, np.int32),
         indices=np.empty(max(token_count, slot_count) + 1, np.int32),

@@ -1,0 +1,11 @@
+# Of two vehicles that waited side by side, one disappeared
+
+**Found by** a tester model, on real processes.
+
+**Symptom.** Two cars stood 3 m apart, or a cyclist 2 m from a car, and each hid the other from one pole. After 5 to 30 s one was gone, and its lane lost the call.
+
+**Cause.** Every frame in which no pole saw both slots added evidence for a duplicate. The amount fell with the distance, but was never negative, so any pair within 3 m merged in the end.
+
+**Fix.** A view now counts against a duplicate if the slots are too far apart or too different in class: beyond about 1.8 m for one class. This holds for every bundle.
+
+**Test.** `test_adjacent_vehicles_that_hide_each_other_are_both_published`.

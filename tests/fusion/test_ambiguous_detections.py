@@ -1,0 +1,106 @@
+"""Noisy, mislabelled, partly hidden and rare detections give one object per road user."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from polefuse.constants import CAR, CLASS_NAMES, CYCLIST, PEDESTRIAN, TRUCK
+from tests.fusion.detection_site import Case, DetectionSite, draw_case
+from tests.fusion.signal_traffic import STEP_S, RoadUser
+from tests.fusion.test_detection_sweep import CAMERA_AND_RADAR, DisagreeingSite, check_site
+
+
+def create_path(start_m, speed_m_s):
+    return [start_m + speed_m_s * STEP_S * step for step in range(1000)]
+
+
+def create_mislabelling_site(case, user, probability):
+    random = np.random.default_rng(case.seed)
+    label = {"class": CLASS_NAMES[CYCLIST if user.class_index == PEDESTRIAN else PEDESTRIAN]}
+
+    def change_labels(_, detections):
+        return [item | label if random.random() < probability else item for item in detections]
+
+    return DisagreeingSite(case, [user], change_labels)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(("noise_m", "probability"), [(0.5, 0), (0.5, 0.2), (0.3, 0.2)])
+def test_mislabelled_pedestrian_is_published_once(noise_m, probability, seed):
+    user = RoadUser(PEDESTRIAN, 1, 0, create_path(-6 - 15j, 1.4))
+    case = Case(seed, duration_s=10, noise_m=noise_m)
+    check_site(create_mislabelling_site(case, user, probability), min_count=90)
+
+
+def test_mislabelled_cyclist_in_delayed_images_is_published_once():
+    user = RoadUser(CYCLIST, 1, 0, create_path(-30 - 5j, 5))
+    case = Case(duration_s=12, noise_m=0.3, delays_s=(0.2,))
+    check_site(create_mislabelling_site(case, user, 0.2), min_count=100)
+
+
+@pytest.mark.parametrize("pole_count", [4, 8])
+@pytest.mark.parametrize("pattern", [[0.75] * 9 + [0.4], [0.6, 0.6, 0.3], [0.9] * 7 + [0.25] * 3])
+def test_score_dips_do_not_erase_a_waiting_pedestrian(pattern, pole_count):
+    scores = itertools.cycle(pattern)
+
+    def set_scores(is_first, detections):
+        return [item | {"score": next(scores) if is_first else 0.3} for item in detections]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, [5 - 15j] * 400)]
+    case = Case(duration_s=15, pole_count=pole_count)
+    check_site(DisagreeingSite(case, users, set_scores), min_count=100)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        *(draw_case(seed) for seed in (5072, 5120)),
+        *(draw_case(seed, noise_m=0.5) for seed in (106, 107, 109)),
+        *(draw_case(seed, noise_m=0.5, sensor_names=CAMERA_AND_RADAR) for seed in (204, 209)),
+        draw_case(302, noise_m=0.5, pole_count=4, outward_count=4, field_deg=90),
+    ],
+)
+def test_noisy_detections_cause_no_alarm_and_no_misplaced_objects(case):
+    check_site(DetectionSite(case))
+
+
+@pytest.mark.parametrize(
+    ("class_index", "position_m", "offset_m"),
+    [
+        (CAR, -14 - 2j, -3j),
+        (CAR, -30 - 2j, -3j),
+        (CAR, 25 + 5j, -2.8j),
+        (TRUCK, -20 - 2j, -3.3j),
+        (CYCLIST, -14 - 2j, -2j),
+        (CYCLIST, 5 - 15j, 2),
+    ],
+)
+def test_adjacent_vehicles_that_hide_each_other_are_both_published(
+    class_index, position_m, offset_m
+):
+    def hide_user(is_first, detections):
+        return detections[:1] if is_first else detections[1:]
+
+    users = [
+        RoadUser(CAR, 1, 0, create_path(position_m, 0)),
+        RoadUser(class_index, 1, 0, create_path(position_m + offset_m, 0)),
+    ]
+    case = Case(duration_s=45, pole_count=2, match_distance_m=1.4)
+    check_site(DisagreeingSite(case, users, hide_user))
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("rate_hz", "speed_m_s", "headway_s"), [(2, 8, 1.5), (2, 14, 2), (2, 22, 2), (3, 14, 1.2)]
+)
+def test_slow_camera_tracks_two_lanes(rate_hz, speed_m_s, headway_s, seed):
+    random, users = np.random.default_rng(seed), []
+    for lane_m in (-1.75j, -5.25j):
+        path_m = create_path(lane_m - 70, speed_m_s * random.uniform(0.9, 1.1))
+        starts_s = np.cumsum(headway_s * random.uniform(0.7, 1.3, 20))
+        users += [RoadUser(CAR, 1, round(start_s / STEP_S), path_m) for start_s in starts_s]
+    # A vehicle that is first paired wrongly is corrected by its third image, within the result.
+    limits = dict.fromkeys(("missed", "false", "misplaced"), 0.015)
+    site = DetectionSite(Case(seed, pole_count=1, rates_hz=(rate_hz,)), [users])
+    check_site(site, limits=limits)
