@@ -138,9 +138,11 @@ class Downlink:
     ) -> list[_Part]:
         """Return the first grants of new boots, which every replica sends, windows twice.
 
-        Only one replica may know such a pole's address, and the pole cannot yet report a loss.
+        Only one replica may know such a pole's address until its next hello reaches a second one,
+        and the pole cannot yet report a loss.
         """
-        frame, oldest_frame = collection.frame, collection.frame - _NEW_BOOT_FRAMES
+        frame, hello_period = collection.frame, self._settings.sector.hello_period
+        oldest_frame = frame - max(_NEW_BOOT_FRAMES, PLAN_HORIZON_FRAMES + hello_period)
         if self._sessions.newest_boot_frame <= oldest_frame:
             return []
         grant_sets = [(range(frame, frame + 1), collection.plan.frame_grants)]
