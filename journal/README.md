@@ -172,7 +172,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [K41-L19-budget](bug-K41-L19-budget.md),
 [T18-pedestrian-priority](bug-T18-pedestrian-priority.md),
 [call-dropped-when-blind-pole-recovers](bug-call-dropped-when-blind-pole-recovers.md),
+[adjacent-lane-vehicle-erased](bug-adjacent-lane-vehicle-erased.md),
 [detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
+[grants-lost-before-second-hello](bug-grants-lost-before-second-hello.md),
 [healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md),
 [identical-detections-frozen](bug-identical-detections-frozen.md),
 [low-scores-erase-waiting-pedestrian](bug-low-scores-erase-waiting-pedestrian.md),
@@ -187,6 +189,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [second-camera-erases-waiting-user](bug-second-camera-erases-waiting-user.md),
 [slow-camera-beside-fast-sensor](bug-slow-camera-beside-fast-sensor.md),
 [slow-camera-loses-cars](bug-slow-camera-loses-cars.md),
+[slow-camera-two-lanes-loses-cars](bug-slow-camera-two-lanes-loses-cars.md),
 [unobservable-pole-errors](bug-unobservable-pole-errors.md)
 
 **Site changes and operation:**

@@ -23,6 +23,8 @@ A pole that has just given a slot its label may change it at any distance. Two s
 | 12 with cameras and radars: false | 0.8 | 0.03 |
 | 6 whose views do not overlap: misplaced | 14 | 5 |
 
+**Cost.** On PETS, the fitted AP at 0.5 m fell from 98.6 to 97.6 with seven cameras, and rose from 76.2 to 79.1 with four. Without a fit, both rose by 1.8.
+
 **Still open.** Where one slow sensor alone sees a vehicle, its speed is uncertain enough for a misplaced object or a false rear-end alarm. A vehicle that starts just as it leaves
 the last view stays published where it stood, for about 2 s. `test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects` has all three. A wider outlier threshold,
 and estimating resting objects in every frame, each removed under a tenth of the misplaced objects, and were not kept.
