@@ -10,7 +10,6 @@ from tests.known_issues.marks import mark_known_issue
 from tests.sector.cluster import start_cluster
 from tests.sector.shared_workers import SharedWorkers
 from tests.sector.test_ownership import run_overload
-from tests.sector.test_shedding import run_at_frame_share
 
 
 def list_late_frames(workers, frames):
@@ -24,13 +23,13 @@ def list_late_frames(workers, frames):
     ]
 
 
-@mark_known_issue("an overloaded member delays its takeover by 250 ms")
-def test_owner_that_dies_during_an_overload_is_replaced_on_time():
-    cluster = start_cluster()
-    run_at_frame_share(cluster, 0.5, 15)
-    del cluster.replicas[cluster.owner_node]
-    run_at_frame_share(cluster, 0.5, 40)
-    assert max(cluster.latencies_ns.values()) <= DEADLINE_NS
+@mark_known_issue("the takeovers and third votes wait in the queues of the survivors")
+def test_node_fault_among_overloaded_workers_is_on_time():
+    workers = SharedWorkers()
+    workers.set_cost_factor(2.0)
+    workers.run_frames(90)
+    workers.kill_node(0)
+    assert list_late_frames(workers, workers.run_frames(20)) == []
 
 
 @mark_known_issue("a frame after the first five is still late")

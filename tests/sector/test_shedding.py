@@ -68,6 +68,30 @@ def test_owner_that_dies_during_an_overload_is_replaced():
     assert max(list(cluster.latencies_ns.values())[-20:]) < DEADLINE_NS
 
 
+def test_owner_that_dies_during_an_overload_is_replaced_on_time():
+    cluster = start_cluster()
+    run_at_frame_share(cluster, 0.5, 15)
+    del cluster.replicas[cluster.owner_node]
+    run_at_frame_share(cluster, 0.5, 40)
+    assert max(cluster.latencies_ns.values()) <= DEADLINE_NS
+
+
+@pytest.mark.parametrize("node", [0, 1])
+@pytest.mark.parametrize("direction", ["inbound", "outbound"])
+@pytest.mark.parametrize(("frame_share", "delay_frames"), [(0, 1.3), (0.5, 1.3), (0.9, 0)])
+def test_one_way_partition_during_an_overload_makes_nothing_late(
+    node, direction, frame_share, delay_frames
+):
+    cluster = start_cluster()
+    run_at_frame_share(cluster, frame_share, 16)
+    cluster.run_frames(delay_frames)
+    links = [(peer, node) if direction == "inbound" else (node, peer) for peer in range(3)]
+    cluster.cut_links, frames = set(links), range(cluster.frame - 3, cluster.frame + 21)
+    run_at_frame_share(cluster, frame_share, 25)
+    assert cluster.latencies_ns.keys() >= {*frames}
+    assert max(cluster.latencies_ns[frame] for frame in frames) <= DEADLINE_NS
+
+
 def test_busy_standby_makes_the_owner_grant_less():
     granted_bytes = []
     for utilization in (0.5, 1.0):

@@ -289,7 +289,8 @@ class Replica:
             next_epoch = self._reconfigurer.get_next_epoch(frame)
             plan_revision = self._membership.epochs.get_plan_revision(frame)
             value = Value(outcome, plan, next_owner, self.identity, plan_revision, next_epoch)
-            hedge_ns = now.monotonic_ns + self._timing.compute_hedge_delay_ns()
+            offset_ns = self._timeline.get_age_ns(frame)
+            hedge_ns = now.monotonic_ns + self._timing.compute_hedge_delay_ns(offset_ns)
             self._proposer.submit_proposal(frame, value, is_owner, hedge_ns)
             self._finish_input()
 

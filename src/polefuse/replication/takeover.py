@@ -17,6 +17,7 @@ from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, LATEST_CLOSE_NS, PL
 from polefuse.replication.interface import ProposalRequest
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
+    EARLIEST_VOTE_NS,
     LATEST_PROPOSAL_NS,
     LIVE_FRAMES,
     NEVER_NS,
@@ -171,7 +172,9 @@ class TakeoverScheduler:
         state = self._get_state(frame)
         if now_ns < state.hold_ns:
             return state.hold_ns
-        if self._timing.is_overloaded and self._has_active_proposer(frame, state):
+        timing = self._timing
+        may_preempt = timing.is_shedding_with_slack and not self._is_too_late(frame)
+        if timing.is_overloaded and not may_preempt and self._has_active_proposer(frame, state):
             return now_ns + FRAME_PERIOD_NS
         last_turn_ns = self._compute_last_turn_ns(frame, state, members)
         due_ns = min(capture_ns + self._compute_due_offset_ns(frame, state), last_turn_ns)
@@ -220,10 +223,8 @@ class TakeoverScheduler:
             return DEADLINE_NS
         if not self._is_standby(frame, state):
             return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
-        if state.is_owner_suspect:
-            previous_ns = self._timeline.get_capture_ns(frame) - FRAME_PERIOD_NS // 2
-            if not membership.has_sent_since(owner_node, previous_ns):
-                return max(close_ns - timing.farthest_round_trip_ns, 0)
+        if self._is_owner_silent(frame, state):
+            return max(close_ns - timing.farthest_round_trip_ns, 0)
         # A result without uploads is the last resort.
         has_uploads = membership.node in state.receivers or not state.receivers
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
@@ -241,6 +242,8 @@ class TakeoverScheduler:
                 self._proposer.has_round(frame - PLAN_LEAD_FRAMES, frame - PLAN_LEAD_FRAMES + 1)
                 and frame > self._sweep_frame
             )
+        if ballot == NO_BALLOT and self._is_owner_silent(frame, state):
+            return False
         if node == membership.node:
             return state.owner == membership.identity and not self._is_retry(frame, state)
         return membership.has_sent_since(node, self._timeline.now.monotonic_ns - LATEST_PROPOSAL_NS)
@@ -250,9 +253,19 @@ class TakeoverScheduler:
         now_ns = self._timeline.now.monotonic_ns
         if self._timing.is_overloaded and state.owner is _NO_OWNER and not state.attempt_count:
             return True
-        is_late = self._timeline.get_age_ns(frame) + self._timing.work_ns > DEADLINE_NS
+        is_late = self._is_too_late(frame)
         owned_frame, decision_ns = self._owner_decision
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS
+
+    def _is_owner_silent(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether the owner has missed the previous frame, and has sent nothing since."""
+        time_ns = self._timeline.get_capture_ns(frame) - FRAME_PERIOD_NS // 2
+        has_sent = self._membership.has_sent_since
+        return state.is_owner_suspect and not has_sent(state.owner.node, time_ns)
+
+    def _is_too_late(self, frame: int) -> bool:
+        """Return whether a round for frame that starts now would miss the deadline."""
+        return self._timeline.get_age_ns(frame) + self._timing.work_ns > DEADLINE_NS
 
     def _is_retry(self, frame: int, state: _OpenFrame) -> bool:
         """Return whether this replica has already started a round for frame."""
@@ -277,6 +290,8 @@ class TakeoverScheduler:
     def _is_round_useful(self, frame: int, capture_ns: int) -> bool:
         is_standby = self._membership.node != self._membership.target.members[0]
         peers, oldest_ns = self._membership.peers, capture_ns - FRAME_PERIOD_NS
+        if self._timing.is_shedding_with_slack:  # A shed previous frame was sent early.
+            oldest_ns += EARLIEST_VOTE_NS
         return (
             not self._proposer.has_round(frame, frame + 1)
             # A replica that has had no message for a whole frame may be unable to receive.

@@ -6,7 +6,7 @@ Nothing here affects safety. journal/two-step-takeover.md gives the measurements
 from collections import deque
 from typing import Final
 
-from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS
 from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.membership import Membership
 from polefuse.replication.worker_load import LoadLevel, WorkerLoad
@@ -72,6 +72,11 @@ class FrameTiming:
         return self._load.level is LoadLevel.OVERLOADED
 
     @property
+    def is_shedding_with_slack(self) -> bool:
+        """Whether shedding has drained the queues, so that an overdue peer has probably failed."""
+        return self.is_overloaded and self._load.has_slack
+
+    @property
     def _backlog_ns(self) -> int:
         """The time that a request would wait, which also postpones it: it would only add load."""
         return DEADLINE_NS if self.is_overloaded else self._queue_ns
@@ -127,13 +132,19 @@ class FrameTiming:
         hop_count = 3 + self._is_standby_awaited(owner_node, self._membership.node)
         latest_ns = _LATEST_DECISION_NS - hop_count * third_ns // 2 - 3 * work_ns
         earliest_ns = close_offset_ns + self._circuit_ns - third_ns + 3 * work_ns // 2
+        if self.is_shedding_with_slack:  # timeout_ns then includes the backlog, so it is too long.
+            return max(min(close_offset_ns + FRAME_PERIOD_NS, latest_ns), earliest_ns)
         return max(min(close_offset_ns + timeout_ns, latest_ns), earliest_ns + self._backlog_ns)
 
-    def compute_hedge_delay_ns(self) -> int:
-        """Return the time after its proposal at which an owner also asks the third member."""
-        if self.farthest_round_trip_ns > DISTANT_ROUND_TRIP_NS:
-            return self._backlog_ns
-        return max(self._high_ns, self.farthest_round_trip_ns + _MIN_WORK_NS) + self._backlog_ns
+    def compute_hedge_delay_ns(self, offset_ns: int) -> int:
+        """Return the time from an owner's proposal at offset_ns until it asks the third member."""
+        delay_ns = 0
+        if self.farthest_round_trip_ns <= DISTANT_ROUND_TRIP_NS:
+            delay_ns = max(self._high_ns, self.farthest_round_trip_ns + _MIN_WORK_NS)
+        if self.is_shedding_with_slack:  # A third vote adds load, so it waits for latest_ns.
+            latest_ns = self.latest_proposal_offset_ns - 2 * max(self.work_ns, 0)
+            return max(delay_ns, latest_ns - offset_ns)
+        return delay_ns + self._backlog_ns
 
     def _is_standby_awaited(self, owner_node: int, standby_node: int) -> bool:
         """The third member learns a takeover first, but subscribers do not follow the last one."""

@@ -46,6 +46,8 @@ _FIRST_FRAME_SHARE: Final = 0.97
 # horizon. During a backlog it falls in each frame period, until half of the frames are shed.
 _DECREASE_FACTOR: Final = 0.88
 _HIGH_LATENCY_NS: Final = 200 * MILLISECOND_NS
+# A backlog counts as drained after this time without a late decision.
+_BACKLOG_HOLD_NS: Final = 2 * DEADLINE_NS
 # It grows by one to two steps per frame period, and faster the longer nothing has been delayed.
 _INCREASE_STEP: Final = 0.004
 
@@ -72,6 +74,7 @@ class WorkerLoad:
         self._own_latency_ns = 0  # the highest in that interval
         self._usual_latency_ns = 0  # the median of the intervals' highest, without saturation
         self._decrease_ns = 0  # when frame_share last fell
+        self._backlog_end_ns = 0  # when the backlog of an overload counts as drained
         self._frame_shares = deque([1.0], PLAN_HORIZON_FRAMES)  # The lowest is in effect.
         self._step_count = 1
         self._late_count = 0  # of consecutive intervals with late own decisions
@@ -106,6 +109,12 @@ class WorkerLoad:
         return self.level is LoadLevel.OVERLOADED and self._own_latency_ns > DEADLINE_NS
 
     @property
+    def has_slack(self) -> bool:
+        """Whether an overloaded worker has drained its backlog, and has time for a takeover."""
+        is_drained = self._interval_start_ns >= self._backlog_end_ns
+        return is_drained and self.utilization < _THRESHOLDS[LoadLevel.BUSY]
+
+    @property
     def latest_fusion_offset_ns(self) -> int:
         """The offset from capture after which a frame abstains instead of being fused."""
         margin_ns = _LATEST_FUSION_NS - _TARGET_LATENCY_NS
@@ -129,6 +138,8 @@ class WorkerLoad:
         Peers' decisions alone start no overload, since a worker learns them late after a pause.
         """
         self._latencies_ns.append(latency_ns)
+        if latency_ns > DEADLINE_NS or self.level is not LoadLevel.OVERLOADED:
+            self._backlog_end_ns = self._interval_start_ns + _BACKLOG_HOLD_NS
         if is_own:
             if self._own_decision_ns == self._interval_start_ns:
                 latency_ns = max(latency_ns, self._own_latency_ns)
