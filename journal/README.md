@@ -161,8 +161,11 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [crash-during-seal-blocks-two-nodes](bug-crash-during-seal-blocks-two-nodes.md),
 [epoch-list-grows](bug-epoch-list-grows.md),
 [false-no-evidence-after-inbound-cut](bug-false-no-evidence-after-inbound-cut.md),
+[known-26-overload-collapse](bug-known-26-overload-collapse.md),
+[known-27-fault-during-overload](bug-known-27-fault-during-overload.md),
 [known-28-false-outage-reason](bug-known-28-false-outage-reason.md),
 [late-abstain-without-uploads](bug-late-abstain-without-uploads.md),
+[late-failover-across-zones](bug-late-failover-across-zones.md),
 [rebuilt-witness-blocks-recovery](bug-rebuilt-witness-blocks-recovery.md),
 [second-destroyed-node](bug-second-destroyed-node.md),
 [small-sector-far-pair](bug-small-sector-far-pair.md)
