@@ -9,3 +9,9 @@
 **Cost.** To keep a node after an interrupted removal, run `undrain-node`.
 
 **Test.** `tests/config/test_leaving_nodes.py`.
+
+## dead-replacement-cannot-be-removed
+
+A tester model of that fix destroyed the new node during `replace-node` on a site of three. The advised `remove-node --destroyed` was refused, since the old node
+counted as out of service. If too few nodes or zones would remain, that command now undrains the nodes that were handing over to the destroyed one.
+The test is `test_replicas_return_to_the_leaving_node_if_its_successor_is_destroyed`.

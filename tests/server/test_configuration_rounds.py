@@ -297,3 +297,17 @@ def test_node_that_lost_later_revisions_votes_only_with_all_others(tmp_path, mon
     assert ConfigurationProposer(cluster, INITIAL, MEMBERS).decide_successor(other) == other
     last = change_budget(other, 8)
     assert ConfigurationProposer(cluster, other, MEMBERS[:2]).decide_successor(last) == last
+
+
+def test_newer_access_list_does_not_hide_a_lost_site_revision(tmp_path, monkeypatch):
+    monkeypatch.setattr(time, "sleep", lambda _: None)
+    cluster, first = ReliableCluster(tmp_path, 0), change_budget(INITIAL, 5)
+    access = seal_revision(AccessList(revoked_poles=frozenset({1})), INITIAL.access)
+    for base, successor in ((INITIAL, first), (first, replace(first, access=access))):
+        assert ConfigurationProposer(cluster, base, MEMBERS[1:]).decide_successor(successor)
+        cluster.push_configuration(list(map(SITE.get_node, MEMBERS[1:])), successor)
+    empty_data_directory(cluster, MEMBERS[1])
+    base = replace(INITIAL, access=access)
+    cluster.push_configuration(list(map(SITE.get_node, MEMBERS[:2])), base)
+    with pytest.raises(ClusterError, match="has lost a later revision"):
+        ConfigurationProposer(cluster, base, MEMBERS[:2]).decide_successor(change_budget(base, 7))

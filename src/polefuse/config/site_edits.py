@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from polefuse.config.placement import place_sectors
 from polefuse.config.site import Node, Replica, Sector, Site
+from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
 
@@ -51,6 +52,17 @@ def remove_node(
     nodes = tuple(item for item in site.nodes if item != node)
     if destroyed and node.id not in site.destroyed_node_ids:
         site = replace(site, destroyed_node_ids=(*site.destroyed_node_ids, node.id))
+    if (
+        destroyed
+        and len({item.failure_domain for item in nodes if not item.drained}) < REPLICA_COUNT
+    ):
+        # The nodes that were handing their replicas over to this one must keep them.
+        sectors = (sector for sector in site.sectors if node.id in sector.node_ids)
+        leaving_ids = {replica.node for sector in sectors for replica in sector.retiring}
+        kept_ids = leaving_ids - set(site.destroyed_node_ids)
+        nodes = tuple(
+            replace(item, drained=False) if item.id in kept_ids else item for item in nodes
+        )
     removed_node_ids = (*site.removed_node_ids, node.id)
     return set_sectors(
         replace(site, nodes=nodes, removed_node_ids=removed_node_ids), site.sectors, down_ids

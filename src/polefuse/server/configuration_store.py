@@ -91,7 +91,7 @@ class ConfigurationStore:
             )
         # It is kept if it is for another configuration, which the node may yet fetch again.
         self._vote = _load_optional_file(self._vote_path, Vote) or Vote("")
-        self._host_vote = _load_optional_file(self._host_path, HostVote) or HostVote(0, Vote(""))
+        self._host_vote = _load_optional_file(self._host_path, HostVote) or HostVote()
         self._checksum = self.configuration.compute_checksum()
         try:
             self.save_configuration()

@@ -16,13 +16,12 @@ from polefuse.server.logs import log_error
 class HostVote(Record, frozen=True):
     """The content of the file in the cache directory."""
 
-    round_index: int  # of the latest round in which the node has voted
-    vote: Vote
+    vote: Vote = Vote("")
+    # The highest of any base on which the node has voted. A command can combine an older site with
+    # a newer access list, so their sum would not show a lost revision.
+    site_revision: int = 0
+    access_revision: int = 0
     format_version: Literal[1] = 1
-
-
-def _get_round_index(base: Configuration) -> int:
-    return base.site.revision + base.access.revision
 
 
 def select_vote(base: Configuration, checksum: str, local: Vote, host: HostVote) -> Vote:
@@ -33,12 +32,19 @@ def select_vote(base: Configuration, checksum: str, local: Vote, host: HostVote)
         key=lambda vote: (vote.promised, vote.accepted.ballot if vote.accepted else (0, 0)),
         default=Vote(checksum),
     )
-    return msgspec.structs.replace(vote, is_incomplete=host.round_index > _get_round_index(base))
+    is_incomplete = (
+        host.site_revision > base.site.revision or host.access_revision > base.access.revision
+    )
+    return msgspec.structs.replace(vote, is_incomplete=is_incomplete)
 
 
 def update_host_vote(host: HostVote, base: Configuration, vote: Vote) -> HostVote:
     """Return host after vote, which was cast in the round that follows base."""
-    return HostVote(host.round_index if vote.is_incomplete else _get_round_index(base), vote)
+    return HostVote(
+        vote,
+        max(host.site_revision, base.site.revision),
+        max(host.access_revision, base.access.revision),
+    )
 
 
 def save_host_vote(path: Path, host: HostVote) -> None:
