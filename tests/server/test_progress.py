@@ -149,3 +149,21 @@ def test_move_with_frames_that_no_member_can_prove_fails_with_its_remedy(clock):
     with pytest.raises(ClusterError, match=r"62 frames .* `polefuse site restore`, and repeat"):
         wait_for_move(lambda: replicas)
     assert clock.now_s < 11
+
+
+def test_other_change_does_not_wait_for_a_member_that_is_cut_off(clock):
+    site = replace(INITIAL, revision=2)
+    first, second, isolated = members = site.sectors[0].node_ids
+
+    def fetch_state():
+        revision = 1 if clock.now_s < 3 else 2
+        replicas = {
+            first: build_replica_status(first, members, [isolated], revision=revision),
+            second: build_replica_status(second, members, [isolated], revision=revision),
+            isolated: build_replica_status(isolated, members, [first, second], is_ready=False),
+        }
+        nodes = ((site.get_node(node), item) for node, item in replicas.items())
+        return site, ClusterView({node: build_node_status(node, item) for node, item in nodes})
+
+    assert progress.wait_for_sectors(fetch_state, [0], (), lambda _: None) == 0
+    assert clock.now_s == 3

@@ -42,6 +42,15 @@ class ClusterView:
         items = (self.get_sector_status(node, sector) for node in self.reachable_ids)
         return find_members(item.replication for item in items if item)
 
+    def list_isolated_members(self, sector: Sector) -> list[int]:
+        """Return the IDs of the nodes whose replica of sector is silent or hears no peer."""
+        statuses = {node: self.get_sector_status(node, sector.id) for node in sector.node_ids}
+        return [
+            node
+            for node, status in statuses.items()
+            if not (status and any(peer.is_reachable for peer in status.replication.peers))
+        ]
+
     def list_down_members(self, site: Site, sector: Sector) -> list[int]:
         """Return the IDs of the unreachable nodes without which sector cannot change its epoch."""
         voters = set(self.get_members(sector.id)) - set(site.destroyed_node_ids)
@@ -140,7 +149,8 @@ def list_pending_work(
             if not status.replication.is_retired:
                 yield PendingWork(f"{subject} has not retired")
         elif status.replication.revision < site.revision:
-            yield PendingWork(f"{subject} has not reached revision {site.revision}")
+            if sector.retiring or view.list_isolated_members(sector) != [replica.node]:
+                yield PendingWork(f"{subject} has not reached revision {site.revision}")
         elif not status.replication.is_ready and (retiring or not status.replication.disk_error):
             yield PendingWork(f"{subject} is not ready")
         elif retiring and (frame_count := status.replication.missing_frame_count):
