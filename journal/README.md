@@ -180,6 +180,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [grants-lost-before-second-hello](bug-grants-lost-before-second-hello.md),
 [healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md),
 [identical-detections-frozen](bug-identical-detections-frozen.md),
+[low-score-label-turns-pedestrian-into-car](bug-low-score-label-turns-pedestrian-into-car.md),
 [low-scores-erase-waiting-pedestrian](bug-low-scores-erase-waiting-pedestrian.md),
 [lowered-budget-starves-intersections](bug-lowered-budget-starves-intersections.md),
 [mislabelled-road-user-is-duplicated](bug-mislabelled-road-user-is-duplicated.md),

@@ -8,7 +8,12 @@ import pytest
 from polefuse.constants import CAR, CLASS_NAMES, CYCLIST, PEDESTRIAN, TRUCK
 from tests.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.fusion.signal_traffic import STEP_S, RoadUser
-from tests.fusion.test_detection_sweep import CAMERA_AND_RADAR, DisagreeingSite, check_site
+from tests.fusion.test_detection_sweep import (
+    CAMERA_AND_RADAR,
+    DisagreeingSite,
+    check_site,
+    create_standing_users,
+)
 
 
 def create_path(start_m, speed_m_s):
@@ -50,6 +55,18 @@ def test_score_dips_do_not_erase_a_waiting_pedestrian(pattern, pole_count):
     users = [RoadUser(PEDESTRIAN, 1, 0, [5 - 15j] * 400)]
     case = Case(duration_s=15, pole_count=pole_count)
     check_site(DisagreeingSite(case, users, set_scores), min_count=100)
+
+
+@pytest.mark.parametrize("is_first_confident", [False, True])
+@pytest.mark.parametrize(("pole_count", "noise_m"), [(2, 0.1), (4, 0.3)])
+@pytest.mark.parametrize("label", ["car", "bus", "cyclist", "pedestrian"])
+def test_labels_with_low_scores_change_no_class(label, pole_count, noise_m, is_first_confident):
+    def set_labels(is_first, detections):
+        changes = {} if is_first == is_first_confident else {"class": label, "score": 0.3}
+        return [item | changes for item in detections]
+
+    case = Case(duration_s=15, pole_count=pole_count, noise_m=noise_m)
+    check_site(DisagreeingSite(case, create_standing_users(), set_labels))
 
 
 @pytest.mark.parametrize(

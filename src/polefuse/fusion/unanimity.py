@@ -52,15 +52,18 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
     log_odds, novelty = token.objectness + parameters.object_log_odds, sums.features.novelty
     positive = min(max(log_odds, _POSITIVE_VOTE_RANGE[0]), _POSITIVE_VOTE_RANGE[1])
     negative = max(log_odds, -_MAX_NEGATIVE_VOTE)
-    sums.existence_votes = novelty * select_lanes(log_odds > -_QUANTIZATION_MARGIN, positive, 0.0)
-    sums.negative_votes = novelty * select_lanes(log_odds > -_QUANTIZATION_MARGIN, 0.0, negative)
+    is_positive = log_odds > -_QUANTIZATION_MARGIN
+    sums.existence_votes = novelty * select_lanes(is_positive, positive, 0.0)
+    sums.negative_votes = novelty * select_lanes(is_positive, 0.0, negative)
     sums.existence_votes = min(sums.existence_votes, 1.0)  # one token alone confirms nothing
     largest = second = -math.inf
     for index in range(CLASS_COUNT):
         second = max(second, min(largest, token.class_evidence[index]))
         largest = max(largest, token.class_evidence[index])
+    # A detector must label every candidate, also one that it does not consider real.
+    weight = novelty * select_lanes(is_positive, 1.0, 1.0 - parameters.reads_detections)
     for index in range(CLASS_COUNT):
-        sums.class_votes[index] = novelty * (token.class_evidence[index] > second + _MIN_LABEL_LEAD)
+        sums.class_votes[index] = weight * (token.class_evidence[index] > second + _MIN_LABEL_LEAD)
 
 
 @internal_kernel
