@@ -178,6 +178,10 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [adjacent-lane-vehicle-erased](bug-adjacent-lane-vehicle-erased.md),
 [detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
 [grants-lost-before-second-hello](bug-grants-lost-before-second-hello.md),
+[detections-beyond-105-m-vanish](bug-detections-beyond-105-m-vanish.md),
+[detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
+[excluded-sensor-reads-as-empty-road](bug-excluded-sensor-reads-as-empty-road.md),
+[fitted-bundle-uses-3-byte-code](bug-fitted-bundle-uses-3-byte-code.md),
 [healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md),
 [identical-detections-frozen](bug-identical-detections-frozen.md),
 [low-score-label-turns-pedestrian-into-car](bug-low-score-label-turns-pedestrian-into-car.md),

@@ -87,7 +87,7 @@ def test_excluded_sensor_is_no_evidence_of_an_empty_road():
     parameters = {"calibrations": [{"pole": 0, "sensor": "radar", "is_excluded": True}]}
     encoder = DetectionEncoder(dataclasses.replace(BUNDLE, sensor_parameters=parameters), 0)
     encoder.submit_image([VEHICLE], sensor="radar")
-    assert encoder.encode_frame(0) == {"radar": NoView.UNUSED}
+    assert encoder.encode_frame(0) == {"radar": NoView.BLIND}
 
 
 def test_sensor_of_a_fitted_bundle_is_blind_until_its_first_image():

@@ -1,9 +1,13 @@
 """Time, blindness and truncation belong to each sensor of a pole."""
 
+import dataclasses
+
 import pytest
 
 from polefuse.constants import MILLISECOND_NS
 from polefuse.pole import NoView
+from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.world.sector_world import SectorWorld
 from tests.pole.detectors import (
     Detector,
     DetectorCluster,
@@ -260,3 +264,29 @@ def test_fast_radar_on_its_pole_does_not_keep_a_slow_camera_from_confirming_cars
     max_error_share = (reference["missed"] + reference["false"]) / reference["road_users"] + 0.01
     cluster = DetectorCluster([[camera, EMPTY_RADAR], *others])
     assert_correct(cluster.count_errors(scene, 100), max_error_share)
+
+
+def test_results_are_incomplete_while_the_bundle_excludes_a_sensor():
+    cluster = DetectorCluster([[Detector(CARS, "east"), Detector(list_pedestrians, "west")]])
+    parameters = {"calibrations": [{"pole": 0, "sensor": "west", "is_excluded": True}]}
+    cluster.encoders[0].set_bundle(
+        dataclasses.replace(cluster.bundle, sensor_parameters=parameters)
+    )
+    cluster.run_frames(3)
+    counts = cluster.count_errors(CARS, 80)
+    assert counts["incomplete"] == 80 and not counts["abstains"]
+    assert counts["missed"] <= 0.02 * counts["road_users"]
+    assert cluster.get_status().blind_poles
+
+
+@pytest.mark.parametrize("budget_mbit_s", [1.6, 0.14, 0.05])
+@pytest.mark.parametrize("range_m", [109, 125, 190])
+def test_road_users_far_from_the_only_pole_are_published_or_flagged(range_m, budget_mbit_s):
+    world = SectorWorld(parse_scenario({"site": {"intersections": 2}}), 0)
+    world.layout.pole_xy_m[:4] = world.layout.intersection_xy_m[0] + [0, range_m]
+    users = [RoadUser("pedestrian", 0j), RoadUser("car", 9 + 2j)]
+    detectors = [[Detector(lambda _: users)]]
+    cluster = DetectorCluster(detectors, world=world, budget_mbit_s=budget_mbit_s)
+    for outcome in cluster.run_frames(50):
+        assert (outcome.objects.scores >= 0.5).sum() == 2 * (range_m < 150)
+        assert outcome.is_incomplete[0] == (range_m > 110)

@@ -36,7 +36,11 @@ class RateNoise(NamedTuple):
     """What quantization costs at each rate, averaged over the fitted tokens of real objects."""
 
     position_variance_m2: NDArray[np.float64]  # [rate], added per axis
-    retained_information: NDArray[np.float64]  # [rate], precision relative to float16, in (0, 1]
+    retained_information: NDArray[np.float64]  # [rate], precision relative to float16
+
+    def fold_excess(self) -> NDArray[np.float64]:
+        """Return retained_information in (0, 1]. A value over 1 means understated variances."""
+        return np.asarray(np.minimum(self.retained_information, 1 / self.retained_information))
 
 
 class _VersionedManifest(msgspec.Struct):

@@ -22,6 +22,7 @@ from polefuse.planner.networks import load_networks
 from polefuse.planner.pacing import demand_early_uploads, estimate_window_bytes
 from polefuse.planner.parameters import GrantRules, SensorPrior, read_parameters
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
+from polefuse.planner.ranges import compute_ranges_m, extend_ranges
 from polefuse.planner.senders import build_senders, create_pole_histories, record_grants
 from polefuse.planner.targets import SLOT_HISTORY, build_targets, record_pending
 from polefuse.planner.tracked_tokens import count_seeing_poles
@@ -88,7 +89,7 @@ class MarginalPolicy(Policy):
         prior = read_parameters(SensorPrior, bundle.planner_parameters)
         self._rates, self._rate_table = _tabulate_rates(bundle, rules)
         self._decays, self._hint_header = tabulate_decays(prior), _build_hint_header(prior, 0.0)
-        self._token_price = _INITIAL_TOKEN_PRICE
+        self._token_price, self._ranges_m = _INITIAL_TOKEN_PRICE, compute_ranges_m(layout)
 
         rate = int(bundle.rates[_select_rates(bundle, rules.window_retained_information)][0])
         self._window_rate, self._window_price = rate, rules.get_min_token_value(rate)
@@ -112,6 +113,7 @@ class MarginalPolicy(Policy):
             header, price = self._hint_header, self._token_price
         senders, _, targets, candidates = self.allocation
         write_hints(plan, senders, targets, candidates, masks, header, choose_base_priority(price))
+        extend_ranges(plan, self._ranges_m)
         return plan, expected_bytes
 
     def observe_frame(self, feedback: Feedback) -> None:

@@ -22,6 +22,7 @@ from polefuse.planner.pacing import estimate_window_bytes, pace_uploads
 from polefuse.planner.parameters import GrantRules, SensorPrior, StandingRules, read_parameters
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.radio import RadioEstimate
+from polefuse.planner.ranges import compute_ranges_m, extend_ranges
 from polefuse.planner.summaries import MAX_SUMMARY_BYTES
 from polefuse.planner.thinning import compute_skip_masks
 from polefuse.planner.value import Records
@@ -74,7 +75,7 @@ def _build_terms(bundle: ModelBundle, mode: PlanMode, extra_header_bytes: int) -
         )
         # A busy server misses uploads by its own lag, and repeats would add to its load.
         upload_fraction, repeat_loss = rules.shedding_upload_fraction, np.inf
-    is_sufficient = bundle.rate_noise.retained_information >= retained_information
+    is_sufficient = bundle.rate_noise.fold_excess() >= retained_information
     rate = int(bundle.rates[is_sufficient].min(initial=bundle.rates[-1]))
     grant_rules = read_parameters(GrantRules, bundle.planner_parameters)
     price = value_factor * grant_rules.get_min_token_value(rate)
@@ -128,7 +129,7 @@ class StandingGrants:
     ) -> None:
         self._layout, self._radio = layout, radio
         self._terms = [_build_terms(bundle, mode, extra_header_bytes) for mode in PlanMode]
-        self._plan = allocate_plan(layout.pole_count)
+        self._plan, self._ranges_m = allocate_plan(layout.pole_count), compute_ranges_m(layout)
         # The inputs of _plan, and the sum of its byte limits.
         self._mode = PlanMode.NORMAL
         self._copy_counts = np.zeros(layout.pole_count, np.int8)
@@ -169,6 +170,7 @@ class StandingGrants:
         plan.wildcard_rates[poles], plan.is_repeatable[poles] = terms.rate, True
         plan.hints[poles, :HINT_HEADER_BYTES] = terms.hint
         plan.hint_lengths[poles] = HINT_HEADER_BYTES
+        extend_ranges(plan, self._ranges_m)
         get_hint_headers(plan.hints)["skip_mask"] = self._skip_masks
         expected_bytes = estimate_window_bytes(byte_limit, terms.rate, len(rows))
         # Half of the intersections get their early upload in even frames, and half in odd ones.

@@ -189,7 +189,7 @@ class DetectionEncoder:
         outputs: dict[str, SensorOutput] = {}
         for sensor, item in inputs.items():
             if settings.get_calibration(self._pole, sensor).is_excluded:
-                outputs[sensor] = NoView.UNUSED
+                outputs[sensor] = NoView.BLIND  # no other sensor is known to cover its field
             elif isinstance(item, NoView):
                 outputs[sensor] = item
             else:

@@ -102,5 +102,10 @@ def fit_detection_model(detections: Detections, variances: FieldVariances) -> Fi
     tokens = build_detection_tokens(samples, PRIOR_OBJECT_LOG_ODDS)
     fields = read_fields(head, head.readout, tokens.astype(np.float32))
     tables = fit_compact_codec(head, fields, PRIOR_OBJECT_LOG_ODDS, _IMPORTANCE, DETECTION_RATES)
-    rate_noise = measure_rate_noise(tables, tokens[: len(detections)])
+    # A rate that suffices for the recorded lanes can misplace a road user anywhere else.
+    recorded, synthetic = (
+        measure_rate_noise(tables, part) for part in np.split(tokens, [len(detections)])
+    )
+    retained = np.minimum(recorded.fold_excess(), synthetic.fold_excess())
+    rate_noise = recorded._replace(retained_information=retained)
     return FittedModel("compact", tables, rate_noise, PRIOR_OBJECT_LOG_ODDS)

@@ -15,6 +15,7 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
+from polefuse.planner.ranges import find_uncovered_intersections
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
@@ -77,6 +78,7 @@ class SectorPipeline:
         self.fusion = SectorFusion(layout, bundle)
         self.views = ViewReports(layout, outcomes)
         self._resumptions = Resumptions(layout)
+        self._is_uncovered = find_uncovered_intersections(layout)
         self._bundle, self._bundles = bundle, bundles or SectorBundles(bundle)
         # It outlives a planner: its state is dated, and rebuilding it would delay a takeover.
         self._policy = create_policy(policy, layout, bundle, self.fusion.slot_count)
@@ -238,7 +240,10 @@ class SectorPipeline:
             intersection_ids=layout.intersection_ids,
             abstain_reasons=evidence.is_missing * np.uint8(reason),
             evidence_age_ms=evidence.ages_ms,
-            is_incomplete=evidence.is_truncated | fused.is_incomplete | is_resuming,
+            is_incomplete=evidence.is_truncated
+            | fused.is_incomplete
+            | is_resuming
+            | self._is_uncovered,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(
