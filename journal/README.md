@@ -179,7 +179,6 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
 [grants-lost-before-second-hello](bug-grants-lost-before-second-hello.md),
 [detections-beyond-105-m-vanish](bug-detections-beyond-105-m-vanish.md),
-[detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
 [excluded-sensor-reads-as-empty-road](bug-excluded-sensor-reads-as-empty-road.md),
 [fitted-bundle-uses-3-byte-code](bug-fitted-bundle-uses-3-byte-code.md),
 [healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md),
@@ -191,6 +190,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [mixed-sensor-ages](bug-mixed-sensor-ages.md),
 [overlapping-cameras](bug-overlapping-cameras.md),
 [pole-package-cannot-start](bug-pole-package-cannot-start.md),
+[poles-on-adjacent-lanes-recalibrated](bug-poles-on-adjacent-lanes-recalibrated.md),
 [radar-poles-lose-standing-users](bug-radar-poles-lose-standing-users.md),
 [rear-end-alarm-suppressed](bug-rear-end-alarm-suppressed.md),
 [score-dips-erase-waiting-pedestrian](bug-score-dips-erase-waiting-pedestrian.md),

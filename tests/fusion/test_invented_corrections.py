@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from polefuse.constants import CAR
+from polefuse.constants import BUS, CAR
 from tests.fusion.detection_site import Case, DetectionSite
 from tests.fusion.signal_traffic import DIRECTIONS, STEP_S, RoadUser, generate_traffic
 from tests.fusion.test_detection_sweep import check_site
@@ -37,6 +37,45 @@ def test_outward_pole_with_an_empty_view_is_not_excluded():
     outward_sensor, is_in_view = site.sensors[0], site.is_in_view
     site.is_in_view = lambda sensor, point: sensor != outward_sensor and is_in_view(sensor, point)
     assert not site.count_errors(60)["faulty_pole"]
+
+
+class TwoLaneSite(DetectionSite):
+    """Two poles at one approach. The second one is shift_m from its surveyed position."""
+
+    def __init__(self, seed, shift_m=0j):
+        users, self.shift_m = [], shift_m
+        for index in range(2):
+            traffic = generate_traffic(np.random.default_rng([seed, index]), 90, headway_s=5)
+            users += [
+                user._replace(positions_m=[item - 3.3j * index for item in user.positions_m])
+                for user in traffic
+                if user.direction == 1 and user.class_index <= BUS
+            ]
+        super().__init__(Case(seed, 90, pole_count=2), [users])
+        self.sensors[1] = self.sensors[1]._replace(position_m=self.sensors[1].position_m + shift_m)
+
+    def is_in_view(self, sensor, position_m):
+        """Without shift_m, each pole sees one lane."""
+        is_own_lane = (position_m.imag < -3.4) == (sensor == self.sensors[1])
+        return super().is_in_view(sensor, position_m) and (is_own_lane or bool(self.shift_m))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_poles_that_watch_adjacent_lanes_keep_their_survey(seed):
+    assert not TwoLaneSite(seed).count_errors(90)["faulty_pole"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_wrong_survey_on_one_street_is_reconciled(seed):
+    """One street does not show which pole is wrong, so only their agreement is checked."""
+    site, car_m = TwoLaneSite(seed, 3j), -15 - 2j
+    site.count_errors(90)
+    health, surveyed_m = site.get_fusion().pole_health, site.layout.pole_xy_m @ [1, 1j]
+    sightings_m = car_m - np.array([sensor.position_m for sensor in site.sensors])
+    origins_m = surveyed_m + health.offset_xy_m @ [1, 1j]
+    first_m, second_m = origins_m + sightings_m * np.exp(1j * health.heading_error_rad)
+    assert abs(first_m - second_m) < 0.6
+    assert health.is_misaligned.any() and not health.is_stale.any()
 
 
 def create_queue(move_s):
