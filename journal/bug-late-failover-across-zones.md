@@ -14,3 +14,10 @@ Subscribers follow only the first two replicas, so they waited half a round trip
 `test_pause_of_a_distant_primary_after_a_receiver_was_excluded_is_on_time` in `tests/simulation/test_zones.py`.
 
 **Cost.** In that state, frames close up to half a round trip earlier, and lack the uploads that arrive after that.
+
+**Reruns.** `late-failover-across-zones` had 0 of 3 pauses late. `known-22-second-fault-after-return` had 1 of 6, at 264 ms, and the others took
+232 to 235 ms. The host was busy, but that frame was not traced, so its cause is unknown.
+
+The audit seeds that had failed (K23, K24) were repeated once. `gray` with seed 930001 passed, and its slowest result took 187 ms.
+`slow-sensors` with seed 930035 had no late outcome and no early abstain. It failed the check `mqtt does not resume` in 49 frames.
+In the first five, the bridge's status was `incomplete`, which that check counts as blind; the others were not read.
