@@ -130,6 +130,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [proposal-bypasses-witness](bug-proposal-bypasses-witness.md),
 [replay-ends-at-late-epoch](bug-replay-ends-at-late-epoch.md),
 [restore-skips-copies](bug-restore-skips-copies.md),
+[stale-owner-blocks-changes](bug-stale-owner-blocks-changes.md),
 [zeroed-vote-block](bug-zeroed-vote-block.md),
 [backup-refuses-full-server](bug-backup-refuses-full-server.md),
 [older-backup-host-unexpires-frames](bug-older-backup-host-unexpires-frames.md),

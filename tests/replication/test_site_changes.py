@@ -200,3 +200,18 @@ def test_sector_resumes_after_two_nodes_are_destroyed_and_replaced_within_second
         ]
     document = {"duration_s": 30, "site": {"intersections": 1}, "cluster": {"nodes": 5}}
     assert compute_report(document | {"events": events}).longest_gap_frames < 200
+
+
+def test_owner_that_lacks_the_site_file_yields_until_it_has_it():
+    cluster = build_cluster()
+    assert get_status_at(cluster, 8, 1).owner_node == 0
+    configuration = cluster.processes[0].replica.get_epoch(get_frame(0)).configuration
+    target = replace(configuration, revision=2)
+    for node in (1, 2):
+        cluster.processes[node].replica.set_target(target)
+    assert get_status_at(cluster, 10, 1).owner_node == 0
+    assert all(is_serving(cluster, time_s) for time_s in range(10, 15))
+    status = get_status_at(cluster, 15, 1)
+    assert (status.revision, status.owner_node) == (2, 1)
+    cluster.processes[0].replica.set_target(target)
+    assert get_status_at(cluster, 17, 1).owner_node == 0

@@ -28,6 +28,8 @@ _POLE_OUTAGE_PROBE_FRAMES: Final = 10 * FRAMES_PER_SECOND
 _WARM_UP_FRAMES: Final = 3 * FRAMES_PER_SECOND
 # Warm-up grows by one frame per this much of the phase, so a worker gets its sectors one by one.
 _PHASE_PER_WARM_UP_FRAME_NS: Final = 4 * MILLISECOND_NS
+# Only an owner starts an epoch, so one whose target is older than a peer's for this long yields.
+_TARGET_TIMEOUT_FRAMES: Final = 2 * FRAMES_PER_SECOND
 
 
 @dataclass(slots=True)
@@ -94,6 +96,7 @@ class Ownership:
         )
         self._streamed_frame = NO_FRAME
         self._warm_frame = MAX_FRAME
+        self._outdated_frame = MAX_FRAME  # since which a reachable peer has a later target
 
     @property
     def is_overloaded(self) -> bool:
@@ -157,6 +160,12 @@ class Ownership:
     def assess_members(self) -> None:
         """Find the members that are warming up, or much further away than the others are apart."""
         frame = self._timeline.get_current_frame()
+        peers, revision = self._membership.peers, self._membership.target.revision
+        is_outdated = any(
+            peers[node].summary.target_revision > revision
+            for node in self._membership.list_reachable_peers()
+        )
+        self._outdated_frame = min(self._outdated_frame, frame) if is_outdated else MAX_FRAME
         warm_frames = {self._membership.node: self._warm_frame}
         round_trips_ns = {self._membership.node: self._timing.nearest_round_trip_ns}
         for node, summary in self._membership.get_current_summaries().items():
@@ -183,8 +192,9 @@ class Ownership:
 
     def build_health(self, frame: int, is_ready: bool) -> OwnerHealth:
         """Return how well this replica can own frames, as of frame."""
+        can_own = self.can_own and frame - _TARGET_TIMEOUT_FRAMES < self._outdated_frame
         # The newest failure is the last choice, so one at MAX_FRAME follows every real one.
-        starvation = self._starvation if self.can_own else _Penalty(MAX_FRAME)
+        starvation = self._starvation if can_own else _Penalty(MAX_FRAME)
         return OwnerHealth(
             is_ready,
             are_peers_ready=self.are_peers_ready(frame),
