@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from polefuse.constants import CAR, CLASS_NAMES, CYCLIST, PEDESTRIAN, TRUCK
+from polefuse.constants import BUS, CAR, CLASS_NAMES, CYCLIST, PEDESTRIAN, TRUCK
 from tests.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.fusion.signal_traffic import STEP_S, RoadUser
 from tests.fusion.test_detection_sweep import (
@@ -121,3 +121,31 @@ def test_slow_camera_tracks_two_lanes(rate_hz, speed_m_s, headway_s, seed):
     limits = dict.fromkeys(("missed", "false", "misplaced"), 0.015)
     site = DetectionSite(Case(seed, pole_count=1, rates_hz=(rate_hz,)), [users])
     check_site(site, limits=limits)
+
+
+def check_queue_speeds(rate_hz, seed):
+    users = [
+        RoadUser(CAR, 1, 0, create_path(complex(-14 - 7 * index, -2 - 3.3 * lane), 0))
+        for index in range(3)
+        for lane in range(3)
+    ]
+    case = Case(seed, pole_count=1, noise_m=0.15, rates_hz=(rate_hz,), miss_probability=0.2)
+    for outcome in DetectionSite(case, [users]).run_frames(40):
+        velocities_m_s = outcome.objects.velocity_xy_m_s[outcome.objects.scores >= 0.5]
+        assert np.abs(velocities_m_s).max(initial=0) < 15
+
+
+@pytest.mark.parametrize(("rate_hz", "seed_count"), [(3, 3), (5, 3), (10, 2)])
+def test_missed_detections_give_queued_cars_no_speed(rate_hz, seed_count):
+    for seed in range(seed_count):
+        check_queue_speeds(rate_hz, seed)
+
+
+@pytest.mark.parametrize("class_index", [TRUCK, BUS])
+def test_wide_vehicle_whose_opposite_sides_two_poles_report_is_published_once(class_index):
+    def select_side(is_first, detections):
+        return detections[:1] if is_first else detections[1:]
+
+    sides = [RoadUser(class_index, 1, 0, create_path(x_m + 9j, 0)) for x_m in (1.25, -1.25)]
+    site = DisagreeingSite(Case(pole_count=2), sides, select_side)
+    assert (site.run_frames(300)[-1].objects.scores >= 0.5).sum() == 1

@@ -9,6 +9,7 @@ from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.fusion.signal_traffic import RoadUser
+from tests.fusion.test_ambiguous_detections import check_queue_speeds
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
 from tests.fusion.test_detection_sweep import DisagreeingSite, check_site
 from tests.known_issues.marks import mark_known_issue
@@ -95,3 +96,8 @@ def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_se
 
     users = [RoadUser(PEDESTRIAN, 1, 0, [-9 + 9j] * 400), RoadUser(CYCLIST, 1, 0, [9j - 8.2] * 400)]
     check_site(DisagreeingSite(Case(duration_s=19), users, hide_user))
+
+
+@mark_known_issue("a car that is seen once and then missed is paired with a new neighbour")
+def test_queue_that_comes_into_view_with_missed_detections_has_no_speed():
+    check_queue_speeds(rate_hz=10, seed=2)

@@ -32,6 +32,8 @@ _MIN_DUPLICATE_PROBABILITY: Final = 0.08
 _MIN_DUPLICATE_EVIDENCE: Final = -40.0
 # With more evidence of being a duplicate, a slot's tokens report the stronger slot's object.
 _MAX_DISTINCT_EVIDENCE: Final = 2.0
+# Two road users side by side are at least this many of their mean widths apart.
+_MIN_SPACING_WIDTHS: Final = 1.2
 # Unlike a shared view, a distance lowers the evidence only to this.
 _MIN_DISTANCE_EVIDENCE: Final = -8.0
 # A pedestrian and another class are one object within this distance, beyond their uncertainty.
@@ -118,10 +120,12 @@ def _weigh_single_view(table: SlotTable, index: int, primary_index: int) -> floa
         if is_near or _has_relabelling_pole(table, index, primary_index):
             return float(_MISLABEL_WEIGHT / (1 + (offset_m2 / (scale_m2 + variance_m2)) ** 2))
         return -1.0
+    min_spacing_m = _MIN_SPACING_WIDTHS * (slot.estimate.width_m + primary.estimate.width_m) / 2
+    margin = parameters.duplicate_view_margin * (offset_m2 > min_spacing_m**2)
     for component in (VX, VY):  # a difference of 1 m/s counts like 1 m
         offset_m2 += (slot.state[component] - primary.state[component]) ** 2
     weight = _compute_similarity(slot, primary) / (1 + (offset_m2 / scale_m2) ** 2)
-    return float(weight - parameters.duplicate_view_margin * (1 - weight))
+    return float(weight - margin * (1 - weight))
 
 
 @internal_kernel

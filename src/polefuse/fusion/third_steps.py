@@ -34,6 +34,7 @@ _RING_SIZE: Final = 64
 STEP_HISTORY_DTYPE: Final = np.dtype(
     [
         ("count", np.int64),  # of all entries so far
+        ("image_frame", np.int32),  # the newest frame in which the pole had any token
         ("positions_m", np.complex64, _RING_SIZE),
         *((name, np.int32, _RING_SIZE) for name in ("frames", "slot_indices")),
         ("object_ids", np.uint32, _RING_SIZE),
@@ -43,7 +44,7 @@ STEP_HISTORY_DTYPE: Final = np.dtype(
 )
 
 _NEW_SLOT_FRAMES: Final = 2 * MAX_INTERVAL_FRAMES
-_MIN_INTERVAL_FRAMES: Final = 2
+_MIN_INTERVAL_FRAMES: Final = 3
 _MAX_INTERVAL_DIFFERENCE_S: Final = 0.15
 # The squared distance of the third sighting from the line is limited to this, plus a multiple of
 # the sensor's scatter.
@@ -61,6 +62,7 @@ def record_steps(history: Record, table: SlotTable, tokens: RecordArray) -> None
     """Add those of a pole's assigned tokens to its history whose slots are new vehicles."""
     frame = table.counters[0].frame
     for token in tokens:
+        history.image_frame = frame
         slot = table.slots[max(token.slot_index, 0)]
         is_new = count_frames(slot.birth_frame, frame) <= _NEW_SLOT_FRAMES
         is_vehicle = slot.estimate.class_probabilities[PEDESTRIAN] < 0.5
@@ -84,22 +86,37 @@ def _get_entry_age(history: Record, entry: int, frame: int) -> float:
 
 
 @internal_kernel
+def _has_sighting(history: Record, position_m: complex, frame: int, min_age_frames: int) -> bool:
+    """Return whether an entry of frame or of the image before it lies at position_m."""
+    has_sighting = False
+    for entry in range(min(history.count, _RING_SIZE)):
+        age = count_frames(history.frames[entry], frame)
+        is_near = abs(history.positions_m[entry] - position_m) < _MIN_STEP_M
+        has_sighting |= is_near and min_age_frames <= age <= MAX_INTERVAL_FRAMES
+    return has_sighting
+
+
+@internal_kernel
 def _find_velocity(history: Record, entry: int, tokens: RecordArray, frame: int) -> complex:
     """Return the velocity of the best line from an older entry through entry to a token, or 0."""
     middle_m, age_s = history.positions_m[entry], _get_entry_age(history, entry, frame)
-    best_cost, best_m_s = np.inf, 0j
+    best_cost, best_m_s, middle_frame = np.inf, 0j, history.frames[entry]
+    if _has_sighting(history, middle_m, middle_frame, 1):
+        return 0j
     for token in tokens:
         step_m, interval_s = complex(token.x_m, token.y_m) - middle_m, age_s - token.age_s
         if abs(step_m) > MAX_SPEED_M_S * interval_s or interval_s < _MAX_INTERVAL_DIFFERENCE_S:
             continue
+        if abs(step_m) < _MIN_STEP_M:
+            return 0j
+        if _has_sighting(history, middle_m + step_m, middle_frame, 0):
+            continue  # the token is a standing neighbour's
         limit_m2 = _MAX_RESIDUAL_M2 + _RESIDUAL_SCATTER_FACTOR * token.scatter_m2
         for older in range(min(history.count, _RING_SIZE)):
             older_interval_s = _get_entry_age(history, older, frame) - age_s
             if abs(older_interval_s - interval_s) >= _MAX_INTERVAL_DIFFERENCE_S:
                 continue
             older_step_m = middle_m - history.positions_m[older]
-            if max(abs(step_m), abs(older_step_m)) < _MIN_STEP_M:
-                return 0j
             velocity_m_s = older_step_m / older_interval_s
             residual = abs(step_m - interval_s * velocity_m_s) ** 2 / limit_m2
             cost = residual + abs(velocity_m_s) / MAX_SPEED_M_S
@@ -137,7 +154,7 @@ def correct_steps(history: Record, table: SlotTable, grid: SlotGrid, tokens: Rec
     frame = table.counters[0].frame
     for entry in range(min(history.count, _RING_SIZE) * (len(tokens) > 0)):
         slot = table.slots[history.slot_indices[entry]]
-        is_newest = slot.update_frame == history.frames[entry]
+        is_newest = slot.update_frame == history.frames[entry] == history.image_frame
         is_newest &= slot.is_active and slot.object_id == history.object_ids[entry]
         frame_count = count_frames(slot.update_frame, frame)
         if not (is_newest and _MIN_INTERVAL_FRAMES <= frame_count <= MAX_INTERVAL_FRAMES):
