@@ -1,4 +1,4 @@
-# Calibration laid one lane on the next
+# Calibration laid one lane on the next (open)
 
 **Found by** a tester model. Two correctly surveyed poles each saw one lane of an approach. Within 5 to 52 s, one was "corrected" by 3.3 m, and cars merged.
 
@@ -6,14 +6,11 @@
 [contradiction](bug-healthy-poles-recalibrated.md). Two cars that drove side by side for a few seconds then sufficed for a correction.
 In the same way, a car and one 2 s behind it in the other lane were taken for a latency.
 
-**Fix.** If a correction rests on one street, its poles have never agreed, and no other intersection suggests it, it must match three quarters of
-240 m of travel. A platoon counts as one car: counting each failed at the first green, when two queues start alike.
-Between two poles that have never agreed, a latency must keep an object within half a lane.
+**Attempt.** A correction that rested on one street, for poles that had never agreed, had to match three quarters of 240 m of travel, with a
+platoon counted as one car. A latency between such poles had to keep an object within half a lane. That passed the tester's script.
 
-**Tests.** `test_poles_that_watch_adjacent_lanes_keep_their_survey` and `test_wrong_survey_on_one_street_is_reconciled` in
-`tests/fusion/test_invented_corrections.py`.
+**Why it was undone.** Another tester model found that a wrong survey on one street then stayed uncorrected for up to 65 s with cars, and for
+over 85 s with pedestrians. Road users were published twice, or the pole was excluded. The next attempt could apply the rule only to
+vehicles under a hypothesis that shifts them sideways by about one lane.
 
-**Cost.** Where the poles share only one street, a wrong survey is corrected after 28 to 74 s of signal traffic, instead of about 5 s.
-Meanwhile a pole can be reported as late.
-
-**Limits.** Views that overlap in part count as agreeing. The record of agreement is not handed over to a new owner.
+**Tests.** `adjacent_lanes` in `tests/known_issues/test_calibration.py` is expected to fail. `test_wrong_survey_on_one_street_is_reconciled` guards the opposite case.

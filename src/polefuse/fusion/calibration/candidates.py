@@ -3,7 +3,6 @@
 A search always finds a few coincidences, so only objects that have moved add further evidence.
 The queues of two approaches can coincide without end, so a correction must also match moving
 objects, and resolve a contradiction: objects that one pole lacks where it is known to see.
-Cars in adjacent lanes can move alike for a while, so one street must agree for longer.
 """
 
 import math
@@ -11,13 +10,11 @@ from typing import Final
 
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
-    get_position,
     get_sighting,
     match_sightings,
     measure_novelty,
     measure_speed,
     project_sightings,
-    score_row,
 )
 from polefuse.fusion.calibration.pooling import compute_fault_log_odds
 from polefuse.fusion.calibration.priors import find_corrected_members
@@ -34,12 +31,6 @@ _LOG_ODDS_PER_SEARCH: Final = 0.5  # against a correction, for each search that 
 _MIN_GAIN: Final = 3.5
 _MIN_MOTION_LEAD: Final = 3.0
 _MIN_RESOLVED_SHARE: Final = 0.15
-# Matches with a smaller standard deviation across their main axis lie on one street.
-_MAX_STREET_SIGMA_M: Final = 4.5
-_MIN_STREET_TRAVEL: Final = 30.0  # in units of measure_novelty: longer than a queue takes to leave
-_MIN_STREET_MATCH_SHARE: Final = 0.75
-_MIN_OVERLAP_TRAVEL: Final = 3.0
-_MIN_OVERLAP_SHARE: Final = 0.6
 _REJECTION_LEAD: Final = -12.0
 _MAX_AGE_FRAMES: Final = 150
 # The objects in view count once in total: partly in the search, and the rest in the next updates.
@@ -62,67 +53,16 @@ def propose_candidate(search: Record, group: Record, frame: int) -> None:
         group.candidate_lead, group.candidate_weight = lead, _INITIAL_WEIGHT
         group.candidate_motion_lead = 0.0
         group.candidate_support = group.candidate_resolved_support = 0.0
-        group.candidate_travel = group.candidate_matched_travel = 0.0
-        group.candidate_moments[:], group.is_candidate_pooled = 0j, search.best_cost < 0
         copy_errors(group.candidate.errors, search.best_errors, -1)
         reset_estimate(group.candidate, group)
 
 
 @internal_kernel
-def record_overlap(scene: Record, group: Record, elapsed_s: float) -> None:
-    """Add to shared_travels and matched_travels. The scene must hold its witness_masks."""
-    for row in range(scene.starts[group.member_count]):
-        novelty, member = measure_novelty(measure_speed(scene, row), elapsed_s), scene.members[row]
-        is_matched = scene.witness_masks[row] != 0
-        group.shared_travels[member] += novelty * (is_matched or scene.dissent_masks[row] != 0)
-        group.matched_travels[member] += novelty * is_matched
-
-
-@internal_kernel
-def _may_join_lanes(group: Record) -> bool:
-    """Return whether the candidate's support lies in one strip, and nothing else backs it.
-
-    Other groups can back it, and so can earlier matches of its poles, whose views then overlap.
-    """
-    shared_travel = matched_travel = 0.0
-    for member in range(group.member_count):
-        is_moved = group.candidate_mask >> member & 1
-        shared_travel += is_moved * group.shared_travels[member]
-        matched_travel += is_moved * group.matched_travels[member]
-    has_overlap = matched_travel > max(_MIN_OVERLAP_TRAVEL, _MIN_OVERLAP_SHARE * shared_travel)
-    if has_overlap or group.is_candidate_pooled:
-        return False
-    moments, weight = group.candidate_moments, 1 / max(group.candidate_support, 1e-9)
-    mean_m = weight * moments[0]
-    trace_m2 = weight * moments[2].real - abs(mean_m) ** 2
-    return bool(trace_m2 - abs(weight * moments[1] - mean_m**2) < 2 * _MAX_STREET_SIGMA_M**2)
-
-
-@internal_kernel
-def _is_travel_matched(group: Record, min_travel: float) -> bool:
-    """Return whether the candidate has matched min_travel, and most of all travel."""
-    required = max(min_travel, _MIN_STREET_MATCH_SHARE * group.candidate_travel)
-    return bool(group.candidate_matched_travel >= required)
-
-
-@internal_kernel
-def _record_support(scene: Record, group: Record, row: int, lead: float) -> None:
-    support, position_m = max(lead, 0.0), get_position(scene, row) - group.centre_m
-    group.candidate_support += support
-    group.candidate_resolved_support += support * scene.is_resolved[row]
-    group.candidate_moments[0] += support * position_m
-    group.candidate_moments[1] += support * position_m**2
-    group.candidate_moments[2] += support * abs(position_m) ** 2
-
-
-@internal_kernel
-def _is_justified(group: Record, min_motion_lead: float, min_travel: float) -> bool:
+def _is_justified(group: Record, min_motion_lead: float) -> bool:
     """Return whether the candidate returns to the survey, or has the evidence to leave it."""
     if not find_corrected_members(group, group.candidate.errors) & group.candidate_mask:
         return True
     is_resolving = group.candidate_resolved_support > _MIN_RESOLVED_SHARE * group.candidate_support
-    if _may_join_lanes(group) and not _is_travel_matched(group, min_travel):
-        return False
     return bool(is_resolving and group.candidate_motion_lead >= min_motion_lead)
 
 
@@ -153,7 +93,6 @@ def evaluate_candidate(
             ) & 1
     initial_weight = _UPDATE_SHARE * group.candidate_weight
     total_gain, new_count, row_count = 0.0, 0, 0
-    max_novelty = shared_novelty = matched_novelty = 0.0
     for row in range(scene.starts[group.member_count]):
         if mask >> scene.members[row] & 1:
             gain = measure_row_gain(scene, group, row, mask)
@@ -164,22 +103,15 @@ def evaluate_candidate(
             lead = gain * (novelty + initial_weight * is_new)
             group.candidate_lead += lead
             group.candidate_motion_lead += gain * novelty
-            _record_support(scene, group, row, lead)
-            is_matched = score_row(scene, group, row) > 1
-            if is_matched or scene.dissent_masks[row] != 0:
-                max_novelty, shared_novelty = max(max_novelty, novelty), shared_novelty + novelty
-                matched_novelty += novelty * is_matched
+            group.candidate_support += max(lead, 0.0)
+            group.candidate_resolved_support += max(lead, 0.0) * scene.is_resolved[row]
             total_gain, new_count, row_count = total_gain + gain, new_count + is_new, row_count + 1
     group.candidate_gain = total_gain
-    # The cars of a platoon move alike, so they count as one.
-    group.candidate_travel += max_novelty
-    group.candidate_matched_travel += max_novelty * matched_novelty / max(shared_novelty, 1e-9)
     group.candidate_weight -= initial_weight * new_count / max(row_count, 1)
     refine_estimate(scene, group, sightings, candidate, trusted_mask | mask, mask, elapsed_s)
     is_expired = scene.frame - group.candidate_frame > _MAX_AGE_FRAMES
-    is_expired &= not (_may_join_lanes(group) and _is_travel_matched(group, _MIN_MOTION_LEAD))
     is_losing = group.candidate_lead < (0.0 if total_gain <= 0 else _REJECTION_LEAD)
-    is_baseless = group.candidate_lead > _ADOPTION_LEAD and not _is_justified(group, -math.inf, 0.0)
+    is_baseless = group.candidate_lead > _ADOPTION_LEAD and not _is_justified(group, -math.inf)
     if is_expired or is_losing or is_baseless:
         group.candidate_mask = 0
 
@@ -199,7 +131,7 @@ def is_candidate_verified(sector: Record, group: Record, monitors: RecordArray) 
             log_odds = min(log_odds, earlier_log_odds + monitors[row].unmatched_excess)
     log_odds = max(log_odds, compute_fault_log_odds(sector.pose_fault_count))
     return group.candidate_lead + log_odds > _ADOPTION_LEAD and _is_justified(
-        group, _MIN_MOTION_LEAD, _MIN_STREET_TRAVEL
+        group, _MIN_MOTION_LEAD
     )
 
 

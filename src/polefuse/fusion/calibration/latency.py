@@ -38,11 +38,6 @@ _MIN_SPEED_M_S: Final = 0.35
 # Part of a sensor's error changes with time, as if the object were this much faster.
 _ERROR_DRIFT_M_S: Final = 2.0
 _MARGIN_M: Final = 3.0
-# Two poles that have matched less than this share of this much travel may watch adjacent lanes.
-# A lag must then keep an object within half a lane.
-_MAX_DISJOINT_SHARE: Final = 0.3
-_MIN_DISJOINT_TRAVEL: Final = 3.0
-_HALF_LANE_M: Final = 1.7
 # Per axis: how much a velocity may differ from its mean over the lag.
 _MANOEUVRE_M2_S2: Final = 0.15
 # Poles disagree about the centre of a long vehicle by this share of its length beyond a car's.
@@ -64,9 +59,7 @@ _MAX_SHARED_LOG_ODDS: Final = 5.5
 
 
 @internal_kernel
-def _sum_ratios(
-    scene: Record, row: int, member: int, speed_m_s: float, max_across_m: float
-) -> tuple[Vector, Vector]:
+def _sum_ratios(scene: Record, row: int, member: int, speed_m_s: float) -> tuple[Vector, Vector]:
     """Return by lag the likelihood ratio that member sees row's object: earlier, and later."""
     lags_s, end = load_vector(_LAGS_S, 0), scene.starts[member + 1]
     earlier = later = 1 + 0 * lags_s
@@ -79,7 +72,6 @@ def _sum_ratios(
         along_m = abs(offset_x * own_vx + offset_y * own_vy) / speed_m_s
         across_m = abs(offset_x * own_vy - offset_y * own_vx) / speed_m_s
         is_near = max(along_m - speed_m_s * _LAGS_S[-1], across_m - along_m / 4) < _MARGIN_M
-        is_near &= across_m < max_across_m
         lanes = int(pack_mask(is_near & (start + get_lane_indices() < end)))
         while lanes:
             other = start + find_lowest_bit(lanes)
@@ -106,27 +98,16 @@ def _get_gain_offset(late_member: int, punctual_member: int) -> int:
 
 
 @internal_kernel
-def _is_disjoint(group: Record, member: int) -> bool:
-    travel = group.shared_travels[member]
-    is_unmatched = group.matched_travels[member] < _MAX_DISJOINT_SHARE * travel
-    return bool(is_unmatched and travel > _MIN_DISJOINT_TRAVEL)
-
-
-@internal_kernel
-def _compare_members(
-    scene: Record, group: Record, member: int, other: int, elapsed_s: float
-) -> None:
+def _compare_members(scene: Record, member: int, other: int, elapsed_s: float) -> None:
     """Write scene.lag_gains for both orders of two members, from the moving objects of member."""
     lags_s = load_vector(_LAGS_S, 0)
-    is_disjoint = _is_disjoint(group, member) and _is_disjoint(group, other)
-    max_across_m = _HALF_LANE_M if is_disjoint else math.inf
     own_gains = other_gains = 0 * lags_s
     for row in range(scene.starts[member], scene.starts[member + (elapsed_s > 0)]):
         speed_m_s = measure_speed(scene, row)
         # Outside the other's view, a vehicle and its follower would look like one delayed vehicle.
         is_shared = (scene.witness_masks[row] | scene.dissent_masks[row]) >> other & 1
         if speed_m_s > _MIN_SPEED_M_S and is_shared:
-            earlier, later = _sum_ratios(scene, row, other, speed_m_s, max_across_m)
+            earlier, later = _sum_ratios(scene, row, other, speed_m_s)
             earlier, later = compute_log(earlier), compute_log(later)
             shift = min(speed_m_s * lags_s / _COINCIDENCE_M, 1.0) ** 2
             baseline = max(_COINCIDENCE_SCORE * shift, sum_lanes(later * (lags_s == 0)))
@@ -193,7 +174,7 @@ def detect_lag(
             is_new = max(pair[0].upload_frame, pair[1].upload_frame) > group.compared_frame
             # The tokens of an excluded pole have no slots, and therefore no velocities.
             members = (second, first) if pair[0].is_excluded else (first, second)
-            _compare_members(scene, group, members[0], members[1], elapsed_s * is_new)
+            _compare_members(scene, members[0], members[1], elapsed_s * is_new)
     best_mask, best_lag_s, group.has_lag_evidence = 0, 0.0, False
     best_log_odds = -_compute_lag_cost(group, monitors, 0, 0.0) / 2
     for mask in range(1, (1 << group.member_count) - 1):

@@ -13,7 +13,6 @@ from polefuse.fusion.calibration.candidates import (
     evaluate_candidate,
     is_candidate_verified,
     propose_candidate,
-    record_overlap,
 )
 from polefuse.fusion.calibration.continuity import expire_landmarks, track_motion
 from polefuse.fusion.calibration.field_of_view import extend_view, publish_visibilities
@@ -159,7 +158,6 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
         group.movement_log_odds[member] = monitors[row].movement_evidence
     elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, sector, monitors, trusted_mask, elapsed_s)
-    record_overlap(scene, group, elapsed_s)
     late_mask, lag_s = detect_lag(scene, sector, group, monitors, elapsed_s)
     if not is_coherent:
         group.candidate_mask = late_mask = 0

@@ -104,13 +104,6 @@ GROUP_DTYPE: Final = np.dtype(
         ("candidate_motion_lead", np.float64),
         # All that matches have added to the lead, and the part that resolves a contradiction.
         *((name, np.float64) for name in ("candidate_support", "candidate_resolved_support")),
-        # Sums of p, p^2 and |p|^2 over that support, with p the position from centre_m.
-        ("candidate_moments", np.complex128, 3),
-        # The novelty of its poles' sightings in other poles' views, and the part that it matches.
-        *((name, np.float64) for name in ("candidate_travel", "candidate_matched_travel")),
-        ("is_candidate_pooled", np.int64),  # other groups suggest its errors
-        # Per member, since the start: its travel in other poles' views, and the matched part.
-        *((name, np.float64, MAX_MEMBERS) for name in ("shared_travels", "matched_travels")),
         ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
         # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
