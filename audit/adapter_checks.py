@@ -4,7 +4,7 @@ import math
 from bisect import bisect
 from collections.abc import Iterator
 from datetime import UTC, datetime
-from itertools import pairwise
+from itertools import pairwise, product
 
 from audit.history import DEADLINE_NS, FRAME_NS, MILLISECOND_NS, SECOND_NS, History, Violation
 
@@ -33,26 +33,34 @@ def check_presence(history: History) -> Iterator[Violation]:
                 )
 
 
-def is_usable_result(body: dict, adapter_kind: str) -> bool:
+def is_usable_result(body: dict, needs_complete: bool) -> bool:
     """An incomplete result cannot show that a detector's zone is empty."""
-    return body["status"] == "result" and not (adapter_kind == "ntcip" and body["is_incomplete"])
+    return body["status"] == "result" and not (needs_complete and body["is_incomplete"])
 
 
 def check_blindness(history: History) -> Iterator[Violation]:
-    """An adapter signals blindness without recent results, and not after a second of results."""
-    for (kind, intersection), events in history.adapter_events.items():
+    """An adapter signals blindness without recent results, and not after a second of results.
+
+    MQTT is checked twice: `result` against complete results, and with `incomplete` against all.
+    """
+    for ((kind, intersection), events), needs_complete in product(
+        history.adapter_events.items(), (True, False)
+    ):
+        if kind == "ntcip" and not needs_complete:
+            continue
+        served_statuses = ("result",) if needs_complete else ("result", "incomplete")
         times_ns = [time_ns for time_ns, _ in events]
         result_receipts_ns = {
             key[1]: received_ns
             for key, received_ns in history.first_receipt_ns.items()
-            if key[0] == intersection and is_usable_result(history.parse_body(key), kind)
+            if key[0] == intersection and is_usable_result(history.parse_body(key), needs_complete)
         }
         for frame in history.frames:
             now_ns = history.get_capture_ns(intersection, frame)
             if now_ns < times_ns[0] + SECOND_NS:
                 continue
             value = events[bisect(times_ns, now_ns) - 1][1]
-            is_blind = value & FAIL_SAFE_BIT if kind == "ntcip" else value != "result"
+            is_blind = value & FAIL_SAFE_BIT if kind == "ntcip" else value not in served_statuses
             ages = [
                 age for age in range(20) if result_receipts_ns.get(frame - age, now_ns) < now_ns
             ]

@@ -14,3 +14,8 @@ each directory, so that one with an earlier history is left alone.
 
 **Tests.** `test_restore_uses_the_newer_backup_of_a_temporary_member`, `test_restore_uses_the_backup_of_a_former_member` and
 `test_restore_recalls_no_node_with_another_history`.
+
+## restore-ignores-running-former-member
+
+A tester model of that fix kept the former member running. A node listed its stored histories only at its start, so the restore missed that copy. Each worker now
+rereads the list after every site revision, in a thread. The test is `test_restore_uses_the_history_of_a_former_member_that_keeps_running`.

@@ -245,6 +245,7 @@ PLANTED_FAULTS = [
     ("mqtt does not resume", Recording.edit_adapter_events, "mqtt", 1, "unavailable"),
     ("ntcip heartbeat", Recording.edit_adapter_events, "ntcip", 50),
     ("ntcip wrong call", Recording.add_event, "ntcip", 2),
+    ("mqtt does not resume", Recording.edit_adapter_events, "mqtt", 1, "incomplete"),
     ("mqtt SDSM missing", Recording.replace_sensor_messages, 50, 51),
     ("mqtt SDSM order", Recording.replace_sensor_messages, 50, 50, build_sensor_message(KEY[1])),
     ("mqtt SDSM content", Recording.replace_sensor_messages, 50, 51, SWAPPED_AXES),

@@ -311,3 +311,19 @@ def test_newer_access_list_does_not_hide_a_lost_site_revision(tmp_path, monkeypa
     cluster.push_configuration(list(map(SITE.get_node, MEMBERS[:2])), base)
     with pytest.raises(ClusterError, match="has lost a later revision"):
         ConfigurationProposer(cluster, base, MEMBERS[:2]).decide_successor(change_budget(base, 7))
+
+
+@pytest.mark.parametrize("is_void", [False, True])
+def test_round_of_all_voters_gives_up_the_revisions_that_none_has(tmp_path, is_void):
+    cluster, base = ReliableCluster(tmp_path, 0), INITIAL
+    for pole in range(4):
+        access = seal_revision(AccessList(revoked_poles=frozenset({pole})), base.access)
+        successor = replace(base, access=access)
+        base = ConfigurationProposer(cluster, base, MEMBERS).decide_successor(successor)
+        cluster.push_configuration(list(map(SITE.get_node, MEMBERS)), base)
+    for node in MEMBERS:
+        empty_data_directory(cluster, node)
+    base = INITIAL if is_void else change_budget(INITIAL, 5)
+    assert ConfigurationProposer(cluster, INITIAL, MEMBERS).decide_successor(base) == base
+    last = change_budget(base, 8)
+    assert ConfigurationProposer(cluster, base, MEMBERS[:2]).decide_successor(last) == last

@@ -132,6 +132,18 @@ def test_restore_uses_the_newer_backup_of_a_temporary_member(cluster):
         assert cluster.fetch_saved(cluster.get_urls()[0], path) == expected
 
 
+def test_restore_uses_the_history_of_a_former_member_that_keeps_running(cluster):
+    results = cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    cluster.run_command("site", "drain-node", "n2")
+    with restart_nodes(cluster, ("n0", "n1", "n3")):
+        for name in ("n0", "n1", "n3"):
+            shutil.rmtree(cluster.path / name / "sector-0")
+    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "apply")
+    url, frame = cluster.site.get_node("n3").get_api_url(), min(results)
+    assert cluster.fetch_saved(url, f"/v1/intersections/0/results/{frame}") == results[frame]
+
+
 def test_restore_recalls_no_node_with_another_history(cluster):
     cluster.receive_results(cluster.get_urls()[0], 0, 30)
     cluster.run_command("site", "drain-node", "n2")

@@ -139,7 +139,9 @@ class ConfigurationStore:
             self.save_configuration()
             self._replace_file(self._vote_path, vote)
             self._vote = vote
-            self._host_vote = update_host_vote(self._host_vote, self.configuration, vote)
+            self._host_vote = update_host_vote(
+                self._host_vote, self.configuration, vote, proposal.successor is not None
+            )
             save_host_vote(self._host_path, self._host_vote)
         # Only a promise has to report the accepted proposal, which is as large as the site.
         return vote if proposal.successor is None else Vote(vote.base_checksum, vote.promised)

@@ -38,8 +38,15 @@ def select_vote(base: Configuration, checksum: str, local: Vote, host: HostVote)
     return msgspec.structs.replace(vote, is_incomplete=is_incomplete)
 
 
-def update_host_vote(host: HostVote, base: Configuration, vote: Vote) -> HostVote:
-    """Return host after vote, which was cast in the round that follows base."""
+def update_host_vote(
+    host: HostVote, base: Configuration, vote: Vote, has_accepted: bool
+) -> HostVote:
+    """Return host after vote, which was cast in the round that follows base.
+
+    With has_accepted, a proposer has had its promises, so no voter has a revision after base.
+    """
+    if has_accepted:
+        return HostVote(vote, base.site.revision, base.access.revision)
     return HostVote(
         vote,
         max(host.site_revision, base.site.revision),

@@ -109,5 +109,5 @@ class NodeStatus(msgspec.Struct, frozen=True):
     worker_restart_count: int
     workers: list[WorkerStatus]
     sectors: list[HostedSectorStatus]
-    # By sector ID, the history on the disk when the node started, also without a replica.
+    # By sector ID, the history on the disk at the last site revision, also without a replica.
     stored_histories: dict[int, str] = {}

@@ -1,10 +1,12 @@
 """Assembly of a node's status from the reports of its processes."""
 
+import asyncio
 import contextlib
 import os
 import resource
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
@@ -26,6 +28,7 @@ from polefuse.server.status import (
 from polefuse.server.status_board import StatusBoard
 
 _MAXRSS_UNIT_BYTES: Final = 1024
+_REVISION_POLL_INTERVAL_S: Final = 0.5
 
 
 class WorkerReport(msgspec.Struct, frozen=True):
@@ -109,6 +112,17 @@ class StatusExchange:
         previous_payload, count = self._silent_checks.get(index, (None, 0))
         self._silent_checks[index] = payload, count + 1 if payload == previous_payload else 0
         return self._silent_checks[index][1]
+
+    async def follow_stored_histories(self, get_site_revision: Callable[[], int]) -> None:
+        """Reread the stored histories after each site revision, with which a replica can leave."""
+        directory, revision = DataDirectory(self._data_directory), None
+        while True:
+            if revision != (revision := get_site_revision()):
+                with contextlib.suppress(OSError):
+                    self._stored_histories = await asyncio.to_thread(
+                        directory.read_stored_histories
+                    )
+            await asyncio.sleep(_REVISION_POLL_INTERVAL_S)
 
     def publish_report(self, report: WorkerReport) -> None:
         """Update the calling worker's report."""

@@ -124,6 +124,9 @@ class _Worker:
             self._maintain_sectors(),
             self._maintain_pole_keys(),
             self._history.supervise_process(),
+            self._context.status.follow_stored_histories(
+                lambda: self._node.configuration.site.revision
+            ),
             serve_application(application, listeners.api, self._tls.api, self._throttle),
         ]
         if self._links.local.worker == 0:

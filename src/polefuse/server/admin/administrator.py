@@ -356,6 +356,11 @@ class Administrator:
             with _report_as_applied(), self._lock_directory():
                 save_configuration(self.directory, self.site, self.access)
         operator.restore_sectors(allows_empty)
+        # This round gives up the revisions that no copy has, which would cost each node its vote.
+        previous, previous_access = self.site, self.access
+        self._settle_interrupted_change()
+        if (self.site, self.access) != (previous, previous_access):
+            self._report("Run `polefuse site pull` to save that change")
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import shutil
 import signal
 import subprocess
@@ -10,6 +11,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 from random import Random
+
+import psutil
 
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
@@ -36,8 +39,23 @@ from polefuse.simulation.site_history import find_sector
 _MAX_SPARE_PROCESSES = 8
 _READY_TIMEOUT_S = 180
 _READY_POLL_INTERVAL_S = 0.1
+_GROUP_EXIT_TIMEOUT_S = 10
+_GROUP_POLL_INTERVAL_S = 0.01
 
 _Process = subprocess.Popen[bytes]
+
+
+def _wait_for_group_exit(group_id: int) -> None:
+    """Wait for the processes of a killed group, which can outlive its leader."""
+    deadline_s = time.monotonic() + _GROUP_EXIT_TIMEOUT_S
+    for process in psutil.process_iter():
+        with contextlib.suppress(OSError, psutil.Error):
+            while (
+                os.getpgid(process.pid) == group_id
+                and process.status() != psutil.STATUS_ZOMBIE
+                and time.monotonic() < deadline_s
+            ):
+                time.sleep(_GROUP_POLL_INTERVAL_S)
 
 
 class LocalCluster:
@@ -216,3 +234,4 @@ class LocalCluster:
         signal_group(process.pid, signal.SIGKILL)
         self._watchdog.unregister_group(process.pid)
         process.communicate()
+        _wait_for_group_exit(process.pid)
