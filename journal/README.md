@@ -116,11 +116,13 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [slow-consumer-gets-only-gaps](bug-slow-consumer-gets-only-gaps.md)
 
 **Storage, backups and clocks:**
+[backup-of-lagging-stopped-node](bug-backup-of-lagging-stopped-node.md),
 [backup-overwritten-after-snapshot](bug-backup-overwritten-after-snapshot.md),
 [clock-ahead-remedy-fails](bug-clock-ahead-remedy-fails.md),
 [departed-replica-never-expires](bug-departed-replica-never-expires.md),
 [expired-frame-served-again](bug-expired-frame-served-again.md),
 [full-backup-disk-never-frees](bug-full-backup-disk-never-frees.md),
+[future-host-expiry-deletes-history](bug-future-host-expiry-deletes-history.md),
 [indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
 [mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
@@ -193,6 +195,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [pole-package-cannot-start](bug-pole-package-cannot-start.md),
 [poles-on-adjacent-lanes-recalibrated](bug-poles-on-adjacent-lanes-recalibrated.md),
 [radar-poles-lose-standing-users](bug-radar-poles-lose-standing-users.md),
+[replaced-crowd-moves-pole](bug-replaced-crowd-moves-pole.md),
 [rear-end-alarm-suppressed](bug-rear-end-alarm-suppressed.md),
 [score-dips-erase-waiting-pedestrian](bug-score-dips-erase-waiting-pedestrian.md),
 [second-camera-erases-waiting-user](bug-second-camera-erases-waiting-user.md),

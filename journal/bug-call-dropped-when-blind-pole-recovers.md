@@ -6,8 +6,11 @@ its recovery were complete and lacked the car, so the NTCIP adapter cleared the 
 **Cause.** Results waited for objects to be confirmed only after a [gap in the results](bug-ntcip-call-dropped-after-outage.md).
 
 **Fix.** They also wait for any pole that has been blind, partly blind or excluded for a second.
-A new owner waits for all poles of an intersection whose result was incomplete. The flag of a pole with more objects than tokens still ends at once.
+A new owner waits for all poles of an intersection whose result was incomplete.
 
 **Test.** `test_results_are_incomplete_until_the_objects_of_a_recovered_camera_are_found` in `tests/pole/test_sensors.py`.
 
 **Cost.** `is_incomplete` lasts 0.4 to 1.2 s longer, and up to 2.5 s after a takeover if a pole is silent.
+
+**Still open.** The flag of a pole with more objects than tokens ends at once. When a crowd of 90 shrank to 60, two complete results lacked 26 and 17 people:
+known issue `truncation_omitted`. No fix was tried. `Evidence.is_lacking` could include truncation, so that `Resumptions` awaits the pole.

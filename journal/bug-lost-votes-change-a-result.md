@@ -19,7 +19,7 @@ An earlier entry kept the lone vote because a lying pole could otherwise delete 
 for a result whose second disk was rolled back unnoticed, during a restart of another node.
 
 **What stays.** Of 200 traceless compound schedules, 7 gave a frame another outcome before the second and third K3 fixes, and 2 after
-them (seeds 71000007 and 71000565). In both, machines are back within 0.3 s, and the poles' last grants match a true outage. A tighter
+them (seeds 71000007 and 71000565). In both, machines are back within 0.3 s, and the poles' last grants match a true outage. Those two pass since later changes, but 84000171, 84000297 and 84002067 show the same. A tighter
 rule would turn true outages into lost frames whenever a pole misses a grant.
 
 K1 and K2 end as lost frames, not as other outcomes: no remaining disk or record differs from one after a power failure in which the poles

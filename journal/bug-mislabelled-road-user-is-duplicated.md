@@ -28,3 +28,4 @@ A pole that has just given a slot its label may change it at any distance. Two s
 **Still open.** Where one slow sensor alone sees a vehicle, its speed is uncertain enough for a misplaced object or a false rear-end alarm. A vehicle that starts just as it leaves
 the last view stays published where it stood, for about 2 s. `test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects` has all three. A wider outlier threshold,
 and estimating resting objects in every frame, each removed under a tenth of the misplaced objects, and were not kept.
+The 4% of duplicates where one pole always mislabels are the known issue `always_mislabels`.

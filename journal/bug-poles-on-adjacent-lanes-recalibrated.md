@@ -9,7 +9,7 @@ In the same way, a car and one 2 s behind it in the other lane were taken for a 
 **Attempt.** A correction that rested on one street, for poles that had never agreed, had to match three quarters of 240 m of travel, with a
 platoon counted as one car. A latency between such poles had to keep an object within half a lane. That passed the tester's script.
 
-**Why it was undone.** Another tester model found that a wrong survey on one street then stayed uncorrected for up to 65 s with cars, and for
+**Why it was undone.** Another tester model found (one-street-pole-stays-uncorrected) that a wrong survey on one street then stayed uncorrected for up to 65 s with cars, and for
 over 85 s with pedestrians. Road users were published twice, or the pole was excluded. The next attempt could apply the rule only to
 vehicles under a hypothesis that shifts them sideways by about one lane.
 

@@ -9,9 +9,9 @@ from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_ambiguous_detections import check_queue_speeds
+from tests.fusion.test_ambiguous_detections import check_queue_speeds, create_path
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
-from tests.fusion.test_detection_sweep import DisagreeingSite, check_site
+from tests.fusion.test_detection_sweep import ERROR_LIMITS, DisagreeingSite, check_site
 from tests.known_issues.marks import mark_known_issue
 from tests.simulation.test_virtual_run import compute_report
 
@@ -101,3 +101,15 @@ def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_se
 @mark_known_issue("a car that is seen once and then missed is paired with a new neighbour")
 def test_queue_that_comes_into_view_with_missed_detections_has_no_speed():
     check_queue_speeds(rate_hz=10, seed=2)
+
+
+@mark_known_issue("noisy tokens with the other label can start a second slot")
+def test_pedestrian_that_one_pole_always_mislabels_is_published_once():
+    def change_labels(is_first, detections):
+        return [item | {"class": "cyclist"} if is_first else item for item in detections]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-6 - 15j, 1.4))]
+    for seed in range(8):
+        site = DisagreeingSite(Case(seed, duration_s=10, noise_m=0.5), users, change_labels)
+        counts = site.count_errors(10)
+        assert counts["false"] <= ERROR_LIMITS["false"] * counts["road_user"], f"seed {seed}"

@@ -131,7 +131,14 @@ def test_abstaining_intersection_with_a_slow_link_is_awaited_after_a_takeover():
 
 
 def test_pair_routing_uses_all_replicas_while_most_poles_skip_frames():
-    assert len(start_cluster(budget_mbit_s=0.03).get_status().receivers) == 3
+    cluster, receiver_counts = start_cluster(budget_mbit_s=0.03), []
+    assert len(cluster.get_status().receivers) == 3
+    for _ in range(60):
+        plan = cluster.replicas[0]._ingest.collections[cluster.frame].plan
+        receiver_counts.append(len(plan.receivers))
+        assert receiver_counts[-1] == (3 if len(plan.frame_grants.pole_rows) < 0.7 * 8 else 2)
+        cluster.run_frames(1)
+    assert receiver_counts.count(3) > 30
 
 
 def test_restarted_primary_does_not_close_frames_early_after_its_own_takeovers():

@@ -12,7 +12,7 @@ from polefuse.wire.crypto import LEGACY_BOOT_FLAG, tag_boot_id
 from polefuse.wire.downlink import GRANT_TYPE, parse_downlink_header
 from polefuse.wire.drops import DropReason
 from polefuse.wire.hello import parse_hello
-from polefuse.wire.sizes import LONG_UPLOAD_TAG_BYTES, UPLOAD_HEADER_BYTES, UPLOAD_TAG_BYTES
+from polefuse.wire.sizes import UPLOAD_HEADER_BYTES
 from polefuse.wire.upload import encode_destination, encode_nonce_prefix, open_upload
 from tests.sector.cluster import (
     RADIO_DELAY_NS,
@@ -114,10 +114,23 @@ def test_pole_that_resumes_a_memory_snapshot_repeats_no_keystream():
     assert len(keystreams) == 2
 
 
-def test_upload_tags_withstand_ten_years_of_guesses():
+def measure_tag_bytes(cluster, cipher):
+    """Return the length of the tag in pole 0's next upload, which cipher must open."""
+    frame, upload = record_next_upload(cluster)
+    context = encode_nonce_prefix(frame), encode_destination(upload.node)
+    body = open_upload(cipher, upload.datagram, *context)
+    return len(upload.datagram) - UPLOAD_HEADER_BYTES - len(body)
+
+
+def test_upload_tags_withstand_ten_years_of_guesses(monkeypatch):
+    cluster = start_flooded_cluster(monkeypatch)
+    boot = cluster.agents[0]._boots[0]
+    short_tag_bytes = measure_tag_bytes(cluster, boot.upload_cipher)
+    cluster.run_frames(100.2)
+    long_tag_bytes = measure_tag_bytes(cluster, boot.long_tag_cipher)
     short_guess_count = REPLICA_COUNT * RESTARTS_IN_TEN_YEARS * MAX_GUESS_COUNT
-    short_probability = short_guess_count / 256**UPLOAD_TAG_BYTES
-    assert short_probability + GUESSES_IN_TEN_YEARS / 256**LONG_UPLOAD_TAG_BYTES < 2**-29
+    short_probability = short_guess_count / 256**short_tag_bytes
+    assert short_probability + GUESSES_IN_TEN_YEARS / 256**long_tag_bytes < 2**-29
     assert MAX_GUESS_COUNT - LONG_TAG_GUESS_COUNT > GUESSES_PER_SECOND
 
 

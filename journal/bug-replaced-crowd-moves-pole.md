@@ -1,0 +1,12 @@
+# A pole whose standing objects all changed was taken to have moved (open)
+
+**Found by** a reviewer model, in virtual time only. One pole saw a standing crowd of 90, and had tokens for 64. Those 64 vanished in one image, and the other 26 stayed.
+
+**Symptom.** The pole was reported as misaligned and corrected by 5 m, or by 90° with irregular spacing. Complete results misplaced its objects for all 10 s of the run.
+If 34 of the 64 stayed, nothing was corrected.
+
+**Cause,** not traced. Probably the [fit of a motion](pole-motion.md) matches the new sightings with the old landmarks, and no other pole sees anything that refutes it.
+
+**Attempt.** None.
+
+**Test.** `all_change_at_once` in `tests/known_issues/test_incomplete_results.py` is expected to fail.
