@@ -10,6 +10,10 @@ that lacked its intersection, after one that had it, for its removal.
 
 **Fix.** A replay ends early only if the intersection is removed and the sector's newest frame lacks it.
 
-**Cost.** After the last result of a removed intersection, a replay reads on to `until` or to the newest frame before it ends. A single read of a frame of the other layout is a 404.
+**removed-intersection-replay-reports-gap.** A tester model of that fix found that such a replay read all later frames, and reported their losses as its own. It now also
+ends at the first frame without the intersection that follows one with it, if neither is an `outage` or `overload`: only those are filled in afterwards.
+The test is `test_replay_of_a_removed_intersection_ends_at_its_removal`.
+
+**Cost.** A replay that starts after the removal reads on to `until` or to the newest frame before it ends. A single read of a frame of the other layout is a 404.
 
 **Test.** `test_replay_continues_after_frames_of_another_layout`.

@@ -7,12 +7,15 @@ from contextlib import AsyncExitStack, aclosing, asynccontextmanager
 from types import SimpleNamespace
 
 import aiohttp
+import numpy as np
 import pytest
 
 from polefuse.client import Client, RequestError, ServiceUnavailableError
 from polefuse.config.topology import ReplicaUrl, SectorRoute
 from polefuse.replication.interface import ReadAnswer, ReadStatus
+from polefuse.results.packing import pack_abstain
 from polefuse.results.rendering import render_results
+from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_feed import LiveFeed
 from tests.client.test_shared_streams import ReplicaServer, build_outcome
 
@@ -25,11 +28,14 @@ class ScriptedDriver:
 
     def __init__(self, newest_frame):
         self.feed, self.expiry_frame, self.read_delay_s = LiveFeed(), 0, 0
-        self.service_frames = range(10**9)
+        self.service_frames, self.outage_frames = range(10**9), ()
         self.publish_frame(newest_frame)
 
     def build_outcome(self, frame):
-        return build_outcome([0, 1] if frame in self.service_frames else [0])
+        ids = [0, 1] if frame in self.service_frames else [0]
+        if frame in self.outage_frames:
+            return pack_abstain("0" * 32, 0, np.array(ids), AbstainReason.OUTAGE)
+        return build_outcome(ids)
 
     def publish_frame(self, frame):
         self.feed.publish_outcome(frame, self.build_outcome(frame))
@@ -177,10 +183,23 @@ def test_replay_continues_after_frames_of_another_layout(is_removed):
     async def replay():
         async with open_site([101], is_removed) as ([replica], client):
             replica.driver.service_frames = service_frames
+            # A sector that keeps the intersection may also serve frames without it.
+            replica.driver.outage_frames = range(105, 180) if is_removed else ()
             replica.driver.publish_frame(200)
             return await replay_frames(client, FIRST_FRAME, 185)
 
     assert asyncio.run(replay()) == service_frames
+
+
+def test_replay_of_a_removed_intersection_ends_at_its_removal():
+    async def replay():
+        async with open_site([101], is_removed=True) as ([replica], client):
+            replica.driver.service_frames = range(FIRST_FRAME, 105)
+            replica.driver.publish_frame(10**8)
+            with pytest.raises(RequestError, match="removed, and frame 105 lacks it"):
+                await replay_frames(client, FIRST_FRAME, 10**8)
+
+    asyncio.run(replay())
 
 
 def test_replay_that_is_overtaken_by_expiry_lacks_its_final_chunk():

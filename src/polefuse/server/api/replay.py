@@ -10,11 +10,15 @@ from aiohttp import web
 
 from polefuse.replication.interface import ReadAnswer, ReadStatus
 from polefuse.results.rendering import format_result_event, render_result
+from polefuse.results.rows import decode_results_and_hazards
+from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_subscriber import format_gap_event
 from polefuse.server.sector_driver import SectorDriver
 
 _RETRY_INTERVAL_S: Final = 1.0
 _COMMENT_INTERVAL_S: Final = 1.0
+# Frames with these may have been filled in afterwards, under the layout of a later epoch.
+_FILL_REASONS: Final = (AbstainReason.OUTAGE, AbstainReason.OVERLOAD)
 
 
 class Replay:
@@ -40,6 +44,7 @@ class Replay:
         self._is_removed = is_removed
         # Whether it asked for all saved frames, and has yet to find the oldest.
         self._is_seeking_start = False
+        self._was_in_service = False  # in a frame that was not filled in
         self._write_time_s = time.monotonic()
 
     async def read_next_batch(self, last_frame: int) -> ReadAnswer:
@@ -96,7 +101,21 @@ class Replay:
                     await self._driver.feed.wait_for_publication()
         for outcome in answer.outcomes:
             await self._acquire_slice()
-            await self._send_result(render_result(outcome, self.frame, self._intersection))
+            result = render_result(outcome, self.frame, self._intersection)
+            if self._is_removed() and self._detect_removal(outcome, bool(result)):
+                self._last_frame = self.frame - 1
+                return
+            await self._send_result(result)
+
+    def _detect_removal(self, outcome: bytes, has_intersection: bool) -> bool:
+        """Return whether outcome proves that no later frame has the intersection."""
+        if has_intersection == self._was_in_service:
+            return False
+        results, _ = decode_results_and_hazards(outcome)
+        if results["abstain_reason"][0] in _FILL_REASONS:
+            return False
+        self._was_in_service = has_intersection
+        return not has_intersection
 
     async def _send_result(self, result: bytes | None) -> None:
         if result:
