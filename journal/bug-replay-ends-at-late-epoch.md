@@ -14,6 +14,9 @@ that lacked its intersection, after one that had it, for its removal.
 ends at the first frame without the intersection that follows one with it, if neither is an `outage` or `overload`: only those are filled in afterwards.
 The test is `test_replay_of_a_removed_intersection_ends_at_its_removal`.
 
+**Still open.** After a [forgotten epoch](bug-crash-during-seal-blocks-two-nodes.md), served frames can alternate in layout too, so that rule ends the replay early.
+`tests/known_issues/test_replays.py` shows it with scripted frames; it was not tried on real nodes.
+
 **Cost.** A replay that starts after the removal reads on to `until` or to the newest frame before it ends. A single read of a frame of the other layout is a 404.
 
 **Test.** `test_replay_continues_after_frames_of_another_layout`.
