@@ -1,4 +1,4 @@
-# Calibration laid one lane on the next (open)
+# Calibration laid one lane on the next (partly open)
 
 **Found by** a tester model. Two correctly surveyed poles each saw one lane of an approach. Within 5 to 52 s, one was "corrected" by 3.3 m, and cars merged.
 
@@ -6,11 +6,23 @@
 [contradiction](bug-healthy-poles-recalibrated.md). Two cars that drove side by side for a few seconds then sufficed for a correction.
 In the same way, a car and one 2 s behind it in the other lane were taken for a latency.
 
-**Attempt.** A correction that rested on one street, for poles that had never agreed, had to match three quarters of 240 m of travel, with a
+**First attempt.** A correction that rested on one street, for poles that had never agreed, had to match three quarters of 240 m of travel, with a
 platoon counted as one car. A latency between such poles had to keep an object within half a lane. That passed the tester's script.
 
 **Why it was undone.** Another tester model found (one-street-pole-stays-uncorrected) that a wrong survey on one street then stayed uncorrected for up to 65 s with cars, and for
-over 85 s with pedestrians. Road users were published twice, or the pole was excluded. The next attempt could apply the rule only to
-vehicles under a hypothesis that shifts them sideways by about one lane.
+over 85 s with pedestrians. Road users were published twice, or the pole was excluded.
 
-**Tests.** `adjacent_lanes` in `tests/known_issues/test_calibration.py` is expected to fail. `test_wrong_survey_on_one_street_is_reconciled` guards the opposite case.
+**Fix.** A wrong survey was also wrong before its correction was proposed, so the correction must match past traffic too. Until two poles
+of an intersection have agreed, `history.py` keeps a minute of samples. A correction or a latency is rejected if it leaves road users unmatched
+in both poles' views. Least squares, which slowly pulled two queues together, is suspended by the same test.
+
+**Result.** Both testers' scripts pass. In virtual time, 87 of 88 sites with separate lanes kept their survey for 90 s.
+
+**Cost.** About 60 kB per pole. The first correction between two poles that have never agreed waits for about 5 s of moving traffic, or 14 s if it shifts
+vehicles sideways. Such a shift took 8 to 35 s in light traffic. Road users are published twice until then.
+
+**Still open.** A correction that the first 14 s of traffic support is not tested again, as at the one other site. The check does not apply
+to partial uploads, or once any two poles of the intersection agree. The samples do not survive a takeover.
+
+**Tests.** `test_poles_that_watch_adjacent_lanes_keep_their_survey`, and `test_wrong_survey_on_one_street_is_reconciled` for the opposite case.
+`adjacent_lanes` in `tests/known_issues/test_calibration.py` is expected to fail.

@@ -60,6 +60,11 @@ class TwoLaneSite(DetectionSite):
         return super().is_in_view(sensor, position_m) and (is_own_lane or bool(self.shift_m))
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_poles_that_watch_adjacent_lanes_keep_their_survey(seed):
+    assert not TwoLaneSite(seed).count_errors(90)["faulty_pole"]
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_wrong_survey_on_one_street_is_reconciled(seed):
     """One street does not show which pole is wrong, so only their agreement is checked."""

@@ -109,7 +109,8 @@ def evaluate_candidate(
     group.candidate_gain = total_gain
     group.candidate_weight -= initial_weight * new_count / max(row_count, 1)
     refine_estimate(scene, group, sightings, candidate, trusted_mask | mask, mask, elapsed_s)
-    is_expired = scene.frame - group.candidate_frame > _MAX_AGE_FRAMES
+    age_frames = scene.frame - max(group.candidate_frame, group.candidate_deferred_frame)
+    is_expired = age_frames > _MAX_AGE_FRAMES
     is_losing = group.candidate_lead < (0.0 if total_gain <= 0 else _REJECTION_LEAD)
     is_baseless = group.candidate_lead > _ADOPTION_LEAD and not _is_justified(group, -math.inf)
     if is_expired or is_losing or is_baseless:

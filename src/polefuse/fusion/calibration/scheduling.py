@@ -22,6 +22,12 @@ from polefuse.fusion.calibration.health import (
     compute_suspicion,
     record_search,
 )
+from polefuse.fusion.calibration.history import (
+    check_candidate_history,
+    check_lag_history,
+    is_refinement_refuted,
+    record_history,
+)
 from polefuse.fusion.calibration.latency import adopt_lag, detect_lag
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
@@ -60,6 +66,7 @@ from polefuse.simd.reference import Reference
 MAX_LATENCY_S: Final = 0.5
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
+_MIN_COVERAGE: Final = 0.9
 _LARGE_UPLOAD_TOKENS: Final = 16
 _COMPARISON_PERIOD_FRAMES: Final = 3
 _SETTLED_PERIOD_FRAMES: Final = 6
@@ -158,6 +165,7 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
         group.movement_log_odds[member] = monitors[row].movement_evidence
     elapsed_s = min(frame - group.compared_frame, _SETTLED_PERIOD_FRAMES) * FRAME_PERIOD_S
     check_members(scene, group, sector, monitors, trusted_mask, elapsed_s)
+    record_history(state, group)
     late_mask, lag_s = detect_lag(scene, sector, group, monitors, elapsed_s)
     if not is_coherent:
         group.candidate_mask = late_mask = 0
@@ -169,13 +177,19 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
     is_converged = current.update_count >= _CONVERGED_UPDATE_COUNT and not group.is_ambiguous
     period = _CONVERGED_PERIOD_FRAMES if is_converged else _REFINEMENT_PERIOD_FRAMES
     if interval >= period or current.update_count < _INITIAL_UPDATE_COUNT:
-        update_noise(scene, group, sightings, monitors, sector, trusted_mask)
-        refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
+        if not is_refinement_refuted(state, group):
+            update_noise(scene, group, sightings, monitors, sector, trusted_mask)
+            refine_estimate(
+                scene, group, sightings, current, trusted_mask, trusted_mask, interval_s
+            )
         group.updated_frame = frame
     if group.candidate_mask:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
     group.compared_frame = frame
     is_adopted = group.candidate_mask and is_candidate_verified(sector, group, monitors)
+    is_adopted = is_adopted and check_candidate_history(state, group)
+    if late_mask and not check_lag_history(state, group, late_mask, lag_s):
+        late_mask = 0
     if is_adopted:
         sector.pose_fault_count += 1
         for member in range(group.member_count):
@@ -316,6 +330,8 @@ def calibrate_frame(
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
             is_complete = new_candidates[row] == 1
+            if new_candidates[row] > _MIN_COVERAGE:
+                monitor.covered_frame = frame
             # A large upload replaces most sightings, so only those that get compared are needed.
             is_needed = is_due or frame - monitor.upload_frame > period
             is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and not is_complete

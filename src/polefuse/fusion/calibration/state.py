@@ -24,6 +24,8 @@ MAX_SCENE_ROWS: Final = MAX_MEMBERS * TOKENS_PER_POLE
 MAX_PAIRS: Final = 8192
 MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
+HISTORY_LENGTH: Final = 64
+HISTORY_SIGHTING_COUNT: Final = 32
 
 # One token without the estimated errors of its pole, in the axes that the survey implies.
 SIGHTING_DTYPE: Final = np.dtype(
@@ -44,10 +46,26 @@ SIGHTING_DTYPE: Final = np.dtype(
     align=True,
 )
 
+# One pole's sightings of a past frame, in the axes that the survey implies. See history.py.
+SAMPLE_DTYPE: Final = np.dtype(
+    [
+        ("offsets_m", np.complex64, HISTORY_SIGHTING_COUNT),  # from the pole
+        ("velocities_m_s", np.complex64, HISTORY_SIGHTING_COUNT),  # 0 unless it is known to move
+        *((name, np.float32, HISTORY_SIGHTING_COUNT) for name in ("ages_s", "variances_m2")),
+        ("slot_indices", np.int32, HISTORY_SIGHTING_COUNT),
+        ("miss_counts", np.int8, HISTORY_SIGHTING_COUNT),  # scratch space
+        ("is_vehicle", np.int8, HISTORY_SIGHTING_COUNT),
+        ("row_count", np.int32),
+        ("is_complete", np.bool_),
+    ],
+    align=True,
+)
+
 MONITOR_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("sighting_count", "upload_frame")),
         ("is_complete", np.bool_),  # its newest upload held all of its candidates
+        ("covered_frame", np.int64),  # the newest in which it would have sent any new candidate
         # The logarithm of the pole's variance scale, minus that of the sector.
         *((name, np.float32) for name in ("log_variance", "variance_information")),
         # By bearing, in the axes that the survey implies. See field_of_view.py.
@@ -97,6 +115,7 @@ GROUP_DTYPE: Final = np.dtype(
         ("priors", np.float64, ERRORS_SHAPE),
         # The members whose errors the candidate changes, or 0 if there is no candidate.
         *((name, np.int64) for name in ("candidate_mask", "candidate_frame")),
+        ("candidate_deferred_frame", np.int64),  # the newest in which it waited for more history
         ("candidate_lead", np.float64),  # its log-odds against current
         ("candidate_gain", np.float64),  # its log-likelihood ratio on the newest sightings alone
         ("candidate_weight", np.float64),  # how much the objects in view may still count
@@ -104,6 +123,9 @@ GROUP_DTYPE: Final = np.dtype(
         ("candidate_motion_lead", np.float64),
         # All that matches have added to the lead, and the part that resolves a contradiction.
         *((name, np.float64) for name in ("candidate_support", "candidate_resolved_support")),
+        # See history.py. The last two count moving sightings in other poles' views, and matches.
+        *((name, np.int64) for name in ("has_overlap", "sample_count", "sample_frame")),
+        *((name, np.int64) for name in ("shared_count", "matched_count")),
         ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
         # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
@@ -172,6 +194,7 @@ class CalibrationState(NamedTuple):
     monitors: RecordArray  # [pole]
     sightings: RecordArray  # [pole, TOKENS_PER_POLE]
     landmarks: RecordArray  # [pole + 1, TOKENS_PER_POLE] of SIGHTING_DTYPE; the last is scratch
+    history: RecordArray  # [pole, HISTORY_LENGTH] of SAMPLE_DTYPE, a ring buffer
     variance_priors: NDArray[np.float64]  # [pole]
     has_jumped: NDArray[np.bool_]  # [pole], set when it is excluded or its errors change abruptly
     scene: RecordArray  # [1], scratch space
