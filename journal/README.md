@@ -178,6 +178,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [K41-L19-budget](bug-K41-L19-budget.md),
 [T18-pedestrian-priority](bug-T18-pedestrian-priority.md),
 [call-dropped-when-blind-pole-recovers](bug-call-dropped-when-blind-pole-recovers.md),
+[car-seen-from-both-ends-duplicated](bug-car-seen-from-both-ends-duplicated.md),
+[adjacent-buses-merge](bug-adjacent-buses-merge.md),
 [adjacent-lane-vehicle-erased](bug-adjacent-lane-vehicle-erased.md),
 [detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
 [grants-lost-before-second-hello](bug-grants-lost-before-second-hello.md),
@@ -194,6 +196,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [overlapping-cameras](bug-overlapping-cameras.md),
 [pole-package-cannot-start](bug-pole-package-cannot-start.md),
 [poles-on-adjacent-lanes-recalibrated](bug-poles-on-adjacent-lanes-recalibrated.md),
+[queued-cars-get-false-speeds](bug-queued-cars-get-false-speeds.md),
 [radar-poles-lose-standing-users](bug-radar-poles-lose-standing-users.md),
 [replaced-crowd-moves-pole](bug-replaced-crowd-moves-pole.md),
 [rear-end-alarm-suppressed](bug-rear-end-alarm-suppressed.md),

@@ -12,3 +12,5 @@
 
 **A duplicate that this fix caused.** A tester model found that a bus stayed two objects if two poles reported its opposite sides, 2.5 to 2.9 m apart. A distance now counts against a duplicate only
 beyond 1.2 times the mean width, since two vehicles cannot stand closer. The test is `test_wide_vehicle_whose_opposite_sides_two_poles_report_is_published_once`.
+
+See also [adjacent-buses-merge](bug-adjacent-buses-merge.md) and [car-seen-from-both-ends-duplicated](bug-car-seen-from-both-ends-duplicated.md).

@@ -15,9 +15,4 @@ through its newest sighting. An evenly spaced queue is a line too, so a slot tha
 **Cost.** None for feature tokens, which do not use it. A wrong first pairing still shows for one image, and a vehicle that enters at 50 m can lack its third image until 33 m.
 On four lanes that is 3% of the vehicles within 38 m, down from 21%.
 
-## Queued cars got false speeds
-
-A tester model found that this fix gave standing cars 22 to 47 m/s. When the detector missed a car, its two neighbours formed a line through it.
-A line now needs three positions at which the adjacent image shows nothing, from a pole that has had no image in between.
-`test_missed_detections_give_queued_cars_no_speed` shows it. One of its nine cases has an older cause, which is still open: `first_steps.py` can pair a car's only sighting with a
-neighbour's first. That is `test_queue_that_comes_into_view_with_missed_detections_has_no_speed`; no fix was tried.
+This fix caused [queued-cars-get-false-speeds](bug-queued-cars-get-false-speeds.md).

@@ -141,11 +141,36 @@ def test_missed_detections_give_queued_cars_no_speed(rate_hz, seed_count):
         check_queue_speeds(rate_hz, seed)
 
 
-@pytest.mark.parametrize("class_index", [TRUCK, BUS])
-def test_wide_vehicle_whose_opposite_sides_two_poles_report_is_published_once(class_index):
+@pytest.mark.parametrize(("rate_hz", "seed"), [(10, 2), (10, 3), (5, 4), (5, 10), (3, 9)])
+def test_queue_that_comes_into_view_with_missed_detections_has_no_speed(rate_hz, seed):
+    check_queue_speeds(rate_hz, seed)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("rate_hz", [5, 10])
+def test_growing_queue_is_tracked_although_its_pole_omits_tokens(rate_hz, seed):
+    random, users = np.random.default_rng(seed), []
+    for side, lane, index in itertools.product((1, -1), range(3), range(8)):
+        stop_m = complex(-14 - 6.5 * index, -2 - 3.3 * lane)
+        path_m = side * (stop_m - 60 * np.exp(-STEP_S * np.arange(1000) / 4))
+        start_s = 2.5 * index + random.uniform(0, 0.5)
+        users.append(RoadUser(CAR, side, round(start_s / STEP_S), path_m))
+    case = Case(seed, pole_count=1, scores=(0.9, 0.9), noise_m=0.15, rates_hz=(rate_hz,))
+    check_site(DetectionSite(case, [users]))
+
+
+def count_objects_from_disjoint_views(class_index, spacing_m):
+    """Return the object count after 30 s in which each of two poles reports one of two points."""
+
     def select_side(is_first, detections):
         return detections[:1] if is_first else detections[1:]
 
-    sides = [RoadUser(class_index, 1, 0, create_path(x_m + 9j, 0)) for x_m in (1.25, -1.25)]
+    offsets_m = (spacing_m / 2, -spacing_m / 2)
+    sides = [RoadUser(class_index, 1, 0, create_path(x_m + 9j, 0)) for x_m in offsets_m]
     site = DisagreeingSite(Case(pole_count=2), sides, select_side)
-    assert (site.run_frames(300)[-1].objects.scores >= 0.5).sum() == 1
+    return (site.run_frames(300)[-1].objects.scores >= 0.5).sum()
+
+
+@pytest.mark.parametrize("class_index", [TRUCK, BUS])
+def test_wide_vehicle_whose_opposite_sides_two_poles_report_is_published_once(class_index):
+    assert count_objects_from_disjoint_views(class_index, 2.5) == 1

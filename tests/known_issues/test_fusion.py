@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 
 from benchmarks.pole_calibration import record_health
-from polefuse.constants import CYCLIST, PEDESTRIAN
+from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_ambiguous_detections import check_queue_speeds, create_path
+from tests.fusion.test_ambiguous_detections import count_objects_from_disjoint_views, create_path
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
 from tests.fusion.test_detection_sweep import ERROR_LIMITS, DisagreeingSite, check_site
 from tests.known_issues.marks import mark_known_issue
@@ -98,9 +98,14 @@ def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_se
     check_site(DisagreeingSite(Case(duration_s=19), users, hide_user))
 
 
-@mark_known_issue("a car that is seen once and then missed is paired with a new neighbour")
-def test_queue_that_comes_into_view_with_missed_detections_has_no_speed():
-    check_queue_speeds(rate_hz=10, seed=2)
+@mark_known_issue("its two ends look like two cars that hide each other")
+def test_waiting_car_whose_opposite_ends_two_poles_report_is_published_once():
+    assert count_objects_from_disjoint_views(CAR, 2.8) == 1
+
+
+@mark_known_issue("they look like the opposite sides of one bus")
+def test_buses_in_narrow_lanes_that_hide_each_other_are_both_published():
+    assert count_objects_from_disjoint_views(BUS, 3.0) == 2
 
 
 @mark_known_issue("noisy tokens with the other label can start a second slot")

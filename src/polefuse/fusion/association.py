@@ -11,7 +11,7 @@ import numpy as np
 
 from polefuse.fusion.assignment import MIN_PAIR_ODDS, assign_tokens
 from polefuse.fusion.deferral import CLUTTER_EXISTENCE, MAX_DEFERRED_SPEED_M_S
-from polefuse.fusion.first_steps import compute_step_odds, lacks_velocity
+from polefuse.fusion.first_steps import compute_step_odds, has_unsent_sighting, lacks_velocity
 from polefuse.fusion.grid import SEARCH_SPEED_M_S, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_token_slot
@@ -64,7 +64,7 @@ def _list_pairs(workspace: Workspace, pole: Record, sensor_index: int) -> int:
 
 
 @internal_kernel
-def _score_pairs(table: SlotTable, tokens: RecordArray, pairs: RecordArray) -> int:
+def _score_pairs(table: SlotTable, pole: Record, tokens: RecordArray, pairs: RecordArray) -> int:
     """Set the odds of pairs, move the plausible ones to the front, and return their count."""
     for start in range(0, len(pairs), LANE_COUNT):
         rows = get_block_rows(start, len(pairs))
@@ -73,10 +73,12 @@ def _score_pairs(table: SlotTable, tokens: RecordArray, pairs: RecordArray) -> i
         store_block(pairs, rows, block)
     count = 0
     for pair in pairs:
-        slot_index = np.int64(pair.slot_index).item()
+        slot_index, token = np.int64(pair.slot_index).item(), tokens[pair.token_row]
         if lacks_velocity(table.slots[slot_index]):
-            pair.odds = max(pair.odds, compute_step_odds(table, slot_index, tokens[pair.token_row]))
-        if contradicts_label(table, slot_index, tokens[pair.token_row]):
+            pair.odds = max(pair.odds, compute_step_odds(table, slot_index, token))
+            if has_unsent_sighting(table, pole, slot_index, token):
+                pair.odds = 0.0
+        if contradicts_label(table, slot_index, token):
             pair.odds = 0.0
         pairs[count] = pair
         count += pair.odds > MIN_PAIR_ODDS
@@ -120,7 +122,7 @@ def _assign_slots(workspace: Workspace, pole: Record, sensor_index: int) -> None
     table, grid, tokens = workspace.table, workspace.grid, workspace.tokens
     pairs, scratch = workspace.candidates, workspace.assignment_values
     nearby_pairs = pairs[: _list_pairs(workspace, pole, sensor_index)]
-    assign_tokens(table, tokens, pairs[: _score_pairs(table, tokens, nearby_pairs)], scratch)
+    assign_tokens(table, tokens, pairs[: _score_pairs(table, pole, tokens, nearby_pairs)], scratch)
     for token in tokens[pole.token_start : pole.token_end]:
         if token.sensor_index != sensor_index:
             continue

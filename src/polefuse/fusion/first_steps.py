@@ -9,13 +9,15 @@ from typing import Final
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_vector
 from polefuse.fusion.links import find_link, get_link
-from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, count_frames
+from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, X, Y, count_frames
 from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
 
 _MIN_UNKNOWN_M2_S2: Final = 20.0  # the trace of the velocity's covariance
 MAX_SPEED_M_S: Final = 45.0
 MAX_INTERVAL_FRAMES: Final = 7
+# Two sightings at a shorter distance may show one standing vehicle, and are left to the filter.
+MIN_STEP_M: Final = 2.0
 # The odds for one class at a low speed. They halve at _TYPICAL_SPEED_M_S.
 _STEP_ODDS: Final = 3.0
 _TYPICAL_SPEED_M_S: Final = 30.0
@@ -38,6 +40,19 @@ def is_speed_plausible(token: Record, vx_m_s: float, vy_m_s: float) -> bool:
     error_m_s = abs(vx_m_s * token.unit_x + vy_m_s * token.unit_y - token.radial_speed_m_s)
     limit_m_s = _MAX_SPEED_ERROR_M_S + (vx_m_s * vx_m_s + vy_m_s * vy_m_s) ** 0.5 / 4
     return bool(token.speed_variance >= MAX_VARIANCE or error_m_s < limit_m_s)
+
+
+@internal_kernel
+def has_unsent_sighting(table: SlotTable, pole: Record, slot_index: int, token: Record) -> bool:
+    """Return whether token is a step away from the slot, whose own candidate pole has not sent."""
+    slot, link_index = table.slots[slot_index], find_link(table.slots[slot_index], token.pole_row)
+    if link_index == NO_LINK:
+        return False
+    link = get_link(table.links, slot_index, link_index)
+    is_unsent = (pole.alive_mask & ~pole.sent_mask) >> link.token_index & 1
+    is_same_sensor = link.sensor_mask >> token.sensor_index & 1
+    distance_m = abs(complex(token.x_m - slot.state[X], token.y_m - slot.state[Y]))
+    return bool(is_unsent and is_same_sensor and distance_m >= MIN_STEP_M)
 
 
 @internal_kernel

@@ -30,6 +30,7 @@ from polefuse.fusion.publication import (
     select_objects,
 )
 from polefuse.fusion.slots import RecordArray
+from polefuse.fusion.step_confirmation import defer_confirmations
 from polefuse.fusion.third_steps import correct_steps, record_steps
 from polefuse.fusion.tokens import NO_TRACK, Batch, convert_block, sort_tokens
 from polefuse.fusion.update import sum_block
@@ -50,6 +51,7 @@ def _associate_detections(workspace: Workspace, pole_row: int) -> None:
         apply_noise_floor(pole, token)
     correct_steps(workspace.step_histories[pole_row], table, workspace.grid, tokens)
     associate_pole(workspace, pole)
+    defer_confirmations(table, tokens)
     record_steps(workspace.step_histories[pole_row], table, tokens)
     for token in tokens:
         update_noise_floor(table, pole, token)
@@ -117,7 +119,9 @@ def measure_batch(
     prefetch_rows(workspace.poles, 0, len(workspace.poles))
     for row, pole in enumerate(workspace.poles):
         pole.view_age_s = pole.latency_s + view_ages_s[row]
-        workspace.pole_weights[row] = pole.weight
+        workspace.pole_weights[row], pole.alive_mask = pole.weight, 0
+        for index in range(TOKENS_PER_POLE * workspace.table.parameters[0].reads_detections):
+            pole.alive_mask |= np.int64(coverage.is_token_alive[row, index]) << index
     _measure_poles(workspace, batch, token_lags_s)
     return frame_count
 

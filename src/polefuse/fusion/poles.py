@@ -15,6 +15,7 @@ BEARING_BIN_COUNT: Final = 32
 POLE_DTYPE: Final = np.dtype(
     [
         ("sent_mask", np.int64),  # bit i is set if this frame's batch has token index i
+        ("alive_mask", np.int64),  # this frame's Coverage.is_token_alive; 0 for feature tokens
         *((name, np.int64) for name in ("intersection_row", "token_start", "token_end")),
         ("weight", np.float32),
         # The estimated pose.

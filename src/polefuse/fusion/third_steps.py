@@ -10,7 +10,12 @@ from typing import Final
 import numpy as np
 
 from polefuse.constants import FRAME_PERIOD_S, PEDESTRIAN
-from polefuse.fusion.first_steps import MAX_INTERVAL_FRAMES, MAX_SPEED_M_S, is_speed_plausible
+from polefuse.fusion.first_steps import (
+    MAX_INTERVAL_FRAMES,
+    MAX_SPEED_M_S,
+    MIN_STEP_M,
+    is_speed_plausible,
+)
 from polefuse.fusion.grid import SlotGrid, move_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.motion import initialize_modes
@@ -50,8 +55,6 @@ _MAX_INTERVAL_DIFFERENCE_S: Final = 0.15
 # the sensor's scatter.
 _MAX_RESIDUAL_M2: Final = 3.0
 _RESIDUAL_SCATTER_FACTOR: Final = 18.0
-# A slower step is left to the filter, since an evenly spaced queue also forms a line.
-_MIN_STEP_M: Final = 2.0
 _MIN_CORRECTION_M_S: Final = 3.0
 _VELOCITY_VARIANCE: Final = 3.0
 _SPEED_SCALES: Final = np.ones(MODE_COUNT)
@@ -91,7 +94,7 @@ def _has_sighting(history: Record, position_m: complex, frame: int, min_age_fram
     has_sighting = False
     for entry in range(min(history.count, _RING_SIZE)):
         age = count_frames(history.frames[entry], frame)
-        is_near = abs(history.positions_m[entry] - position_m) < _MIN_STEP_M
+        is_near = abs(history.positions_m[entry] - position_m) < MIN_STEP_M
         has_sighting |= is_near and min_age_frames <= age <= MAX_INTERVAL_FRAMES
     return has_sighting
 
@@ -107,7 +110,7 @@ def _find_velocity(history: Record, entry: int, tokens: RecordArray, frame: int)
         step_m, interval_s = complex(token.x_m, token.y_m) - middle_m, age_s - token.age_s
         if abs(step_m) > MAX_SPEED_M_S * interval_s or interval_s < _MAX_INTERVAL_DIFFERENCE_S:
             continue
-        if abs(step_m) < _MIN_STEP_M:
+        if abs(step_m) < MIN_STEP_M:
             return 0j
         if _has_sighting(history, middle_m + step_m, middle_frame, 0):
             continue  # the token is a standing neighbour's
