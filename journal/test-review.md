@@ -24,6 +24,7 @@ A reviewer model that wrote none of the fixes read the changed lines of existing
 | `sparse_noisy` has three other cases. | Stricter: each is a strict expected failure, and the two earlier seeds must pass. |
 | The audit's `check_blindness` accepts MQTT's `incomplete`. | Only for incomplete results. It now also rejects `result` without a recent complete one, and has a planted fault. |
 | The replay of a removed intersection must continue only past outages of another layout, not past served frames. | Weaker. The earlier demand is an expected failure, under `forgotten_epoch`. |
+| `adjacent_lanes` has another site, and `comes_into_view` is gone. | Kept. Their earlier cases must now pass, with the same seeds and limits. |
 | Virtual sites have IPv4 addresses instead of host names. | Kept. The simulated radio always charged IPv4 headers. |
 
 ## Tests that had become weaker before 0.2.0
