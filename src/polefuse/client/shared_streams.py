@@ -1,6 +1,7 @@
 """The live streams that a client's subscriptions to intersections of one sector share."""
 
 import asyncio
+import math
 import random
 import time
 from collections import Counter, defaultdict
@@ -9,6 +10,7 @@ from typing import Final
 
 from polefuse.client.connection import READ_TIMEOUT_S, Connection, ServiceUnavailableError
 from polefuse.client.event_stream import StreamFormat
+from polefuse.client.replica_selection import BacklogDetector
 from polefuse.constants import DEADLINE_NS, SECOND_NS
 
 Receiver = Callable[[int, bytes], None]  # takes a frame and a copy of its outcome
@@ -17,6 +19,10 @@ Receiver = Callable[[int, bytes], None]  # takes a frame and a copy of its outco
 _GROUPING_DELAY_S: Final = 0.02
 # A stream stays open this long beside its replacement, so that no copy in transit is lost.
 _OVERLAP_S: Final = DEADLINE_NS / SECOND_NS
+# Streams with a backlog are reopened one at a time, so that the others deliver meanwhile.
+_REOPEN_INTERVAL_S: Final = 0.25
+# How long a backlog counts as evidence that the link is congested.
+_CONGESTION_HOLD_S: Final = 10.0
 
 
 class _Stream:
@@ -45,6 +51,14 @@ class SharedStreams:
         self.newest_frames: dict[str, int] = {}  # by base URL
         # With independent delays, the shortest would open the spare for all subscriptions.
         self.selection_seed = random.random()
+        self._backlog_times_s: dict[str, float] = {}  # by base URL, of its latest backlog
+        self._reopen_time_s = -math.inf
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether several streams had a backlog recently, which one replica cannot cause."""
+        start_s = time.monotonic() - _CONGESTION_HOLD_S
+        return sum(time_s > start_s for time_s in self._backlog_times_s.values()) > 1
 
     def add_receiver(self, intersection: int, receiver: Receiver) -> None:
         """Pass every copy for intersection to receiver."""
@@ -118,9 +132,22 @@ class SharedStreams:
             stream.opened.set_result(None)
             for item in replaced:
                 asyncio.get_running_loop().call_later(_OVERLAP_S, item.task.cancel)
+            detector = BacklogDetector()
             async for frame, data in self._format.iterate_results(response):
                 intersection = self._format.parse_intersection(data)
-                stream.receive_times_s[intersection] = time.monotonic()
+                stream.receive_times_s[intersection] = now_s = time.monotonic()
                 self.newest_frames[base_url] = frame
                 for receiver in self._receivers.get(intersection, ()):
                     receiver(frame, data)
+                if detector.detect_backlog(frame, now_s):
+                    self._discard_backlog(base_url, stream, now_s)
+
+    def _discard_backlog(self, base_url: str, stream: _Stream, now_s: float) -> None:
+        """Close stream, which its followers then reopen at the newest frame.
+
+        The node cannot skip frames that are already in its socket buffer.
+        """
+        self._backlog_times_s[base_url] = now_s
+        if now_s >= self._reopen_time_s + _REOPEN_INTERVAL_S:
+            self._reopen_time_s = now_s
+            stream.task.cancel()

@@ -142,7 +142,9 @@ class Subscription:
     def _select_streams(self, streams: SharedStreams) -> None:
         """Open and close streams. That of a replica which left the route stays until it ends."""
         urls = self._replica_urls
-        selected = self._selector.select_replicas(urls, streams.newest_frames, time.monotonic())
+        selected = self._selector.select_replicas(
+            urls, streams.newest_frames, time.monotonic(), streams.is_congested
+        )
         for url in urls:
             if url in selected and url not in self._streams:
                 self._streams[url] = asyncio.create_task(self._follow_replica(streams, url))
