@@ -9,17 +9,23 @@ from types import SimpleNamespace
 import aiohttp
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from polefuse.client import Client, RequestError, ServiceUnavailableError
+from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.config.topology import ReplicaUrl, SectorRoute
 from polefuse.replication.interface import ReadAnswer, ReadStatus
+from polefuse.replication.values import Epoch
 from polefuse.results.packing import pack_abstain
 from polefuse.results.rendering import render_results
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_feed import LiveFeed
+from polefuse.server.sector.settings import build_sector_settings
 from tests.client.test_shared_streams import ReplicaServer, build_outcome
+from tests.config.sites import build_test_site
 
 FIRST_FRAME = 100
+SITE = build_test_site()
 RESULTS = "/v1/intersections/1/results"
 
 
@@ -29,6 +35,7 @@ class ScriptedDriver:
     def __init__(self, newest_frame):
         self.feed, self.expiry_frame, self.read_delay_s = LiveFeed(), 0, 0
         self.service_frames, self.outage_frames = range(10**9), ()
+        self.epochs = []
         self.publish_frame(newest_frame)
 
     def build_outcome(self, frame):
@@ -39,6 +46,21 @@ class ScriptedDriver:
 
     def publish_frame(self, frame):
         self.feed.publish_outcome(frame, self.build_outcome(frame))
+
+    def get_epoch(self, frame):
+        return next((item for item in self.epochs[::-1] if item.first_frame <= frame), None)
+
+    def remove_intersection(self, first_frame, remaining_ids=(0,)):
+        """Add the epoch from whose first_frame on intersection 1 is removed."""
+        sector = SITE.sectors[0]
+        sector = replace(
+            sector,
+            intersections=tuple(item for item in sector.intersections if item.id in remaining_ids),
+            removed_intersection_ids=(1,),
+            removed_pole_ids=(999,),
+        )
+        settings = build_sector_settings(SITE, fill_empty_sector(sector))
+        self.epochs.append(Epoch(first_frame, settings.build_configuration("0" * 32)))
 
     def get_replication_status(self):
         return SimpleNamespace(first_retained_frame=self.expiry_frame)
@@ -165,6 +187,7 @@ def test_replay_of_a_removed_intersection_ends(first_frame):
     async def replay():
         async with open_site([105], is_removed=True) as ([replica], client):
             replica.driver.service_frames = range(106)
+            replica.driver.remove_intersection(106)
             replica.driver.publish_frame(110)
             with pytest.raises(RequestError, match="removed"):
                 async with aclosing(client.replay_results(1, first_frame)) as events:

@@ -52,6 +52,8 @@ class Replay:
         self._passed_frame: int | None = None  # the newest in a comment
         # Of the attempts since a replica last accepted the request; None for a failure.
         self._refusals: dict[str, RequestError | None] = {}
+        # The same for the attempts since the last event, and the errors that ended their streams.
+        self._end_errors: dict[str, RequestError | None] = {}
 
     @property
     def _is_complete(self) -> bool:
@@ -72,9 +74,10 @@ class Replay:
             if self._is_complete:
                 return
             # A node that has missed a change may refuse what the others serve.
-            refusals = list(filter(None, map(self._refusals.get, urls)))
-            if refusals and self._refusals.keys() >= set(urls):
-                raise refusals[0]
+            for errors in (self._refusals, self._end_errors):
+                refusals = list(filter(None, map(errors.get, urls)))
+                if refusals and errors.keys() >= set(urls):
+                    raise refusals[0]
             if time.monotonic() - self._progress_s > self._timeout_s:
                 raise ServiceUnavailableError(
                     f"no replica delivered frame {self._next_frame} within {self._timeout_s:g} s: "
@@ -88,7 +91,7 @@ class Replay:
         if self._last_frame is not None:
             url += f"?until={self._last_frame}"
         headers = {"Last-Event-ID": str(self._next_frame - 1)}
-        self._refusals[base_url] = None
+        self._refusals[base_url] = self._end_errors[base_url] = None
         try:
             async with self._connection.open_stream(url, headers) as content:
                 self._refusals.clear()
@@ -97,12 +100,16 @@ class Replay:
                     event_type, event_id, data = event
                     yield msgspec.json.decode(data, type=Gap) if event_type == GAP_EVENT else data
                     self._next_frame, self._progress_s = int(event_id) + 1, time.monotonic()
+                    self._end_errors = {base_url: None}
         except RequestError as error:
             self._refusals[base_url] = error
             return
         if not self._is_complete:
-            # Raises RequestError if the rest of the range is outside the intersection's service.
-            await self._get_result_json(self._intersection, self._next_frame)
+            try:
+                await self._get_result_json(self._intersection, self._next_frame)
+            except RequestError as error:
+                # According to base_url, the rest of the range is outside the service period.
+                self._end_errors[base_url] = error
 
     async def _receive_event(self, events: AsyncIterator[Event]) -> Event | None:
         """Return the next result or gap, or None at the end of the stream."""

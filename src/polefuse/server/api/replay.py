@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections.abc import Awaitable, Callable
 from typing import Final
@@ -9,16 +10,47 @@ from typing import Final
 from aiohttp import web
 
 from polefuse.replication.interface import ReadAnswer, ReadStatus
+from polefuse.replication.values import Configuration
 from polefuse.results.rendering import format_result_event, render_result
 from polefuse.results.rows import decode_results_and_hazards
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_subscriber import format_gap_event
+from polefuse.server.sector.settings import decode_settings
 from polefuse.server.sector_driver import SectorDriver
 
 _RETRY_INTERVAL_S: Final = 1.0
 _COMMENT_INTERVAL_S: Final = 1.0
 # Frames with these may have been filled in afterwards, under the layout of a later epoch.
 _FILL_REASONS: Final = (AbstainReason.OUTAGE, AbstainReason.OVERLOAD)
+_CACHED_EPOCH_COUNT: Final = 256
+
+
+@functools.lru_cache(_CACHED_EPOCH_COUNT)
+def _decode_removals(configuration: Configuration) -> tuple[frozenset[int], bool]:
+    """Return the removed intersection IDs, and whether the sector has no others."""
+    sector = decode_settings(configuration).sector
+    removed_ids = frozenset(sector.removed_intersection_ids)
+    return removed_ids, sector.intersections[0].id in removed_ids
+
+
+def _find_removals(driver: SectorDriver, frame: int) -> tuple[frozenset[int], bool]:
+    epoch = driver.get_epoch(min(frame, driver.feed.newest_frame))
+    if epoch is None or not epoch.configuration.payload:
+        return frozenset(), False
+    return _decode_removals(epoch.configuration)
+
+
+def is_after_removal(driver: SectorDriver, intersection: int, frame: int) -> bool:
+    """Return whether a decided epoch proves that intersection was removed at or before frame.
+
+    A frame that lacks intersection is no proof, because it may precede the addition.
+    """
+    return intersection in _find_removals(driver, frame)[0]
+
+
+def is_placeholder_frame(driver: SectorDriver, frame: int) -> bool:
+    """Return whether frame is known to have only the abstain that fill_empty_sector causes."""
+    return _find_removals(driver, frame)[1]
 
 
 class Replay:
@@ -77,6 +109,8 @@ class Replay:
             await self._acquire_slice()
             if feed.is_closed:
                 return False
+            if self._is_after_removal():
+                break
             if self.frame == feed.newest_frame + 1:
                 await feed.wait_for_publication()
             elif (results := feed.get_recent_results(self.frame)) is not None:
@@ -101,11 +135,16 @@ class Replay:
                     await self._driver.feed.wait_for_publication()
         for outcome in answer.outcomes:
             await self._acquire_slice()
+            if self._is_after_removal():
+                return
             result = render_result(outcome, self.frame, self._intersection)
             if self._is_removed() and self._detect_removal(outcome, bool(result)):
                 self._last_frame = self.frame - 1
                 return
             await self._send_result(result)
+
+    def _is_after_removal(self) -> bool:
+        return is_after_removal(self._driver, self._intersection, self.frame)
 
     def _detect_removal(self, outcome: bytes, has_intersection: bool) -> bool:
         """Return whether outcome proves that no later frame has the intersection."""
@@ -121,9 +160,6 @@ class Replay:
         if result:
             await self._write_event(format_result_event(self.frame, result))
             self._is_seeking_start = False
-        elif self._is_removed() and 0 <= self._driver.feed.newest_frame <= self.frame:
-            # An earlier frame proves no end: frames around a late epoch may alternate in layout.
-            self._last_frame = self.frame
         self.frame += 1
 
     async def _write_event(self, event: bytes) -> None:
