@@ -11,7 +11,7 @@ It costs one more flushed file per vote. The tests are the last four in `tests/s
 and the access list's revision, and a command combined an older site with a newer list, which gave the same sum. The two are now compared separately.
 
 **old-site-restore-blocks-changes.** The next tester model restored a site with an old site directory. The nodes then counted only with all voters, for good, so one
-dead node blocked every command. A node now forgets the later revisions when it accepts a proposal, and `site restore` ends with such a round.
+dead node blocked every command. A node now forgets the later revisions when it accepts a proposal, and `site restore` runs such a round. [A later fix](bug-restore-revives-lost-change.md) limits which commands may.
 
 **Open where the cache directory is lost too,** as `test_revision_keeps_its_content_after_a_forgotten_vote` in `tests/known_issues/` shows. The two survivors then cannot tell this from the case in which no change was made. So the only safe rule is that an emptied node does not vote until it has heard from every other voter. This was designed, and not built: if the other node is dead for
 good, it blocks every revocation, and also the `add-node` that must precede `--destroyed` on three nodes. Ending that wait needs a new way to declare a node destroyed.

@@ -62,6 +62,7 @@ class SiteHeader(msgspec.Struct):
     nodes: Annotated[tuple[Node, ...], msgspec.Meta(min_length=1)]
     revision: int = 1
     destroyed_node_ids: tuple[int, ...] = ()
+    lineage: tuple[str, ...] = ()
 
 
 def parse_site(text: str) -> Site:

@@ -35,6 +35,8 @@ class Vote(Record, frozen=True, omit_defaults=True):
     accepted: Proposal | None = None
     # The node has voted in a later round and then lost its disk, so accepted may be missing.
     is_incomplete: bool = False
+    # The data directory that received accepted is gone, and only the cache directory had it.
+    is_recovered: bool = False
 
 
 def list_voters(site: Site) -> list[Node]:

@@ -35,7 +35,10 @@ def select_vote(base: Configuration, checksum: str, local: Vote, host: HostVote)
     is_incomplete = (
         host.site_revision > base.site.revision or host.access_revision > base.access.revision
     )
-    return msgspec.structs.replace(vote, is_incomplete=is_incomplete)
+    is_recovered = bool(vote.accepted and vote.accepted.successor) and (
+        vote.is_recovered or vote.accepted != local.accepted
+    )
+    return msgspec.structs.replace(vote, is_incomplete=is_incomplete, is_recovered=is_recovered)
 
 
 def update_host_vote(
@@ -48,7 +51,8 @@ def update_host_vote(
     if has_accepted:
         return HostVote(vote, base.site.revision, base.access.revision)
     return HostVote(
-        vote,
+        # The vote of the later round is needed again once the node has fetched that round's base.
+        host.vote if vote.is_incomplete else vote,
         max(host.site_revision, base.site.revision),
         max(host.access_revision, base.access.revision),
     )

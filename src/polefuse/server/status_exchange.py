@@ -114,14 +114,16 @@ class StatusExchange:
         return self._silent_checks[index][1]
 
     async def follow_stored_histories(self, get_site_revision: Callable[[], int]) -> None:
-        """Reread the stored histories after each site revision, with which a replica can leave."""
-        directory, revision = DataDirectory(self._data_directory), None
+        """Reread the stored histories when the site revision or the set of directories changes."""
+        directory, previous_state = DataDirectory(self._data_directory), None
         while True:
-            if revision != (revision := get_site_revision()):
-                with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError):
+                state = get_site_revision(), await asyncio.to_thread(directory.list_sector_paths)
+                if state != previous_state:
                     self._stored_histories = await asyncio.to_thread(
                         directory.read_stored_histories
                     )
+                    previous_state = state
             await asyncio.sleep(_REVISION_POLL_INTERVAL_S)
 
     def publish_report(self, report: WorkerReport) -> None:

@@ -34,12 +34,15 @@ from polefuse.server.admin.directory_updates import (
 from polefuse.server.admin.disk_forecast import describe_deletion
 from polefuse.server.admin.histories import (
     HistoryOperator,
+    is_bootstrapped,
     list_interrupted_sectors,
     recall_former_members,
 )
+from polefuse.server.admin.lost_changes import describe_missing_input, has_history, list_copy_ids
 from polefuse.server.admin.progress import wait_for_sectors
 from polefuse.server.admin.proposer import ConfigurationProposer
 from polefuse.server.admin.rebase import rebase_target
+from polefuse.server.bundle_store import read_bundle_archive
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import NodeStatus
 
@@ -81,6 +84,19 @@ class Administrator:
         self._client.destroyed_ids = self.site.destroyed_node_ids
         self.down_ids = {node.id for node in view.failures}
         self._adopt_local_access()
+        self._adopt_local_site(view)
+
+    def _adopt_local_site(self, view: ClusterView) -> None:
+        """Send the nodes in view a later decided site file, whose revisions they have lost."""
+        if self.directory.load_header().revision <= self.site.revision:
+            return
+        try:
+            self.site = choose_revision(self.site, self.directory.load_site())
+        except InputError:
+            return  # The file is edited or conflicts, which each command reports in its own way.
+        self._client.destroyed_ids = self.site.destroyed_node_ids
+        HistoryOperator(self.directory, self.site, self.site.sectors).upload_bundles()
+        self._client.push_configuration(list(view.statuses), Configuration(self.site, self.access))
 
     def _adopt_local_access(self) -> None:
         """Keep a key revoked even if all nodes were started from earlier copies of their disks.
@@ -165,8 +181,9 @@ class Administrator:
         self, access: AccessList, report_decision: Callable[[], None] = lambda: None
     ) -> None:
         """Make access the next revision. report_decision is called before any file is written."""
-        access = seal_revision(access, self.access)
-        self._commit_configuration(Configuration(self.site, access), self.fetch_view())
+        access, view = seal_revision(access, self.access), self.fetch_view()
+        self._require_data_volume(view)
+        self._commit_configuration(Configuration(self.site, access), view)
         report_decision()
         with _report_as_applied(), self._lock_directory():
             save_credentials(self.directory, self.site, self.access)
@@ -180,6 +197,8 @@ class Administrator:
         # An unfinished move is part of the running site, and not of the state to reach.
         target = replace(target, sectors=tuple(replace(s, retiring=()) for s in target.sectors))
         validate_change(self.site, target)
+        if target.nodes == self.site.nodes:  # A restore may first need a dead node replaced.
+            self._require_data_volume(self.fetch_view())
         self._validate_bundles(target)
         self._require_stopped(set(target.destroyed_node_ids) - set(self.site.destroyed_node_ids))
         initial_revision = self.site.revision
@@ -195,6 +214,17 @@ class Administrator:
             ) from None
         with _report_as_applied(), self._lock_directory():
             save_configuration(self.directory, self.site, self.access)
+
+    def _require_data_volume(self, view: ClusterView) -> None:
+        """Raise ClusterError if mounting the nodes' volumes could hide every copy of a change."""
+        statuses = view.statuses.values()
+        is_empty = bool(statuses) and not any(map(has_history, statuses))
+        if is_empty and is_bootstrapped(self.directory, self.site):
+            raise ClusterError(
+                "the data directories of all nodes that answered are empty, so nothing was "
+                "changed; mount the data volumes and restart the nodes or, if the data is lost "
+                "for good, run `polefuse site restore --without-data`"
+            )
 
     def _require_stopped(self, node_ids: set[int]) -> None:
         """Raise ClusterError if one of the nodes runs a replica, whose votes would be forgotten."""
@@ -227,12 +257,12 @@ class Administrator:
         )
 
     @contextlib.contextmanager
-    def _lock_directory(self, *, adopts_site: bool = True) -> Iterator[None]:
+    def _lock_directory(self) -> Iterator[None]:
         """Exclude other commands, and adopt the later revisions that they have already saved."""
         with self.directory.get_token_path("admin").open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             with contextlib.suppress(InputError):
-                if adopts_site and self.directory.load_header().revision > self.site.revision:
+                if self.directory.load_header().revision > self.site.revision:
                     self.site = choose_revision(self.site, self.directory.load_site())
             self._adopt_local_access()
             yield
@@ -344,11 +374,22 @@ class Administrator:
     def restore_site(self, allows_empty: bool) -> None:
         """Resume service from copies, which may predate moves. See restore_sectors."""
         self.push_directory()
+        is_settled = False
         while True:  # The copy of a recalled member may name further members.
             previous = self.site
             operator = HistoryOperator(self.directory, previous, previous.sectors)
             members = operator.fetch_members()
-            if (recalled := recall_former_members(previous, members)) == previous:
+            recalled = recall_former_members(previous, members)
+            if not is_settled:
+                if recalled == previous:
+                    operator.validate_copies(allows_empty)  # A refused restore gives up nothing.
+                is_settled = True
+                # The revisions that no copy has would cost each node its vote.
+                if self._settle_interrupted_change(accepts_loss=True):
+                    with _report_as_applied(), self._lock_directory():
+                        save_configuration(self.directory, self.site, self.access)
+                    continue
+            if recalled == previous:
                 break
             self.require_no_local_edits()
             step = Configuration(seal_revision(recalled, previous), self.access)
@@ -356,18 +397,14 @@ class Administrator:
             with _report_as_applied(), self._lock_directory():
                 save_configuration(self.directory, self.site, self.access)
         operator.restore_sectors(allows_empty)
-        # This round gives up the revisions that no copy has, which would cost each node its vote.
-        previous, previous_access = self.site, self.access
-        self._settle_interrupted_change()
-        if (self.site, self.access) != (previous, previous_access):
-            self._report("Run `polefuse site pull` to save that change")
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
         self._settle_interrupted_change()
-        with self._lock_directory(adopts_site=False):
+        with self._lock_directory():
+            self._require_no_later_revision()
             save_configuration(self.directory, self.site, self.access)
         if sectors := list_interrupted_sectors(self.directory, self.site):
             try:
@@ -377,27 +414,67 @@ class Administrator:
                     f"A new sector has not started ({error}); run `polefuse site bootstrap`"
                 )
 
-    def _settle_interrupted_change(self) -> None:
-        """Finish a change that the nodes may have decided, and rule out one that they have not."""
+    def _require_no_later_revision(self) -> None:
+        """Raise InputError if the site file may be the only record of a decided revision."""
+        header, running = self.directory.load_header(), self.site
+        # Version 0.1.0 wrote no lineage.
+        is_released = not (running.id or header.lineage or running.lineage[1:])
+        is_unknown = bool(set(header.lineage[-1:]) - set(running.lineage))
+        if header.revision > running.revision and (is_released or is_unknown):
+            raise InputError(
+                f"{self.directory.site_path} has revision {header.revision}, which the nodes at "
+                f"revision {running.revision} lack. Undo its edits and run `polefuse site "
+                f"restore`, or keep a copy, set revision = {running.revision}, run `polefuse site "
+                "pull`, and repeat the changes that the copy holds"
+            )
+
+    def _create_proposer(
+        self, view: ClusterView, restored_ids: Collection[int]
+    ) -> ConfigurationProposer:
+        def has_bundle(bundle_hash: str) -> bool:
+            for node in view.statuses:
+                with contextlib.suppress(ClusterError):
+                    return bool(self._client.fetch_bundle(node, bundle_hash))
+            return bool(read_bundle_archive(self.directory.path, bundle_hash))
+
+        base = Configuration(self.site, self.access)
+        describe = functools.partial(describe_missing_input, self.directory, base, has_bundle)
+        return ConfigurationProposer(self._client, base, view.reachable_ids, restored_ids, describe)
+
+    def _report_discarded_change(self, proposer: ConfigurationProposer) -> None:
+        if proposer.discard_reason:
+            self._report(
+                "The last change after the copies is given up, because its "
+                f"{proposer.discard_reason} is missing; repeat it if necessary"
+            )
+
+    def _settle_interrupted_change(self, accepts_loss: bool = False) -> bool:
+        """Finish a change that the nodes may have decided, and rule out one that they have not.
+
+        Return whether a change took effect. accepts_loss gives up the revisions that no voter has.
+        """
         base, view = Configuration(self.site, self.access), self.fetch_view()
+        proposer = self._create_proposer(view, view.reachable_ids if accepts_loss else ())
         try:
-            proposer = ConfigurationProposer(self._client, base, view.reachable_ids)
             decided = proposer.decide_successor(base)
         except ClusterError:
             self._report(
                 "Too few nodes can vote, so the change of an interrupted command may still take "
                 "effect later"
             )
-            return
+            return False
+        self._report_discarded_change(proposer)
         if decided != base:
             self._client.push_configuration(list(view.statuses), decided)
             self.site, self.access = decided.site, decided.access
             self._report("The change of an interrupted or concurrent command has taken effect")
+        return decided != base
 
     def _commit_configuration(self, proposed: Configuration, view: ClusterView) -> None:
-        base = Configuration(self.site, self.access)
-        proposer = ConfigurationProposer(self._client, base, view.reachable_ids)
+        # Revocations that an old site directory lacks are repeated on the copies, before a restore.
+        proposer = self._create_proposer(view, list_copy_ids(view))
         decided = proposer.decide_successor(proposed)
+        self._report_discarded_change(proposer)
         failures = self._client.push_configuration(list(view.statuses), decided)
         if not proposer.was_applied(proposed, decided):
             raise _OvertakenError(decided)

@@ -94,10 +94,11 @@ class HistoryOperator:
 
         It first waits until the replicas have heard those of the nodes that are retiring.
         """
-        self._upload_bundles()
+        self.upload_bundles()
         holder_ids = self._fetch_holders(self._wait_for_replicas(_list_disk_errors))
 
         def list_unheard_replicas(statuses: _Statuses) -> Iterator[str]:
+            self._discard_former_holders(holder_ids)
             for sector in self._sectors:
                 awaited_ids = holder_ids[sector.id] & {item.node for item in sector.retiring}
                 for name, replica in statuses[sector.id].items():
@@ -124,9 +125,17 @@ class HistoryOperator:
                     holder_ids[sector].add(answer.node)
         return holder_ids
 
-    def restore_sectors(self, allows_empty: bool) -> None:
-        """Resume service from copies. With allows_empty, a sector without one starts anew."""
-        self._upload_bundles()
+    def _discard_former_holders(self, holder_ids: dict[int, set[int]]) -> None:
+        """Remove from holder_ids, which is by sector ID, the nodes that report no such history."""
+        nodes = list(map(self._site.get_node, set().union(*holder_ids.values())))
+        for node, answer in self._client.fetch_statuses(nodes).items():
+            if not isinstance(answer, Failure):
+                for sector in holder_ids.keys() - answer.stored_histories.keys():
+                    holder_ids[sector].discard(node.id)
+
+    def validate_copies(self, allows_empty: bool) -> list[int]:
+        """Return the IDs of the empty sectors. Raise ClusterError if a restore must be refused."""
+        self.upload_bundles()
         statuses = self._wait_for_replicas(_list_disk_errors)
         for sector, replicas in statuses.items():
             histories = {
@@ -139,6 +148,11 @@ class HistoryOperator:
                 f"no node has a copy of sectors {empty_ids}; install one, or pass --without-data "
                 "to declare all their results lost"
             )
+        return empty_ids
+
+    def restore_sectors(self, allows_empty: bool) -> None:
+        """Resume service from copies. With allows_empty, a sector without one starts anew."""
+        empty_ids = self.validate_copies(allows_empty)
         self._mark_as_started()
         history_ids = {sector: secrets.randbits(63) for sector in empty_ids}
 
@@ -172,7 +186,7 @@ class HistoryOperator:
             for node in self._list_retiring_nodes(sector)
         )
 
-    def _upload_bundles(self) -> None:
+    def upload_bundles(self) -> None:
         """A replica does not start without its bundles, which an empty node or a copy may lack."""
         for bundle_hash in {item for sector in self._sectors for item in sector.bundle_hashes}:
             if archive := read_bundle_archive(self._directory.path, bundle_hash):
@@ -240,6 +254,15 @@ def list_interrupted_sectors(directory: SiteDirectory, site: Site) -> list[Secto
         if _read_marker(directory, sector.id) in site.lineage
         or _get_sent_path(directory, sector.id).exists()
     ]
+
+
+def is_bootstrapped(directory: SiteDirectory, site: Site) -> bool:
+    """Return whether directory shows that a sector of site has been started."""
+    return not all(
+        directory.get_bootstrap_path(sector.id).exists()
+        or _get_sent_path(directory, sector.id).exists()
+        for sector in site.sectors
+    )
 
 
 def _read_marker(directory: SiteDirectory, sector: int) -> str | None:

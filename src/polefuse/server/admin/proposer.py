@@ -3,7 +3,7 @@
 import random
 import secrets
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Final
 
 from polefuse.config.access import AccessList
@@ -16,15 +16,32 @@ from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Fa
 _MAX_ATTEMPT_COUNT: Final = 8
 # The longest pause between attempts, relative to the time that all earlier ones took.
 _BACKOFF_FACTOR: Final = 1.0
+_LOSS_REMEDY: Final = "needs its data volume, the current site files, or `polefuse site restore`"
 
 
 class ConfigurationProposer:
-    """Proposes one successor of base to those of its voters that are in reachable_ids."""
+    """Proposes one successor of base to those of its voters that are in reachable_ids.
+
+    The voters may have lost changes with their data directories, which may only be unmounted. The
+    round gives up those changes only if all voters answer, and one that has lost them is in
+    restored_ids. The default of None stands for all voters.
+
+    describe_missing_input returns which secret or bundle of a lost change no longer exists, if any.
+    Such a change is never decided again.
+    """
 
     def __init__(
-        self, client: ClusterClient, base: Configuration, reachable_ids: Collection[int]
+        self,
+        client: ClusterClient,
+        base: Configuration,
+        reachable_ids: Collection[int],
+        restored_ids: Collection[int] | None = None,
+        describe_missing_input: Callable[[Configuration], str | None] = lambda _: None,
     ) -> None:
         self._client = client
+        self._restored_ids = reachable_ids if restored_ids is None else restored_ids
+        self._describe_missing_input = describe_missing_input
+        self.discard_reason: str | None = None  # set if a lost change cannot be decided again
         self._base = self._newest = base
         self._base_checksum = base.compute_checksum()
         self._weights = voters = compute_vote_weights(base.site)
@@ -50,15 +67,13 @@ class ConfigurationProposer:
                 return self._newest
             time.sleep(random.uniform(0, _BACKOFF_FACTOR * (time.monotonic() - start_s)))
         reasons = [f"node {node.name} {text}" for node, text in self._refusals.items()]
-        consequence = "nothing was changed"
-        if self._was_offered:
-            consequence = "it may still take effect with the next command, so repeat this one"
         quorum = f"{len(self._weights) // 2 + 1} nodes"
         if len(set(self._weights.values())) > 1:
             quorum = "more nodes, in at least two zones"
         raise ClusterError(
             f"the change needs the votes of {quorum}, but "
-            f"{', '.join(reasons[:3]) or 'other commands preempted it'}; {consequence}"
+            f"{', '.join(reasons[:3]) or 'other commands preempted it'}; "
+            + self._describe_consequence()
         )
 
     def was_applied(self, proposed: Configuration, decided: Configuration) -> bool:
@@ -82,22 +97,47 @@ class ConfigurationProposer:
     def _run_ballot(self, proposed: Configuration) -> None:
         ballot = (self._highest_number + 1, secrets.randbits(52))
         promises = self._collect_votes(Proposal(self._base_checksum, ballot))
-        if len(promises) < len(self._weights):
-            # A voter that has not answered may hold the change that these nodes have lost.
+        # A voter that has not answered, or an unmounted volume, may hold the lost changes.
+        accepts_loss = len(promises) == len(self._weights) and any(
+            (vote.is_incomplete or vote.is_recovered) and node.id in self._restored_ids
+            for node, vote in promises.items()
+        )
+        if not accepts_loss:
             for node in [node for node, vote in promises.items() if vote.is_incomplete]:
                 del promises[node]
-                self._refusals[node] = "has lost a later revision and needs the current site files"
+                self._refusals[node] = f"has lost a later revision and {_LOSS_REMEDY}"
         if not self._is_quorum(promises) or self._newest != self._base:
             return
-        accepted = {
-            vote.accepted.ballot: vote.accepted for vote in promises.values() if vote.accepted
-        }
-        successor = (accepted[max(accepted)].successor if accepted else None) or proposed
+        successor = self._select_accepted_change(promises.values(), accepts_loss) or proposed
         self._was_offered |= successor == proposed
         votes = self._collect_votes(Proposal(self._base_checksum, ballot, successor))
         if self._is_quorum(votes):
             self._is_void = successor == self._base
             self._newest = merge_configurations(self._newest, successor)
+
+    def _select_accepted_change(
+        self, promises: Collection[Vote], accepts_loss: bool
+    ) -> Configuration | None:
+        """Return the change that an earlier ballot may have decided, unless it is given up."""
+        accepted = {vote.accepted.ballot: vote.accepted for vote in promises if vote.accepted}
+        change = accepted[max(accepted)].successor if accepted else None
+        votes = (vote for vote in promises if vote.accepted and vote.accepted.successor == change)
+        if change is None or not all(vote.is_recovered for vote in votes):
+            return change
+        if (reason := self._describe_missing_input(change)) is None:
+            return change
+        if not accepts_loss:
+            raise ClusterError(
+                f"the nodes that answered have lost a change whose {reason} is missing; the site "
+                f"{_LOSS_REMEDY}; {self._describe_consequence()}"
+            )
+        self.discard_reason = reason
+        return None
+
+    def _describe_consequence(self) -> str:
+        if self._was_offered:
+            return "it may still take effect with the next command, so repeat this one"
+        return "nothing was changed"
 
     def _collect_votes(self, proposal: Proposal) -> dict[Node, Vote]:
         """Return the votes in favour of proposal."""

@@ -1,0 +1,18 @@
+# revocation-lost-at-mount
+
+**Found by** a tester model, on real processes.
+
+**Symptom.** `keys revoke-token` exited 0 while all volumes were unmounted. After the mount the token worked again.
+
+**Cause.** Every copy of the decision lay below a mount point. The promises of nodes that had lost later revisions also counted for any
+command if all voters answered, and that round erased the cache directories' record of those revisions.
+
+**Fix.** A bootstrapped site takes a change only if a node that answers holds a history. Lost revisions are given up only by `site restore`, or by
+a change while a voter runs on a copy that awaits it. A promise on an earlier base no longer replaces the cached vote of a later round.
+
+Keeping the whole access list in the cache directory was rejected: it would bring back a lost root key or authority after every restore with an old site directory.
+
+**Cost.** Before `site restore --without-data`, nothing can be revoked; the nodes serve no token then. Changes of the node list stay possible, because
+a restore may need a dead node replaced. If the volumes return instead, the next command from that site directory sends them again.
+
+**Tests.** `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`.

@@ -1,0 +1,62 @@
+"""What a command must know about nodes whose data directories are empty or are copies."""
+
+import contextlib
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from polefuse.config.access import compute_key_id
+from polefuse.config.configuration import Configuration
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.errors import InputError
+from polefuse.server.admin.cluster_view import ClusterView
+from polefuse.server.admin.histories import list_interrupted_sectors
+from polefuse.server.status import NodeStatus
+
+
+def list_copy_ids(view: ClusterView) -> set[int]:
+    """Return the IDs of the nodes that run on a copy which awaits `polefuse site restore`."""
+    return {
+        node.id
+        for node, status in view.statuses.items()
+        if has_history(status) and not any(item.replication.is_confirmed for item in status.sectors)
+    }
+
+
+def has_history(status: NodeStatus) -> bool:
+    """Return whether the data directory of the node with status holds a sector's history."""
+    return bool(status.stored_histories) or any(
+        item.replication.history_id for item in status.sectors
+    )
+
+
+def describe_missing_input(
+    directory: SiteDirectory,
+    base: Configuration,
+    has_bundle: Callable[[str], bool],
+    successor: Configuration,
+) -> str | None:
+    """Return a file that the command which proposed successor created, and that is missing now."""
+    access, site = successor.access, successor.site
+    if key_ids := set(access.root_key_ids[:1]) - set(base.access.root_key_ids):
+        with contextlib.suppress(InputError):
+            key_ids -= set(map(compute_key_id, directory.load_root_keys()))
+        if key_ids:
+            return f"root key {min(key_ids)}"
+    for authority in set(access.authorities) - set(base.access.authorities):
+        try:
+            directory.load_authority(replace(access, authorities=(authority,)))
+        except InputError:
+            return "private key of a certificate authority"
+    node_ids = {node.id for node in base.site.nodes}
+    for node in (node for node in site.nodes if node.id not in node_ids):
+        if not (directory.get_new_node_path(node).exists() or directory.find_public_key(node)):
+            return f"private key of node {node.name}"
+    sectors = (*base.site.sectors, *list_interrupted_sectors(directory, site))
+    if sector_ids := {item.id for item in site.sectors} - {item.id for item in sectors}:
+        return f"history of sector {min(sector_ids)}"
+    hashes = {item for sector in site.sectors for item in sector.bundle_hashes}
+    for bundle_hash in hashes.difference(*(item.bundle_hashes for item in base.site.sectors)):
+        if not has_bundle(bundle_hash):
+            return f"bundle {bundle_hash}"
+    return None

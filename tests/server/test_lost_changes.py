@@ -1,0 +1,162 @@
+"""Commands on real nodes whose data directories lack decided changes."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from polefuse.config import site_edits
+from polefuse.config.access import compute_key_id
+from polefuse.config.configuration import Configuration
+from polefuse.config.site import Node
+from polefuse.config.site_directory import write_site_directory
+from polefuse.server.admin.histories import HistoryOperator
+from polefuse.server.admin.lost_changes import describe_missing_input
+from tests.config.sites import build_nodes, build_test_site
+from tests.server.cluster import Cluster, find_free_port, wait_until
+from tests.server.test_histories import NAMES, restart_nodes
+from tests.server.test_key_accidents import add_token, fetch_token_statuses
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """The nodes keep the site files of their installation."""
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        yield cluster
+
+
+def create_copies(cluster):
+    cluster.receive_results(cluster.get_urls()[0], 0, 10)
+    for name in NAMES:
+        options = ("--data", cluster.path / name, "--output", cluster.path / f"{name}-copy")
+        cluster.run_command("backup", *options)
+    shutil.copytree(cluster.directory.path, cluster.path / "site-copy")
+
+
+def install_copies(cluster, names):
+    with restart_nodes(cluster):
+        for name in names:
+            shutil.rmtree(cluster.path / name)
+            shutil.copytree(cluster.path / f"{name}-copy", cluster.path / name)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize(
+    ("change", "revokes_first"),
+    [
+        (("keys", "rotate-root"), False),
+        (("site", "set-bundle", "dense"), False),
+        (("keys", "rotate-root"), True),
+    ],
+)
+def test_restore_gives_up_a_lost_change_whose_files_are_lost(cluster, change, revokes_first):
+    token = add_token(cluster, "cabinet")
+    create_copies(cluster)
+    cluster.run_command(*change)
+    install_copies(cluster, (*NAMES, "site"))
+    cluster.run_command("site", "pull")
+    if revokes_first:
+        assert "is given up" in cluster.run_command("keys", "revoke-token", "cabinet").stderr
+    message = cluster.run_command("site", "restore", "--yes").stderr
+    assert revokes_first or "is given up" in message
+    assert fetch_token_statuses(cluster, "n0", token) == {401 if revokes_first else 200}
+    cluster.kill_node("n2")
+    cluster.run_command("keys", "add-pole", "id:0")
+    cluster.run_command("site", "pull")
+    assert (cluster.site.revision, cluster.directory.load_access().root_key_ids) == (1, ())
+
+
+@pytest.mark.processes
+def test_restore_keeps_and_saves_a_lost_revocation(cluster):
+    token = add_token(cluster, "cabinet")
+    create_copies(cluster)
+    cluster.run_command("keys", "revoke-token", "cabinet")
+    expected = cluster.directory.load_access()
+    install_copies(cluster, (*NAMES, "site"))
+    cluster.run_command("site", "restore", "--yes")
+    assert fetch_token_statuses(cluster, "n0", token) == {401}
+    assert cluster.directory.load_access() == expected
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("change_count", [0, 2])
+def test_no_revocation_is_saved_only_below_the_mount_points(cluster, change_count):
+    for index in range(change_count):
+        cluster.run_command("site", "set-budget", 0, 5 + index)
+    with restart_nodes(cluster):
+        for name in NAMES:
+            (cluster.path / name).rename(cluster.path / f"{name}-volume")
+    for arguments in (("keys", "revoke-pole", "id:1"), ("site", "remove-poles", "id:1")):
+        refusal = cluster.run_command(*arguments, expected_status=1).stderr
+        assert "nothing was changed; mount the data volumes" in refusal
+    cluster.run_command("site", "pull")
+    assert cluster.site.revision == 1 + change_count
+    with restart_nodes(cluster):
+        for name in NAMES:
+            shutil.rmtree(cluster.path / name)
+            (cluster.path / f"{name}-volume").rename(cluster.path / name)
+    cluster.wait_until_ready()
+    cluster.run_command("keys", "revoke-pole", "id:1")
+
+
+@pytest.mark.processes
+def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster):
+    create_copies(cluster)
+    cluster.run_command("site", "remove-poles", "id:0")
+    cluster.run_command("site", "set-budget", 0, 5)
+    expected = cluster.site
+    install_copies(cluster, NAMES)
+    cluster.directory.save_site(edited := replace(expected, name="Edited"))
+    assert "has revision 3" in cluster.run_command("site", "pull", expected_status=2).stderr
+    assert cluster.site == edited
+    cluster.directory.save_site(expected)
+    cluster.run_command("site", "pull")
+    cluster.run_command("site", "restore", "--yes")
+    assert cluster.site == expected
+    assert cluster.fetch_status("n0")["site_revision"] == expected.revision
+    assert not cluster.directory.get_pole_path(0).exists()
+
+
+@pytest.mark.processes
+def test_restore_awaits_no_history_that_was_deleted(cluster):
+    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+    cluster.start_node("n3", cluster.directory.path)
+    cluster.wait_until_ready()
+    cluster.receive_results(cluster.get_urls()[0], 0, 30)
+    cluster.run_command("site", "drain-node", "n2")
+    wait_until(lambda: not cluster.fetch_status("n2")["sectors"])
+    cluster.receive_results(cluster.get_urls()[0], 0, 20)
+    assert cluster.fetch_status("n2")["stored_histories"]
+    shutil.rmtree(cluster.path / "n2/sector-0")
+    wait_until(lambda: not cluster.fetch_status("n2")["stored_histories"], 10)
+    # A command that has read the earlier status does not keep waiting for that node.
+    operator = HistoryOperator(cluster.directory, cluster.site, cluster.site.sectors)
+    fetch_holders = operator._fetch_holders
+    operator._fetch_holders = lambda statuses: {0: fetch_holders(statuses)[0] | {2}}
+    assert 2 not in operator.fetch_members()[0]
+
+
+def test_each_file_that_a_command_creates_is_an_input_of_its_change(tmp_path):
+    directory = write_site_directory(tmp_path / "site", build_test_site(1, 1, build_nodes(3, 1)))
+    directory.get_bootstrap_path(0).unlink()
+    old_directory = type(directory)(shutil.copytree(directory.path, tmp_path / "copy"))
+    base = Configuration(directory.load_site(), directory.load_access())
+    site, access = base.site, base.access
+    directory.mark_new_nodes([Node(3, "new", "127.0.0.1", 9000, 1)])
+    directory.mark_new_sectors([1], "checksum")
+    sectors = (*site.sectors, replace(site.sectors[0], id=1))
+    successors = {
+        "root key": replace(access, root_key_ids=(compute_key_id(directory.add_root_key()),)),
+        "authority": replace(access, authorities=(directory.add_authority(),)),
+        "node new": site_edits.add_node(site, "new", "127.0.0.1", 9000, 1, ""),
+        "sector 1": replace(site, sectors=sectors, lineage=("checksum",)),
+        "bundle": replace(site, sectors=(replace(site.sectors[0], bundle_hashes=("a",)),)),
+    }
+    for expected, document in successors.items():
+        successor = replace(
+            base, **{"site" if type(document) is type(site) else "access": document}
+        )
+        assert describe_missing_input(directory, base, lambda _: True, successor) is None
+        assert expected in describe_missing_input(old_directory, base, lambda _: False, successor)
