@@ -226,7 +226,11 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [metrics-counter-falls-on-removal](bug-metrics-counter-falls-on-removal.md),
 [new-sector-placed-on-leaving-node](bug-new-sector-placed-on-leaving-node.md),
 [overtaken-command-reports-success](bug-overtaken-command-reports-success.md),
+[pull-erases-newer-site](bug-pull-erases-newer-site.md),
 [repeated-remove-node-refused](bug-repeated-remove-node-refused.md),
+[restore-awaits-deleted-copy](bug-restore-awaits-deleted-copy.md),
+[restore-revives-lost-change](bug-restore-revives-lost-change.md),
+[revocation-lost-at-mount](bug-revocation-lost-at-mount.md),
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),
 [rollout-grants-dead-poles](bug-rollout-grants-dead-poles.md),
 [second-command-breaks-move](bug-second-command-breaks-move.md),

@@ -9,7 +9,8 @@ revision. After the restore, a removed pole was back with its key.
 
 **Fix.** Every command first sends the nodes a later decided site file, with its bundles. `site pull` refuses to overwrite a file that stems from a
 later revision which it cannot send, because the file was edited, belongs to another line of changes, or was written by 0.1.0. It says how to go on.
+`site restore` now also waits until the sectors that are not moving use that revision.
 
-**Cost.** None in plain use.
+**Cost.** A restore from copies that predate a change takes about 2 s longer.
 
 **Test.** `test_pull_keeps_the_revisions_that_only_the_site_file_has`.

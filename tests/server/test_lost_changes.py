@@ -115,7 +115,7 @@ def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster):
     cluster.run_command("site", "pull")
     cluster.run_command("site", "restore", "--yes")
     assert cluster.site == expected
-    assert cluster.fetch_status("n0")["site_revision"] == expected.revision
+    assert cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]["revision"] == 3
     assert not cluster.directory.get_pole_path(0).exists()
 
 

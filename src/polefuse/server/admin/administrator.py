@@ -397,6 +397,9 @@ class Administrator:
             with _report_as_applied(), self._lock_directory():
                 save_configuration(self.directory, self.site, self.access)
         operator.restore_sectors(allows_empty)
+        # A sector resumes in the epoch of its copies, which may still have removed poles.
+        sector_ids = [sector.id for sector in self.site.sectors if not sector.retiring]
+        wait_for_sectors(self._refresh_state, sector_ids, (), self._report)
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
 
