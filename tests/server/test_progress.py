@@ -167,3 +167,60 @@ def test_other_change_does_not_wait_for_a_member_that_is_cut_off(clock):
 
     assert progress.wait_for_sectors(fetch_state, [0], (), lambda _: None) == 0
     assert clock.now_s == 3
+
+
+def wait_for_change(replicas, report=lambda _: None):
+    """Wait for revision 2 of a sector that keeps its members. replicas is by node ID."""
+    site = replace(INITIAL, revision=2)
+    nodes = ((site.get_node(node), item) for node, item in replicas.items())
+    view = ClusterView({node: build_node_status(node, item) for node, item in nodes})
+    return progress.wait_for_sectors(lambda: (site, view), [0], (), report)
+
+
+@pytest.mark.parametrize("revision", [1, 2])
+@pytest.mark.parametrize(
+    ("is_heard", "hears_peers"), [(False, False), (False, True), (True, False)]
+)
+def test_change_in_force_does_not_wait_for_a_member_without_a_two_way_link(
+    clock, revision, is_heard, hears_peers
+):
+    *others, isolated = members = INITIAL.sectors[0].node_ids
+    replicas = {
+        node: build_replica_status(node, members, [] if is_heard else [isolated], revision=2)
+        for node in others
+    }
+    replicas[isolated] = build_replica_status(
+        isolated, members, [] if hears_peers else others, revision=revision, is_ready=False
+    )
+    assert wait_for_change(replicas) == 0
+    assert clock.now_s == 0
+
+
+@pytest.mark.parametrize("has_status", [True, False], ids=["not ready", "hung worker"])
+def test_change_in_force_reports_a_member_that_stalls(clock, has_status):
+    members, reports = INITIAL.sectors[0].node_ids, []
+    replicas = {node: build_replica_status(node, members, revision=2) for node in members}
+    replicas[members[2]] = replace(replicas[members[2]], is_ready=False) if has_status else None
+    assert wait_for_change(replicas, reports.append) == 0
+    assert clock.now_s < 11
+    assert f"in force, but sector 0 on node n{members[2]}" in reports[-1]
+
+
+@pytest.mark.parametrize("running_count", [2, 3])
+def test_change_is_deferred_while_no_two_members_are_connected(clock, running_count):
+    members = INITIAL.sectors[0].node_ids
+    replicas = {
+        node: build_replica_status(node, members, members, is_ready=False)
+        for node in members[:running_count]
+    }
+    assert wait_for_change(replicas) == 1
+    assert clock.now_s < 11
+
+
+@pytest.mark.parametrize("isolated", [1, 3])
+def test_move_fails_while_a_new_member_is_cut_off(clock, isolated):
+    replicas = build_copying_replicas(50)
+    replicas[isolated] = build_replica_status(isolated, (0, 1, 3), range(4), is_ready=False)
+    with pytest.raises(ClusterError, match=f"n{isolated} is cut off"):
+        wait_for_move(lambda: replicas)
+    assert clock.now_s < 11

@@ -43,21 +43,37 @@ class ClusterView:
         return find_members(item.replication for item in items if item)
 
     def list_isolated_members(self, sector: Sector) -> list[int]:
-        """Return the IDs of the nodes whose replica of sector is silent or hears no peer."""
-        statuses = {node: self.get_sector_status(node, sector.id) for node in sector.node_ids}
+        """Return the IDs of the nodes whose running replica of sector has no two-way peer link."""
+        heard_ids = {
+            item.node: {peer.node for peer in status.replication.peers if peer.is_reachable}
+            for item in sector.replicas + sector.retiring
+            if (status := self.get_sector_status(item.node, sector.id))
+        }
         return [
             node
-            for node, status in statuses.items()
-            if not (status and any(peer.is_reachable for peer in status.replication.peers))
+            for node, peers in heard_ids.items()
+            if not any(peer not in heard_ids or node in heard_ids[peer] for peer in peers)
         ]
 
-    def list_down_members(self, site: Site, sector: Sector) -> list[int]:
-        """Return the IDs of the unreachable nodes without which sector cannot change its epoch."""
+    def is_revision_in_force(self, site: Site, sector: Sector) -> bool:
+        """Return whether a ready replica of sector uses the revision of site."""
+        statuses = (self.get_sector_status(node, sector.id) for node in sector.node_ids)
+        return any(
+            item and item.replication.is_ready and item.replication.revision >= site.revision
+            for item in statuses
+        )
+
+    def list_down_members(
+        self, site: Site, sector: Sector, isolated_ids: Iterable[int] = ()
+    ) -> list[int]:
+        """Return the IDs of the unreachable nodes without which sector cannot change its epoch.
+
+        The nodes with isolated_ids count as unreachable.
+        """
         voters = set(self.get_members(sector.id)) - set(site.destroyed_node_ids)
         retiring = (item.node for item in sector.retiring if item.node in voters)
-        down_ids = [
-            node for node in (*sector.node_ids, *retiring) if node not in self.reachable_ids
-        ]
+        running_ids = self.reachable_ids.difference(isolated_ids)
+        down_ids = [node for node in (*sector.node_ids, *retiring) if node not in running_ids]
         return down_ids if sector.retiring or len(down_ids) > REPLICA_COUNT // 2 else []
 
 
@@ -114,6 +130,16 @@ def describe_obstacle(site: Site, sector: Sector, view: ClusterView) -> str | No
     remedy = "and repeat the command, or pass --destroyed to remove-node or replace-node"
     if down_ids := view.list_down_members(site, sector):
         return f"node {site.get_node(down_ids[0]).name} is down; start it {remedy}"
+    statuses = (view.get_sector_status(node, sector.id) for node in sector.node_ids)
+    replicas = [status.replication for status in statuses if status]
+    # A replica that has started before its peers is not cut off from them.
+    isolated_ids = view.list_isolated_members(sector)
+    is_starting = len(replicas) == 1 and view.reachable_ids.issuperset(sector.node_ids)
+    if not is_starting and (down_ids := view.list_down_members(site, sector, isolated_ids)):
+        name = site.get_node(next(node for node in down_ids if node in isolated_ids)).name
+        return (
+            f"node {name} is cut off from its peers; reconnect it {remedy} after stopping that node"
+        )
     for node in sector.node_ids:
         status = view.get_sector_status(node, sector.id)
         if status and (error := status.replication.disk_error):
@@ -121,8 +147,6 @@ def describe_obstacle(site: Site, sector: Sector, view: ClusterView) -> str | No
                 f"node {site.get_node(node).name} has a disk error ({error}); correct it {remedy} "
                 "after stopping that node"
             )
-    statuses = (view.get_sector_status(node, sector.id) for node in sector.node_ids)
-    replicas = (status.replication for status in statuses if status)
     if sector.retiring and (problem := describe_uncertain_frames(sector.name, replicas)):
         return f"{problem}, and repeat the command"
     return None
@@ -137,20 +161,26 @@ def list_pending_work(
     """
     retiring = sector.retiring if includes_move else ()
     required_down_ids = view.list_down_members(site, sector)
+    # Once the revision is in force, only a move needs an isolated replica, as it needs a down one.
+    isolated_ids = set(view.list_isolated_members(sector))
+    if retiring:
+        isolated_ids -= {*view.list_down_members(site, sector, isolated_ids)}
+    excused_ids = isolated_ids if view.is_revision_in_force(site, sector) else set()
     for replica in sector.replicas + retiring:
         subject = f"sector {sector.id} on node {site.get_node(replica.node).name}"
         status = view.get_sector_status(replica.node, sector.id)
         if replica.node not in view.reachable_ids:
             if replica in sector.replicas and replica.node in required_down_ids:
                 yield PendingWork(f"{subject} is unreachable")
+        elif replica.node in excused_ids:
+            continue
         elif status is None or status.worker != replica.worker:
             yield PendingWork(f"{subject} has not started")
         elif replica in retiring:
             if not status.replication.is_retired:
                 yield PendingWork(f"{subject} has not retired")
         elif status.replication.revision < site.revision:
-            if sector.retiring or view.list_isolated_members(sector) != [replica.node]:
-                yield PendingWork(f"{subject} has not reached revision {site.revision}")
+            yield PendingWork(f"{subject} has not reached revision {site.revision}")
         elif not status.replication.is_ready and (retiring or not status.replication.disk_error):
             yield PendingWork(f"{subject} is not ready")
         elif retiring and (frame_count := status.replication.missing_frame_count):

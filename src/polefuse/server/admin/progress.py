@@ -53,8 +53,9 @@ def wait_for_sectors(
 ) -> int:
     """Wait until sector_ids follow the newest site, and return how many a fault keeps from it.
 
-    The sectors in moving_ids must also complete their moves. Raise ClusterError if a fault stops
-    such a move, or if nothing progresses.
+    The sectors in moving_ids must also complete their moves. In the others, a replica that stalls
+    after the revision is in force is only reported. Raise ClusterError if a fault stops a move, or
+    if nothing progresses.
     """
     meter, awaited_ids, deferred_count = _ProgressMeter(), set(sector_ids), 0
     progress_s = report_s = time.monotonic()
@@ -63,10 +64,12 @@ def wait_for_sectors(
         site, view = fetch_state()
         now_s = time.monotonic()
         pending: list[PendingWork] = []
+        is_required = False  # whether a move, or a revision that is not in force, needs pending
         for sector in (sector for sector in site.sectors if sector.id in awaited_ids):
             is_moving = sector.id in moving_ids and bool(sector.retiring)
             work = list(list_pending_work(site, sector, view, includes_move=is_moving))
-            if not (work and (obstacle := describe_obstacle(site, sector, view))):
+            needs_work = bool(work) and (is_moving or not view.is_revision_in_force(site, sector))
+            if not (needs_work and (obstacle := describe_obstacle(site, sector, view))):
                 unobstructed_s[sector.id] = now_s
             elif now_s - unobstructed_s[sector.id] > _OBSTACLE_TIMEOUT_S:
                 if is_moving:
@@ -75,10 +78,17 @@ def wait_for_sectors(
                 deferred_count += 1
                 continue
             pending += work
+            is_required |= needs_work
         if not pending:
             break
         if meter.detect_progress(pending):
             progress_s = now_s
+        elif not is_required and now_s - progress_s > _OBSTACLE_TIMEOUT_S:
+            report(
+                f"The change is in force, but {pending[0]}; {len(pending)} replica(s) will follow "
+                "it later. See `polefuse status`"
+            )
+            break
         elif now_s - progress_s > _STALL_TIMEOUT_S:
             raise ClusterError(
                 f"no progress for {_STALL_TIMEOUT_S:.0f} s: "
