@@ -146,3 +146,20 @@ def test_expired_frame_stays_expired_if_the_surviving_host_has_the_older_backup(
     cluster.environment.run_until(48 * SECOND_NS)
     assert read_frame(cluster, 1, frame).status is ReadStatus.EXPIRED
     assert read_frame(cluster, 1, get_frame(40 * SECOND_NS)).status is ReadStatus.FOUND
+
+
+@pytest.mark.parametrize("kind", [FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.CRASH])
+@pytest.mark.parametrize("duration_s", [0.7, 2.05, 6])
+@pytest.mark.parametrize("node", [0, 2])
+def test_returning_replica_serves_no_frame_that_has_expired_meanwhile(kind, duration_s, node):
+    cluster = build_cluster(build_fault(14, duration_s, kind, node), retention_frames=100)
+    environment, return_ns = cluster.environment, round((14 + duration_s) * SECOND_NS)
+    environment.run_until(return_ns - 1)
+    frame = cluster.processes[1].get_status().first_retained_frame - 1
+    read_count = len(environment.trace.rereads)
+    for index in range(150):
+        environment.run_until(return_ns + 1 + index * SECOND_NS // 100)
+        cluster.processes[node].read_frames(frame, 1)
+    answers = [item.answer for item in environment.trace.rereads[read_count:]]
+    statuses = {answer.status for answer in answers if answer.first_frame == frame}
+    assert statuses - {ReadStatus.UNKNOWN} == {ReadStatus.EXPIRED}

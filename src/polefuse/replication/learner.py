@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from polefuse.constants import PLAN_HORIZON_FRAMES
+from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.history_files import update_lost_frames
@@ -72,6 +72,9 @@ class Learner:
         self._flushed_ns: int | None = None  # None if the next flush is due at once
         self._deleted_segment = 0
         self._host_expiry_frames: dict[int, int] = {}  # by history ID
+        self._restored_stop_frame = 0  # of the service record of the vote log
+        # The service record includes a confirmed peer's, as it was after this monotonic time.
+        self._reported_ns = -NEVER_NS
 
     @property
     def is_backlogged(self) -> bool:
@@ -106,6 +109,7 @@ class Learner:
         self.expiry_frame = manifest.expiry_frame
         served_bounds = manifest.served_bounds
         self.service = ServiceRecord(self.stored.bounds if served_bounds is None else served_bounds)
+        self._restored_stop_frame = self.service.stop_frame
         self._raise_highest_frame()
 
     def restore_expiry(self, history_id: int, expiry_frame: int) -> None:
@@ -322,9 +326,11 @@ class Learner:
     def advance_expiry(self) -> None:
         """Expire the frames that a full retention period of served frames follows."""
         expiry_frame = max(self.expiry_frame, self._membership.epochs.expiry_frame)
-        for summary in self._membership.get_current_summaries().values():
+        for node, summary in self._membership.get_current_summaries().items():
             expiry_frame = max(expiry_frame, summary.expiry_frame)
             self.service.merge_bounds(summary.served_bounds)
+            if summary.losses.is_confirmed:
+                self._reported_ns = max(self._reported_ns, self._membership.peers[node].alive_ns)
         expiry_frame = self._apply_host_expiry(expiry_frame)
         # Full disks cannot decide an epoch, so a lower retention applies without one.
         if retention_frames := self._find_retention(self._membership.is_target_shared):
@@ -342,14 +348,27 @@ class Learner:
         current_frame = self._timeline.get_current_frame()
         if retention_frames and frame < current_frame - retention_frames:
             self.advance_expiry()
-            if self.service.stop_frame <= self._timeline.get_first_live_frame():
-                # Each frame is served by two members, so one of any two knows of it.
-                summaries = self._membership.get_current_summaries().values()
-                if any(summary.losses.is_confirmed for summary in summaries):
-                    current_frame = min(current_frame, self.service.stop_frame + MAX_UNSAVED_FRAMES)
-                if frame < self.service.compute_expiry(retention_frames, current_frame):
-                    return True
+            unreported_ranges = self._list_unreported_ranges()
+            if frame < self.service.compute_expiry(retention_frames, *unreported_ranges):
+                return True
         return frame < max(self.expiry_frame, self.host_expiry_frame)
+
+    def _list_unreported_ranges(self) -> list[tuple[int, int]]:
+        """Return the frame ranges that the peers may have served without this replica's knowledge.
+
+        Each frame is served by two members, so one of any two knows of it. A peer's summary thus
+        completes the record up to the time of its production, which may long precede its arrival.
+        """
+        timeline, start = self._timeline, self._restored_stop_frame
+        current_frame, stop_frame = timeline.get_current_frame(), self.service.stop_frame
+        undue_frame_count = DEADLINE_NS // FRAME_PERIOD_NS
+        if self._reported_ns > -NEVER_NS:
+            reported_frame = timeline.get_frame_at(self._reported_ns + timeline.clock.offset_ns)
+            start = reported_frame - undue_frame_count
+        if stop_frame > timeline.get_first_live_frame():
+            return [(start, current_frame - undue_frame_count)]
+        unsaved_stop = min(current_frame, stop_frame + MAX_UNSAVED_FRAMES)
+        return [(stop_frame, unsaved_stop), (start, current_frame)]
 
     def delete_expired_history(self) -> None:
         """Delete the segments below the watermark that is already in the vote log."""

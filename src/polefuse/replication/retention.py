@@ -30,10 +30,11 @@ class ServiceRecord:
         """The frame after the newest served one."""
         return max(self.frames.bounds, default=0)
 
-    def compute_expiry(self, retention_frames: int, stop_frame: int) -> int:
-        """Return the first retained frame, had the service continued until stop_frame."""
+    def compute_expiry(self, retention_frames: int, *assumed_ranges: tuple[int, int]) -> int:
+        """Return the first retained frame, had each (start, stop) of assumed_ranges been served."""
         frames = FrameSet(self.frames.bounds)
-        frames.add_range(self.stop_frame, stop_frame)
+        for start, stop in assumed_ranges:
+            frames.add_range(start, stop)
         for start, stop in reversed(frames.list_ranges()):
             if stop - start > retention_frames:
                 return stop - 1 - retention_frames
@@ -45,7 +46,7 @@ class ServiceRecord:
 
         Only a gap of known frames may come to count as served, since others need a witness.
         """
-        expiry_frame = max(expiry_frame, self.compute_expiry(retention_frames, self.stop_frame))
+        expiry_frame = max(expiry_frame, self.compute_expiry(retention_frames))
         self.frames.remove_range(0, expiry_frame)
         while len(self.frames.bounds) > 2 * (_MAX_GAP_COUNT + 1):
             pairs = itertools.pairwise(self.frames.list_ranges())
