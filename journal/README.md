@@ -133,6 +133,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [replay-ends-at-late-epoch](bug-replay-ends-at-late-epoch.md),
 [restore-skips-copies](bug-restore-skips-copies.md),
 [stale-owner-blocks-changes](bug-stale-owner-blocks-changes.md),
+[revocation-ignored-by-primary](bug-revocation-ignored-by-primary.md),
+[change-hangs-on-member-cut-off-mid-command](bug-change-hangs-on-member-cut-off-mid-command.md),
+[expired-frame-served-after-pause](bug-expired-frame-served-after-pause.md),
 [zeroed-vote-block](bug-zeroed-vote-block.md),
 [backup-refuses-full-server](bug-backup-refuses-full-server.md),
 [older-backup-host-unexpires-frames](bug-older-backup-host-unexpires-frames.md),

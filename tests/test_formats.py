@@ -31,6 +31,7 @@ from polefuse.results import rows
 from polefuse.results.packing import pack_outcome
 from polefuse.results.row_records import ROW_STREAM_TYPE
 from polefuse.results.row_stream import split_outcome
+from polefuse.server.configuration_gossip import GossipMessage
 from polefuse.server.sector import frame_plan
 from polefuse.server.sector.relay import RelayMessage
 from polefuse.server.sector.settings import SectorSettings
@@ -113,6 +114,7 @@ FORMATS = {
     f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,
     f"peer protocol {PEER_PROTOCOL_VERSION}": lambda: [
         describe_types(messages.Message, RelayMessage, SectorSettings, Configuration, Vote),
+        describe_types(GossipMessage),
         # Replicas exchange plans and outcomes, and relay the plaintext of what poles send.
         [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, LEGACY_POLE_PROTOCOL_VERSION],
     ],

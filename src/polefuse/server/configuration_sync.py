@@ -144,11 +144,14 @@ class ConfigurationSynchronizer:
             self._publish_revision()
 
     def _publish_revision(self) -> None:
-        """Share the highest revision of the peers. One on another line of changes needs two."""
         revisions = {node.id: self._access_revisions.get(node.id, 0) for node in self._list_peers()}
+        self._context.peer_access_revision.value = self.select_revision(revisions)
+
+    def select_revision(self, revisions: Mapping[int, int]) -> int:
+        """Return the highest of revisions, by node ID. One on another line of changes needs two."""
         trusted = [item for node, item in revisions.items() if node not in self._conflicting_ids]
         seconded = sorted(revisions.values())[:-1]
-        self._context.peer_access_revision.value = max(trusted + seconded, default=0)
+        return max(trusted + seconded, default=0)
 
     async def _poll_node(self, node: Node) -> bool:
         configuration = self._get_configuration()
@@ -158,18 +161,23 @@ class ConfigurationSynchronizer:
         )
         if status != HTTPStatus.OK:
             return status == HTTPStatus.NOT_MODIFIED and bool(self._get_configuration().checksum)
+        is_adopted = await self.adopt_configuration(node.id, content)
+        self._publish_revision()
+        return is_adopted
+
+    async def adopt_configuration(self, node_id: int, content: bytes) -> bool:
+        """Offer the supervisor the JSON content from node_id, and return whether it was taken."""
         try:
             async with asyncio.timeout(_ADOPTION_TIMEOUT_S):
                 reply = await self._offer_configuration(content)
         except TimeoutError:
-            log_warning("configuration_refused", peer=node.id, error="the supervisor is blocked")
+            log_warning("configuration_refused", peer=node_id, error="the supervisor is blocked")
             return False
-        self._conflicting_ids.discard(node.id)
+        self._conflicting_ids.discard(node_id)
         if reply.status == HTTPStatus.CONFLICT:
-            self._conflicting_ids.add(node.id)
-        self._publish_revision()
+            self._conflicting_ids.add(node_id)
         if error := reply.error:
-            log_warning("configuration_refused", peer=node.id, error=error)
+            log_warning("configuration_refused", peer=node_id, error=error)
         return not error
 
     async def _offer_configuration(self, content: bytes) -> ChangeReply:

@@ -32,3 +32,11 @@ class NodeContext:
     peer_access_revision: ctypes.c_int64 = field(default_factory=_create_shared_integer)
     # The same, of the peers that serve tokens and so are no unconfirmed copies; 0 if none is known.
     served_access_revision: ctypes.c_int64 = field(default_factory=_create_shared_integer)
+    # By worker, the access revision that its peers have announced over the peer links.
+    announced_access_revisions: memoryview = field(init=False)
+    # The monotonic time until which one worker fetches the configuration over its peer links.
+    fetch_lease_expiry_s: ctypes.c_int64 = field(default_factory=_create_shared_integer)
+
+    def __post_init__(self) -> None:
+        memory = mmap.mmap(-1, self.node.workers * ctypes.sizeof(ctypes.c_int64))
+        object.__setattr__(self, "announced_access_revisions", memoryview(memory).cast("q"))

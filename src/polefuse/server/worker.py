@@ -25,6 +25,7 @@ from polefuse.server.api.listener import serve_application
 from polefuse.server.api.node_endpoints import NodeEndpoints
 from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
+from polefuse.server.configuration_gossip import GOSSIP_SECTOR, ConfigurationGossip
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
 from polefuse.server.control import SupervisorChannel
 from polefuse.server.departed_replicas import DepartedReplicas
@@ -101,6 +102,13 @@ class _Worker:
         self._synchronizer = ConfigurationSynchronizer(
             context, self._tls, self._supervisor, lambda: self._node.configuration
         )
+        self._gossip = ConfigurationGossip(
+            context,
+            self._links,
+            self._scheduler.finish_inputs,
+            self._synchronizer,
+            lambda: self._node.configuration,
+        )
         self._apply_configuration(configuration)
 
     async def serve_forever(self, listeners: WorkerListeners) -> None:
@@ -159,13 +167,16 @@ class _Worker:
         self._identities.set_members(self._node_ids, configuration.credentials.authorities_pem)
         peers = {peer for sector in site.sectors for peer in sector.replicas + sector.retiring}
         self._links.set_peers({(site.get_node(peer.node), peer.worker) for peer in peers})
+        self._gossip.set_peers({peer for peer in peers if peer.node in self._node_ids})
         self._reconfigured.set()
         self._keys_changed.set()
 
     @property
     def _is_behind(self) -> bool:
-        revision = self._supervisor_configuration.access.revision
-        return revision < self._context.peer_access_revision.value
+        revision, context = self._supervisor_configuration.access.revision, self._context
+        return revision < max(
+            context.peer_access_revision.value, *context.announced_access_revisions
+        )
 
     def _check_access_revision(self) -> None:
         """Stop using an access list whose successor does not arrive."""
@@ -179,6 +190,8 @@ class _Worker:
                 for sector, payload in messages:
                     if sector in self._drivers:
                         self._drivers[sector].receive_message(node, worker, payload)
+                    elif sector == GOSSIP_SECTOR:
+                        self._gossip.receive_message(Replica(node, worker), payload)
         self._scheduler.finish_inputs(has_read_peers=True)
 
     async def _maintain_pole_keys(self) -> None:
@@ -316,6 +329,7 @@ class _Worker:
     def _run_checks(self) -> None:
         self._history.pacer.set_copy_share(self._worker_load.copy_share)
         self._links.check_liveness()
+        self._gossip.run_checks()
         self._check_access_revision()
         self._check_count += 1
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:

@@ -1,0 +1,178 @@
+"""Spreads the configuration over the peer links, which may work while the API port does not."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+
+from polefuse.config.site import Replica
+from polefuse.server.configuration_sync import ConfigurationSynchronizer
+from polefuse.server.node_context import NodeContext
+from polefuse.server.peer_links import PeerLinks
+from polefuse.server.worker_configuration import WorkerConfiguration
+
+# Replaces the sector ID in the messages of this module.
+GOSSIP_SECTOR: Final = 2**32 - 2
+_ANNOUNCEMENT_INTERVAL_S: Final = 1.0
+# The administrator's own request normally arrives within this time.
+_FETCH_DELAY_S: Final = 0.5
+_FETCH_INTERVAL_S: Final = 2.0
+# A chunk fits into one block of a datagram channel, so the transfer needs no TCP.
+_CHUNK_BYTES: Final = 16 << 10
+_CHUNK_TIMEOUT_S: Final = 1.0
+_CHUNK_ATTEMPT_COUNT: Final = 2
+# Covers the attempts for one chunk, and the supervisor's usual time to adopt a configuration.
+_LEASE_DURATION_S: Final = 3
+
+
+class Announcement(msgspec.Struct, frozen=True, array_like=True, tag=0):
+    """The revisions that the sender uses."""
+
+    site_identity: int
+    site_revision: int
+    access_revision: int
+
+
+class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, tag=1):
+    """Asks for the Chunk that starts at offset."""
+
+    offset: int
+
+
+class Chunk(msgspec.Struct, frozen=True, array_like=True, tag=2):
+    """A part of the JSON of the configuration with checksum, which is byte_count bytes long."""
+
+    checksum: str
+    byte_count: int
+    offset: int
+    content: bytes
+
+
+GossipMessage = Announcement | ChunkRequest | Chunk
+_decode_message: Final = msgspec.msgpack.Decoder(GossipMessage).decode
+
+
+class ConfigurationGossip:
+    """Announces this node's revisions to the worker's peers, and fetches newer ones from them.
+
+    It also sets this worker's item of context.announced_access_revisions.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        links: PeerLinks,
+        flush_messages: Callable[[], None],
+        synchronizer: ConfigurationSynchronizer,
+        get_configuration: Callable[[], WorkerConfiguration],
+    ) -> None:
+        self._context = context
+        self._links = links
+        self._flush_messages = flush_messages
+        self._synchronizer = synchronizer
+        self._get_configuration = get_configuration
+        self._peers: set[Replica] = set()
+        # The latest of each peer, and its monotonic arrival time.
+        self._announcements: dict[Replica, tuple[Announcement, float]] = {}
+        self._announcement_s = self._fetch_s = 0.0  # the earliest time of the next one
+        self._fetch_task: asyncio.Task[None] | None = None
+        self._pending_chunks: dict[tuple[Replica, int], asyncio.Future[Chunk]] = {}  # by offset
+
+    def set_peers(self, peers: set[Replica]) -> None:
+        """Announce the current revisions to peers with the next run_checks, and forget others."""
+        self._peers = {peer for peer in peers if peer.node != self._context.node.id}
+        self._announcements = {
+            peer: item for peer, item in self._announcements.items() if peer in peers
+        }
+        self._announcement_s = 0.0
+
+    def receive_message(self, peer: Replica, payload: bytes) -> None:
+        """Handle a message from a member of the site. A call of flush_messages must follow."""
+        try:
+            message = _decode_message(payload)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            return
+        configuration = self._get_configuration()
+        if isinstance(message, Announcement):
+            if message.site_identity == configuration.site.compute_identity():
+                self._announcements[peer] = message, time.monotonic()
+        elif isinstance(message, ChunkRequest):
+            document, offset = configuration.configuration_json, message.offset
+            content = bytes(document[offset : offset + _CHUNK_BYTES])
+            self._queue_message(peer, Chunk(configuration.checksum, len(document), offset, content))
+        elif (future := self._pending_chunks.get((peer, message.offset))) and not future.done():
+            future.set_result(message)
+
+    def run_checks(self) -> None:
+        """Queue the announcements and start the fetch that are due. Call it periodically."""
+        configuration, now_s = self._get_configuration(), time.monotonic()
+        site, access = configuration.site, configuration.access
+        if configuration.checksum and now_s >= self._announcement_s:
+            self._announcement_s = now_s + _ANNOUNCEMENT_INTERVAL_S
+            announcement = Announcement(site.compute_identity(), site.revision, access.revision)
+            for peer in filter(self._links.is_connected, self._peers):
+                self._queue_message(peer, announcement)
+        revisions: dict[int, int] = {}  # by node ID
+        sources = []
+        for peer, (item, received_s) in self._announcements.items():
+            revisions[peer.node] = max(revisions.get(peer.node, 0), item.access_revision)
+            is_newer = item.access_revision > access.revision or item.site_revision > site.revision
+            if is_newer and now_s - received_s < 3 * _ANNOUNCEMENT_INTERVAL_S:
+                sources.append(peer)
+        self._context.announced_access_revisions[self._links.local.worker] = (
+            self._synchronizer.select_revision(revisions)
+        )
+        if not sources:
+            self._fetch_s = now_s + _FETCH_DELAY_S
+        elif self._fetch_task is None and now_s >= max(
+            self._fetch_s, self._context.fetch_lease_expiry_s.value
+        ):
+            self._renew_lease()
+            self._fetch_task = asyncio.create_task(self._adopt_from_peer(random.choice(sources)))
+
+    def _queue_message(self, peer: Replica, message: GossipMessage) -> None:
+        if self._context.environment.can_send_to_peer(peer.node):
+            payload = msgspec.msgpack.encode(message)
+            self._links.queue_message(peer, GOSSIP_SECTOR, payload, is_bulk=False)
+
+    def _renew_lease(self) -> None:
+        """Keep the other workers from fetching too. A race only costs a second transfer."""
+        self._context.fetch_lease_expiry_s.value = int(time.monotonic()) + _LEASE_DURATION_S
+
+    async def _adopt_from_peer(self, peer: Replica) -> None:
+        try:
+            if content := await self._fetch_configuration(peer):
+                await self._synchronizer.adopt_configuration(peer.node, content)
+        finally:
+            self._context.fetch_lease_expiry_s.value = 0
+            self._fetch_task, self._fetch_s = None, time.monotonic() + _FETCH_INTERVAL_S
+
+    async def _fetch_configuration(self, peer: Replica) -> bytes:
+        """Return the JSON of peer's configuration, or no bytes if peer stops answering."""
+        content, checksum = bytearray(), ""
+        while (chunk := await self._fetch_chunk(peer, len(content))) and chunk.checksum:
+            if content and chunk.checksum != checksum:
+                content.clear()  # The peer has adopted another configuration.
+                continue
+            content += chunk.content
+            checksum = chunk.checksum
+            if len(content) >= chunk.byte_count:
+                return bytes(content)
+        return b""
+
+    async def _fetch_chunk(self, peer: Replica, offset: int) -> Chunk | None:
+        self._renew_lease()
+        for _ in range(_CHUNK_ATTEMPT_COUNT):
+            future = self._pending_chunks[peer, offset] = asyncio.Future[Chunk]()
+            self._queue_message(peer, ChunkRequest(offset))
+            self._flush_messages()
+            try:
+                with contextlib.suppress(TimeoutError):
+                    return await asyncio.wait_for(future, _CHUNK_TIMEOUT_S)
+            finally:
+                del self._pending_chunks[peer, offset]
+        return None
