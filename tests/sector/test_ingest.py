@@ -89,9 +89,9 @@ def test_pole_that_exceeds_its_byte_limit_is_dropped_and_detected(monkeypatch):
     )
     assert not list_overruns(cluster)
 
-    def exceed_grant(builder, frame, encoded, grant):
+    def exceed_grant(builder, frame, encoded, grant, has_summary):
         unlimited = grant._replace(byte_limit=9000, wildcard_count=64, hint=grant.hint[:0])
-        return build_bodies(builder, frame, encoded, unlimited)
+        return build_bodies(builder, frame, encoded, unlimited, has_summary)
 
     monkeypatch.setattr(UploadBuilder, "build_bodies", exceed_grant)
     outcomes = cluster.run_frames(5)

@@ -22,6 +22,7 @@ from polefuse.fusion.seeding import seed_objects
 from polefuse.fusion.slots import (
     RecordArray,
 )
+from polefuse.fusion.unsent_objects import mark_unsent_objects
 from polefuse.fusion.view import fill_slot_view
 from polefuse.fusion.workspace import allocate_workspace
 from polefuse.results.tables import HazardTable, ObjectTable
@@ -138,6 +139,7 @@ class SectorFusion:
         fused, self.pairs, self.pair_features = publish_frame(
             reference, pole_rows, token_indices, self.pairs if is_recent else self.pairs[:0]
         )
+        mark_unsent_objects(reference, fused.is_incomplete)
         self._pair_frame = frame
         self.calibration.observe_frame(frame, reference, coverage)
         return fused

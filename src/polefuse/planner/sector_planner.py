@@ -12,6 +12,7 @@ from polefuse.constants import (
     GRANT_WINDOW_FRAMES,
     LATEST_CLOSE_NS,
     MILLISECOND_NS,
+    TOKENS_PER_POLE,
 )
 from polefuse.errors import InputError
 from polefuse.fusion.interface import Coverage, SlotView
@@ -32,7 +33,7 @@ from polefuse.planner.probes import add_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.standing_grants import StandingGrants
-from polefuse.planner.summaries import Summaries, decode_summaries
+from polefuse.planner.summaries import Summaries, decode_summaries, mark_earlier_tokens
 from polefuse.planner.tracked_tokens import (
     create_tracked_tokens,
     record_late_tokens,
@@ -110,6 +111,7 @@ class SectorPlanner:
         self._is_choosing = True  # the newest plan came from the policy, which needs feedback
         self._window: _WindowPlan | None = None
         self._decoded: tuple[FrameBatch, Summaries] | None = None
+        self._is_in_image = np.zeros((layout.pole_count, TOKENS_PER_POLE), np.bool_)
         self._spare_hello_bytes: NDArray[np.int64] | None = None  # for the plan in progress
         self._set_header_size(0)
 
@@ -269,4 +271,5 @@ class SectorPlanner:
     def _decode_batch(self, plan: Plan, batch: FrameBatch) -> Summaries:
         if self._decoded is None or self._decoded[0] is not batch:
             self._decoded = batch, decode_summaries(plan.hints, batch)
+            mark_earlier_tokens(self._decoded[1], batch.is_complete, self._is_in_image)
         return self._decoded[1]

@@ -75,6 +75,23 @@ def _decode_summaries(
             _decode_summary(summaries, pole, header, content[pole, : lengths[pole]])
 
 
+@kernel
+def mark_earlier_tokens(
+    summaries: Summaries, is_complete: NDArray[np.bool_], is_in_image: NDArray[np.bool_]
+) -> None:
+    """Mark the tokens of an image's earlier uploads as alive in the upload that continues it.
+
+    Such an upload has tokens and no summary. is_in_image [pole, index] is the state between frames.
+    """
+    for pole, is_sent in enumerate(summaries.is_sent):
+        if summaries.is_valid[pole] or is_sent.any():
+            is_continued = is_complete[pole] and not summaries.is_valid[pole]
+            for index in range(TOKENS_PER_POLE):
+                is_earlier = is_continued and is_in_image[pole, index] and not is_sent[index]
+                summaries.coverage.is_token_alive[pole, index] |= is_earlier
+                is_in_image[pole, index] = is_earlier or is_sent[index]
+
+
 def decode_summaries(hints: NDArray[np.uint8], batch: FrameBatch) -> Summaries:
     """Decode the summaries of batch against the hints that they answer."""
     shape = len(hints), TOKENS_PER_POLE

@@ -18,8 +18,8 @@ from polefuse.planner.hints import skips_frame
 from polefuse.pole.clock import ClockReading, PoleClock
 from polefuse.pole.encoder import EncoderOutput
 from polefuse.pole.hello_schedule import HelloSchedule, SentHello
-from polefuse.pole.images import PoleView, take_view
-from polefuse.pole.upload_builder import UploadBuilder
+from polefuse.pole.images import PoleView, retain_pending_tokens, take_view
+from polefuse.pole.upload_builder import Body, UploadBuilder
 from polefuse.pole.views import EncoderFailure, ViewMonitor
 from polefuse.wire.body import EMPTY_BODY
 from polefuse.wire.crypto import PoleKey, UploadCipher, tag_boot_id
@@ -313,6 +313,23 @@ class PoleAgent:
         )
         return [(node, seal_hello(self._boots[0].key, hello, node))]
 
+    def _spend_grant(
+        self, builder: UploadBuilder, frame: int, source: PoleView, grant: Grant
+    ) -> tuple[int, list[Body], bool]:
+        """Return the view code and the bodies for frame, and whether they come from an image."""
+        capture_ns = self.get_capture_ns(frame)
+        images = source.list_unsent_images(capture_ns)
+        # A second summary of one image would count each of its missed detections again.
+        has_summary = any(image.is_pending is None for image in images.values())
+        view_code, view = take_view(source, capture_ns)
+        bodies = builder.build_bodies(frame, view, grant, has_summary)
+        if view is not None:
+            retain_pending_tokens(images, view, builder.selector.is_pending)
+        can_see = view_code & ~TRUNCATED_FLAG <= ViewState.NO_NEW_IMAGE
+        if can_see and builder.selector.has_omitted_objects(frame):
+            view_code |= TRUNCATED_FLAG
+        return view_code, bodies, view is not None
+
     def _build_bodies(
         self, builder: UploadBuilder, frame: int, source: PoleView, grant: Grant
     ) -> list[tuple[bytes, int]]:
@@ -321,15 +338,14 @@ class PoleAgent:
         is_partly_blind = len(source.sources) > 1 and source.is_partly_blind(capture_ns)
         is_report_due = is_partly_blind and not self._partial_upload_count % FAULT_REPORT_PERIOD
         self._partial_upload_count = is_partly_blind * (self._partial_upload_count + 1)
-        view_code, view = take_view(source, capture_ns)
         if not is_report_due:
-            bodies = builder.build_bodies(frame, view, grant)
+            view_code, bodies, _ = self._spend_grant(builder, frame, source, grant)
             return [(content, view_code + lag_steps) for content, lag_steps in bodies]
         report = EMPTY_BODY, ViewState.PARTLY_BLIND | TRUNCATED_FLAG
         report_bytes = DATAGRAM_OVERHEAD_BYTES + grant.extra_header_bytes + len(EMPTY_BODY)
-        byte_limit = grant.byte_limit - report_bytes
-        bodies = builder.build_bodies(frame, view, grant._replace(byte_limit=byte_limit))
-        if view is None or not bodies:
+        reduced_grant = grant._replace(byte_limit=grant.byte_limit - report_bytes)
+        view_code, bodies, has_view = self._spend_grant(builder, frame, source, reduced_grant)
+        if not (has_view and bodies):
             return [report] * len(builder.build_bodies(frame, None, grant))
         bodies = bodies[: MAX_DATA_DATAGRAMS - 1]
         return [*((content, view_code + lag_steps) for content, lag_steps in bodies), report]

@@ -23,7 +23,7 @@ from polefuse.wire.view_code import (
 
 @dataclass(slots=True)
 class Image:
-    """A distinct view of one sensor, which is sent in at most one frame."""
+    """A distinct view of one sensor, each token of which is sent in at most one frame."""
 
     encoded: EncodedFrame
     rows: NDArray[np.int64]  # the used ones
@@ -35,6 +35,8 @@ class Image:
     lacks_objects: bool = False  # the agent has no token for one that the encoder reported
     is_repeated: bool = False
     is_sent: bool = False
+    # [token index]: what is left to send after an upload that could not hold all likely objects.
+    is_pending: NDArray[np.bool_] | None = None
 
     def get_state(self, frame_ns: int) -> ViewState:
         """Return what the image offers to the frame whose capture time is frame_ns."""
@@ -67,6 +69,34 @@ class PoleView(NamedTuple):
         """Return whether some sensors can see at frame_ns, and others cannot."""
         states = self.list_states(frame_ns)
         return min(states) <= ViewState.NO_NEW_IMAGE < max(states)
+
+    def list_unsent_images(self, frame_ns: int) -> dict[int, Image]:
+        """Return, by sensor, the images that have tokens for the frame captured at frame_ns."""
+        return {
+            sensor: source
+            for sensor, source in enumerate(self.sources)
+            if isinstance(source, Image) and source.get_state(frame_ns) == ViewState.NEW_IMAGE
+        }
+
+
+def retain_pending_tokens(
+    images: Mapping[int, Image], view: TrackedView, is_pending: NDArray[np.bool_]
+) -> None:
+    """Offer the token indices in is_pending again, until a newer image replaces theirs."""
+    for sensor, image in images.items():
+        image.is_pending = is_pending & (view.sources["sensor"] == sensor)
+        image.is_sent = not image.is_pending.any()
+
+
+def _withhold_sent_tokens(view: TrackedView, sensor: int, image: Image) -> TrackedView:
+    """Return view without the tokens of image that are not pending."""
+    if image.is_pending is None:
+        return view
+    tokens, sources = view.tokens.copy(), view.sources.copy()
+    is_done = (sources["sensor"] == sensor) & (tokens["source_row"] != NO_ROW) & ~image.is_pending
+    sources["is_held"] |= is_done
+    tokens["source_row"][is_done], tokens["salience"][is_done] = NO_ROW, 0
+    return view._replace(tokens=tokens, sources=sources)
 
 
 def combine_images(
@@ -104,7 +134,7 @@ def take_view(pole_view: PoleView, frame_ns: int) -> tuple[int, TrackedView | No
             continue
         is_truncated |= source.lacks_objects or source.encoded.is_truncated
         if states[sensor] == ViewState.NEW_IMAGE:
-            source.is_sent = True
+            source.is_sent, view = True, view and _withhold_sent_tokens(view, sensor, source)
             age_codes[sensor] = encode_new_image(frame_ns - source.capture_ns, False)
     if not age_codes or view is None:
         state = max(min(states), ViewState.NO_NEW_IMAGE)
@@ -123,7 +153,8 @@ def _select_images(
     tokens, sources = view.tokens.copy(), view.sources.copy()
     sensors, is_used = sources["sensor"], tokens["source_row"] != NO_ROW
     token_states = np.array(states)[sensors]
-    sources["is_held"] = (sources["is_held"] | is_used) & (token_states == ViewState.NO_NEW_IMAGE)
+    sources["is_held"] |= is_used & (token_states == ViewState.NO_NEW_IMAGE)
+    sources["is_held"] &= token_states <= ViewState.NO_NEW_IMAGE
     sources["lag_steps"] = np.array([lag_steps.get(key, 0) for key in range(len(states))])[sensors]
     is_withheld = token_states != ViewState.NEW_IMAGE
     tokens["source_row"][is_withheld] = NO_ROW

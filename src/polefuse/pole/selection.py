@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import TOKENS_PER_POLE
+from polefuse.constants import PLAN_LEAD_FRAMES, TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
     HINT_HEADER,
@@ -30,7 +30,7 @@ from polefuse.pole.ranking import (
     TOKEN_FEATURES,
     describe_token,
 )
-from polefuse.pole.tracker import NO_ROW, TOKEN, TrackedView
+from polefuse.pole.tracker import LIKELY_SALIENCE, NO_ROW, TOKEN, TrackedView
 from polefuse.wire.grant import Grant, GrantLimits
 from polefuse.wire.sizes import (
     MAX_DATAGRAM_TOKEN_BYTES,
@@ -42,14 +42,25 @@ from polefuse.wire.view_code import MAX_AGE_CODE
 
 _PRECEDENCE_FACTOR: Final = 1e4
 _DATAGRAM_COST: Final = 10.0  # of each datagram after the first, in tokens at min_priority
+# A likely candidate is overdue once it has been unsent for this long. The first period applies if
+# the server may have no confirmed slot for it. Fusion removes any slot after 60 frames.
+_UNTRACKED_REFRESH_FRAMES: Final = 10
+_TRACKED_REFRESH_FRAMES: Final = 30
+_TRACKED_TIMEOUT_FRAMES: Final = 50
+_CONFIRMING_TOKEN_COUNT: Final = 3
+_OVERDUE_VALUE: Final = 100.0  # exceeds the token network's values
+# Objects count as missing for this long after an omission, in which fusion confirms them.
+_OMISSION_FRAMES: Final = 10
 
 _TOKEN_STATE: Final = np.dtype(
     [
         ("sent_frame", "i8"),
         ("seen_frame", "i8"),
+        ("first_frame", "i8"),  # in which this candidate was seen
         ("current", TOKEN),  # in seen_frame
         ("sent", TOKEN),  # in sent_frame
         ("sent_count", "i4"),  # of this candidate
+        ("tracked_count", "i4"),  # its sent tokens since the server last had no probable slot
         ("is_reported", "?"),  # this candidate has been sent
     ],
     align=True,
@@ -77,6 +88,8 @@ def _list_candidates(
         token = tokens[index]
         if token["source_row"] != NO_ROW:
             state["is_reported"] &= state["sent"]["track_id"] == token["track_id"]
+            if state["current"]["track_id"] != token["track_id"]:
+                state["first_frame"] = frame
             state["seen_frame"], state["current"] = frame, token
             indices[count] = index
             count += min(token["range_m"], UNLIMITED_RANGE) <= max_range_m
@@ -99,20 +112,62 @@ def _compute_baseline_score(header: Record, state: Record, is_named: bool) -> fl
 
 
 @kernel
-def _describe_tokens(
-    hint: NDArray[np.uint8], states: Records, indices: NDArray[np.int64]
-) -> NDArray[np.float32]:
-    """Return the token network's inputs [feature, index]; zeros for a token without a position."""
+def _read_levels(hint: NDArray[np.uint8]) -> NDArray[np.int64]:
+    """Return the level of each token index, or NO_LEVEL."""
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
     levels, count = np.full(TOKENS_PER_POLE, NO_LEVEL), 0
     for index in range(TOKENS_PER_POLE):
         if header["query_mask"] >> index & 1 and HINT_HEADER_BYTES + count // 2 < len(hint):
             levels[index], count = read_level(hint, count), count + 1
-    table = np.zeros(len(indices), TOKEN_FEATURES)
+    return levels
+
+
+@internal_kernel
+def _is_likely(token: Record) -> bool:
+    is_real = min(token["salience"], token["confidence"]) >= LIKELY_SALIENCE
+    return bool(is_real and token["variance_m2"] < math.inf)
+
+
+@kernel
+def _raise_overdue_values(
+    hint: NDArray[np.uint8],
+    states: Records,
+    indices: NDArray[np.int64],
+    values: NDArray[np.float64],
+) -> NDArray[np.bool_]:
+    """Rank overdue candidates first. Return, by token index, which of them the server may lack.
+
+    The token network takes a candidate whose slot has ended for clutter, and would never resend it.
+    """
+    header, levels = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], _read_levels(hint)
+    has_levels, is_missing = levels.max() > NO_LEVEL, np.zeros(TOKENS_PER_POLE, np.bool_)
+    for row, index in enumerate(indices):
+        state = states[index]
+        if not _is_likely(state["current"]):
+            continue
+        start_frame = state["sent_frame"] if state["is_reported"] else state["first_frame"]
+        age = abs(state["seen_frame"] - start_frame)
+        if has_levels and levels[index] <= 0 and age > PLAN_LEAD_FRAMES:
+            state["tracked_count"] = 0
+        is_tracked = state["is_reported"] and state["tracked_count"] >= _CONFIRMING_TOKEN_COUNT
+        period = _TRACKED_REFRESH_FRAMES if is_tracked else _UNTRACKED_REFRESH_FRAMES
+        is_missing[index] = age >= (_TRACKED_TIMEOUT_FRAMES if is_tracked else period)
+        if age >= period and header["ranking"] == RANK_BY_VALUE:
+            values[row] = _OVERDUE_VALUE + age - period
+    return is_missing
+
+
+@kernel
+def _describe_tokens(
+    hint: NDArray[np.uint8], states: Records, indices: NDArray[np.int64]
+) -> NDArray[np.float32]:
+    """Return the token network's inputs [feature, index]; zeros for a token without a position."""
+    header, levels = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], _read_levels(hint)
+    table, has_levels = np.zeros(len(indices), TOKEN_FEATURES), levels.max() > NO_LEVEL
     for row, index in enumerate(indices):
         if states[index]["current"]["variance_m2"] < math.inf:
             describe_token(table[row], states[index], levels[index], header)
-            table[row]["has_levels"] = count > 0
+            table[row]["has_levels"] = has_levels
     return table.view(np.float32).reshape(-1, TOKEN_FEATURE_COUNT).T.copy()
 
 
@@ -243,6 +298,7 @@ def _fill_grant(
         indices[count], rates[count] = index, rate
         state = states[index]
         state["sent_count"] = state["sent_count"] + 1 if state["is_reported"] else 1
+        state["tracked_count"] = state["is_reported"] * state["tracked_count"] + 1
         state["sent_frame"], state["is_reported"] = frame, True
         state["sent"] = state["current"]
         count, later_bytes = count + 1, later_bytes + group_bytes - group["wire_bytes"]
@@ -271,10 +327,13 @@ def _select_tokens(
     token_rates: NDArray[np.uint16],
     limits: GrantLimits,
     weights: Weights,
-) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8]]:
+    is_pending: NDArray[np.bool_],
+) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8], bool]:
+    """Fill is_pending. Return a Selection's fields, and whether it omits a missing candidate."""
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
     indices = _list_candidates(states, tokens, header["max_range_m"], frame)
     values = _compute_values(hint, states, indices, token_rates, weights)
+    is_missing = _raise_overdue_values(hint, states, indices, values)
     min_value = decode_priority(header["min_priority"]) if header["min_priority"] else 0.0
     count = _sort_by_value(indices, values, min_value)
     if min_value:
@@ -284,7 +343,15 @@ def _select_tokens(
             indices[:count], values, token_rates, wildcard_rate, min_value, datagram_value
         )
     indices, values = indices[:count], values[:count]
-    return _fill_grant(header, states, sources, indices, values, token_rates, limits, frame)
+    is_pending[:] = False
+    for index in indices:
+        is_pending[index] = _is_likely(states[index]["current"])
+    indices, rates, summary = _fill_grant(
+        header, states, sources, indices, values, token_rates, limits, frame
+    )
+    for index in indices:
+        is_pending[index] = False
+    return indices, rates, summary, bool((is_pending & is_missing).any())
 
 
 def _build_default_hint() -> NDArray[np.uint8]:
@@ -294,12 +361,22 @@ def _build_default_hint() -> NDArray[np.uint8]:
 
 
 class TokenSelector:
-    """One pole's side of the planner. The hint in each grant says how to rank the tokens."""
+    """One pole's side of the planner. The hint in each grant says how to rank the tokens.
+
+    Attributes:
+        is_pending: [token index], a likely candidate that did not fit into the newest selection.
+    """
 
     def __init__(self) -> None:
+        self.is_pending = np.zeros(TOKENS_PER_POLE, np.bool_)
+        self._omission_frames = range(0)
         self._weights = load_networks().token
         self._states = np.zeros(TOKENS_PER_POLE, _TOKEN_STATE)
         self._default_hint = _build_default_hint()
+
+    def has_omitted_objects(self, frame: int) -> bool:
+        """Return whether the server may lack, in frame, a likely object that fitted no grant."""
+        return frame in self._omission_frames
 
     def describe_view(
         self, frame: int, view: TrackedView, hint: NDArray[np.uint8]
@@ -313,7 +390,7 @@ class TokenSelector:
         hint = grant.hint
         if len(hint) < HINT_HEADER_BYTES:
             hint = self._default_hint
-        indices, rates, summary = _select_tokens(
+        indices, rates, summary, has_omission = _select_tokens(
             self._states,
             frame,
             view.tokens,
@@ -322,5 +399,8 @@ class TokenSelector:
             grant.token_rates,
             grant.limits,
             self._weights,
+            self.is_pending,
         )
+        if has_omission:
+            self._omission_frames = range(frame, frame + _OMISSION_FRAMES)
         return Selection(indices, rates, summary.tobytes())

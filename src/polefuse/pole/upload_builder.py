@@ -66,9 +66,11 @@ class UploadBuilder:
     """Selects, encodes and packs one pole's tokens."""
 
     def __init__(self, bundle: ModelBundle) -> None:
-        self._bundle, self._selector = bundle, TokenSelector()
+        self._bundle, self.selector = bundle, TokenSelector()
 
-    def build_bodies(self, frame: int, view: TrackedView | None, grant: Grant) -> list[Body]:
+    def build_bodies(
+        self, frame: int, view: TrackedView | None, grant: Grant, has_summary: bool = True
+    ) -> list[Body]:
         """Return the data bodies, which are within grant whatever the selector returns.
 
         Without a view, the one body has no summary, so it says nothing about the road.
@@ -78,7 +80,8 @@ class UploadBuilder:
                 0, 0, 0, grant.protection, grant.extra_header_bytes
             )
             return [Body(EMPTY_BODY, 0)] if wire_bytes <= grant.byte_limit else []
-        indices, _, summary = self._selector.select_tokens(frame, view, grant)
+        indices, _, summary = self.selector.select_tokens(frame, view, grant)
+        summary = summary if has_summary else b""
         lags = view.sources["lag_steps"][indices]
         distinct_lags = dict.fromkeys(lags.tolist() or [0])
         if len(distinct_lags) == 1:
