@@ -22,7 +22,7 @@ def _is_awaiting_token(slot: Record, frame: int) -> bool:
     token_age = count_frames(slot.update_frame, frame)
     is_reported = count_frames(slot.alive_frame, frame) < min(token_age, RECENT_FRAMES)
     is_relevant = slot.existence_votes > 0 and slot.centre_distance_m <= SCORED_RADIUS_M
-    is_relevant &= slot.contradictions < 1  # other poles would have seen it
+    is_relevant &= max(slot.contradictions, slot.missed_detections) < 1  # no pole denies it
     return bool(slot.is_active and is_relevant and is_reported and token_age >= MAX_INTERVAL_FRAMES)
 
 
