@@ -10,6 +10,7 @@ from typing import Final
 
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
+    get_category,
     get_sighting,
     match_sightings,
     measure_novelty,
@@ -51,7 +52,7 @@ def propose_candidate(search: Record, group: Record, frame: int) -> None:
         group.candidate_gain = search.best_gain
         group.candidate_mask, group.candidate_frame = search.best_mask, frame
         group.candidate_lead, group.candidate_weight = lead, _INITIAL_WEIGHT
-        group.candidate_motion_lead = 0.0
+        group.candidate_motion_lead = group.candidate_overlap_lead = 0.0
         group.candidate_support = group.candidate_resolved_support = 0.0
         copy_errors(group.candidate.errors, search.best_errors, -1)
         reset_estimate(group.candidate, group)
@@ -103,6 +104,8 @@ def evaluate_candidate(
             lead = gain * (novelty + initial_weight * is_new)
             group.candidate_lead += lead
             group.candidate_motion_lead += gain * novelty
+            if group.overlap_mask >> get_category(scene, row) & 1:
+                group.candidate_overlap_lead += gain * novelty
             group.candidate_support += max(lead, 0.0)
             group.candidate_resolved_support += max(lead, 0.0) * scene.is_resolved[row]
             total_gain, new_count, row_count = total_gain + gain, new_count + is_new, row_count + 1

@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.fusion.calibration.state import CATEGORY_COUNT
 from polefuse.fusion.poles import BEARING_BIN_COUNT, find_bearing_bin
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel
@@ -43,17 +44,20 @@ def add_detection(monitor: Record, direction: complex) -> None:
 
 @internal_kernel
 def extend_view(monitor: Record, sightings: RecordArray) -> None:
-    """Record that the pole sees as far as its sightings, with any sensor."""
+    """Record that the pole sees each category as far as its sightings, with any sensor."""
     for sighting in sightings[: monitor.sighting_count]:
         index = find_bearing_bin(sighting.direction.real, sighting.direction.imag)
         range_m = sighting.range_m + _RANGE_MARGIN_M
-        monitor.seen_ranges_m[index] = max(monitor.seen_ranges_m[index], range_m)
+        # A pole that detects a pedestrian also detects a vehicle there, but not the reverse.
+        for category in range(int(sighting.vehicle_probability > 0.5), CATEGORY_COUNT):
+            seen_m = monitor.seen_ranges_m[category, index]
+            monitor.seen_ranges_m[category, index] = max(seen_m, range_m)
 
 
 @internal_kernel
-def is_in_view(monitor: Record, offset_m: complex) -> bool:
-    """Return whether the pole has seen an object at offset_m, or further in that direction."""
-    range_m = monitor.seen_ranges_m[find_bearing_bin(offset_m.real, offset_m.imag)]
+def is_in_view(monitor: Record, offset_m: complex, category: int) -> bool:
+    """Return whether the pole has seen category at offset_m, or further in that direction."""
+    range_m = monitor.seen_ranges_m[category, find_bearing_bin(offset_m.real, offset_m.imag)]
     return bool(offset_m.real**2 + offset_m.imag**2 < range_m**2)
 
 

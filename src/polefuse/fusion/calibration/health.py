@@ -11,6 +11,7 @@ from typing import Final
 from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE, expire_movement
 from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility, is_in_view
 from polefuse.fusion.calibration.matching import (
+    get_category,
     get_origin,
     get_position,
     measure_speed,
@@ -68,7 +69,8 @@ def _find_witnesses(scene: Record, group: Record, monitors: RecordArray) -> None
                 scene.witness_masks[row] |= 1 << member
             elif scene.members[row] != member:
                 offset_m = (get_position(scene, row) - origin_m) * rotation
-                scene.dissent_masks[row] |= is_in_view(monitor, offset_m) << member
+                is_dissent = is_in_view(monitor, offset_m, get_category(scene, row))
+                scene.dissent_masks[row] |= is_dissent << member
 
 
 @internal_kernel
@@ -130,7 +132,8 @@ def _count_misses(
         is_expected = compute_visibility(monitor, index) > 0.6
         if is_empty and abs(get_position(scene, row) - group.centre_m) < _CENTRE_RADIUS_M:
             ahead_m = (offset_m * monitor.axis.conjugate()).real
-            is_expected |= ahead_m > _FACING_COSINE * abs(offset_m) or is_in_view(monitor, offset_m)
+            is_expected |= ahead_m > _FACING_COSINE * abs(offset_m)
+            is_expected |= is_in_view(monitor, offset_m, get_category(scene, row))
         if is_expected:
             miss_count += 1 - match
             # A latency displaces only the fast objects.

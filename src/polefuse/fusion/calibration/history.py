@@ -1,8 +1,9 @@
-"""Tests corrections on past traffic, while no two poles of a group have agreed on moving objects.
+"""Tests corrections on past traffic, unless they rest on road users that the poles have agreed on.
 
-Such poles may have a wrong survey, or watch different lanes whose vehicles move alike for a while.
-The correction of a wrong survey also matches the road users from before it was proposed. One that
-joins two lanes leaves them unmatched, in the views of both poles.
+Other poles may have a wrong survey, or watch different lanes or pavements whose traffic moves alike
+for a while. The correction of a wrong survey also matches the road users from before it was
+proposed. One that joins two lanes leaves them unmatched in the views of both poles, and the tracks
+that it does match diverge again. Occlusion also leaves road users unmatched, but separates none.
 """
 
 import cmath
@@ -11,35 +12,44 @@ from typing import Final, NamedTuple
 
 from polefuse.fusion.calibration.field_of_view import is_in_view
 from polefuse.fusion.calibration.matching import (
+    compute_residual,
+    get_category,
     get_origin,
     get_position,
     get_sighting,
     measure_speed,
 )
-from polefuse.fusion.calibration.priors import USUAL_SIGMAS, Errors, find_corrected_members
+from polefuse.fusion.calibration.priors import Errors, find_corrected_members
 from polefuse.fusion.calibration.search import copy_errors
 from polefuse.fusion.calibration.state import (
+    CATEGORY_COUNT,
     HEADING,
     HISTORY_LENGTH,
     HISTORY_SIGHTING_COUNT,
     LATENCY,
+    MAX_MEMBERS,
     CalibrationState,
-    X,
-    Y,
 )
+from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
 _REFUTED, _UNDECIDED, _ACCEPTED = range(3)
 
+_ALL_CATEGORIES_MASK: Final = (1 << CATEGORY_COUNT) - 1
+
 _PERIOD_FRAMES: Final = 9
 _MAX_UPLOAD_AGE_FRAMES: Final = 3
 _MIN_VEHICLE_SPEED_M_S: Final = 0.8
 _MIN_PEDESTRIAN_SPEED_M_S: Final = 0.35
-# Of the moving sightings in other poles' views: the matches from which a group's views overlap.
+# Of the moving sightings in other poles' views: the matches from which the views overlap.
 _MIN_OVERLAP_COUNT: Final = 6
 _MIN_OVERLAP_SHARE: Final = 0.25
 _MIN_OVERLAP_RATIO: Final = 6.0  # distant vehicles in adjacent lanes reach about 2
+_OVERLAP_RETENTION: Final = 0.998  # per sighting
+# A candidate with this lead from categories on which the poles have agreed needs no history.
+_MIN_OVERLAP_LEAD: Final = 1.5
+_MAX_LAG_SUPPORT_AGE_FRAMES: Final = 20
 _FIT_GATE_M: Final = 5.0
 _MIN_TOLERANCE_M: Final = 1.5
 _TOLERANCE_SIGMAS: Final = 2.0
@@ -49,15 +59,22 @@ _MANOEUVRE_M_S2: Final = 0.75
 # Detectors miss objects, so only this many consecutive misses of one slot are a contradiction.
 _MIN_MISS_COUNT: Final = 3
 _MAX_CONTRADICTIONS_PER_MATCH: Final = 0.15
-# A sample with matches adds 1 to the support if they may be vehicles in parallel lanes.
+# A sample with matches adds 1 to the support if they may be of parallel lanes or pavements.
 _MIN_SUPPORT: Final = 15
 _DISTINCT_SAMPLE_SUPPORT: Final = 3
 _MIN_PARALLEL_COSINE: Final = math.cos(math.radians(15))
 _MIN_LANE_OFFSET_M: Final = 2.0
+_MIN_PAVEMENT_OFFSET_M: Final = 8.0
 # One pole may see a subset of the other's road users, which takes more support and fewer
 # contradictions per match.
 _MAX_SUBSET_RATIO: Final = 0.04
 _MIN_SUBSET_SUPPORT: Final = 30
+# Occlusion causes more contradictions. The support is then that of tracks: pairs of slots that
+# match in _MIN_TRACK_SAMPLES consecutive samples. A divergence ends a match of two visible slots.
+_MAX_OCCLUDED_RATIO: Final = 2.0
+_MIN_TRACK_SAMPLES: Final = 3
+_MIN_TRACK_SUPPORT: Final = 24
+_MAX_DIVERGENCES_PER_TRACK: Final = 0.3
 
 
 class _Transform(NamedTuple):
@@ -68,14 +85,19 @@ class _Transform(NamedTuple):
     lag_s: float
 
 
-@internal_kernel
-def _is_vehicle(scene: Record, row: int) -> bool:
-    return bool(scene.vehicle_probability[row] > 0.5)
+class _Replay(NamedTuple):
+    """How the moving objects of one pole appear in the samples of another."""
+
+    support: int
+    contradiction_ratio: float  # per match
+    track_support: int
+    divergence_ratio: float  # per track
+    is_partial: bool  # most samples that the other pole uploaded are incomplete
 
 
 @internal_kernel
 def _is_moving(scene: Record, row: int) -> bool:
-    min_m_s = _MIN_VEHICLE_SPEED_M_S if _is_vehicle(scene, row) else _MIN_PEDESTRIAN_SPEED_M_S
+    min_m_s = _MIN_VEHICLE_SPEED_M_S if get_category(scene, row) else _MIN_PEDESTRIAN_SPEED_M_S
     return measure_speed(scene, row) > min_m_s
 
 
@@ -98,24 +120,55 @@ def _write_sample(state: CalibrationState, group: Record, member: int) -> None:
         sample.velocities_m_s[index] = velocity_m_s if _is_moving(scene, row) else 0j
         sample.ages_s[index] = scene.age_s[row] - errors[member, LATENCY]
         sample.variances_m2[index] = (scene.xx_m2[row] + scene.yy_m2[row]) / 2
-        sample.is_vehicle[index] = _is_vehicle(scene, row)
+        sample.is_vehicle[index] = get_category(scene, row)
         sample.slot_indices[index] = get_sighting(scene, group, state.sightings, row).slot_index
+
+
+@internal_kernel
+def _get_pair_overlap(group: Record, first: int, second: int, category: int) -> Record:
+    pair = min(first, second) * MAX_MEMBERS + max(first, second)
+    return group.pair_overlaps[pair * CATEGORY_COUNT + category]
+
+
+@internal_kernel
+def _count_sighting(overlap: Record, is_matched: bool) -> None:
+    overlap.shared_count = _OVERLAP_RETENTION * overlap.shared_count + 1
+    overlap.matched_count = _OVERLAP_RETENTION * overlap.matched_count + is_matched
+
+
+@internal_kernel
+def _update_overlap(overlap: Record) -> int:
+    """Set overlap.is_proven if its counts suffice, and return it."""
+    min_count = max(_MIN_OVERLAP_COUNT - 0.5, _MIN_OVERLAP_SHARE * overlap.shared_count)
+    overlap.is_proven |= overlap.matched_count >= min_count
+    return int(overlap.is_proven)
 
 
 @kernel
 def record_history(state: CalibrationState, group: Record) -> None:
     """Sample the scene if it has moving objects. It must hold witness_masks and dissent_masks."""
     scene = state.scene[0]
-    if group.has_overlap or scene.frame - group.sample_frame < _PERIOD_FRAMES:
+    if scene.frame - group.sample_frame < _PERIOD_FRAMES:
         return
     moving_count = 0
     for row in range(scene.starts[group.member_count]):
-        if _is_moving(scene, row):
-            moving_count += 1
-            group.shared_count += (scene.witness_masks[row] | scene.dissent_masks[row]) != 0
-            group.matched_count += scene.ratio_sums[row].max() > _MIN_OVERLAP_RATIO
-    min_count = max(_MIN_OVERLAP_COUNT, _MIN_OVERLAP_SHARE * group.shared_count)
-    group.has_overlap = group.matched_count >= min_count
+        if not _is_moving(scene, row):
+            continue
+        moving_count, category = moving_count + 1, get_category(scene, row)
+        shared_mask, has_match = scene.witness_masks[row] | scene.dissent_masks[row], False
+        for other in range(group.member_count):
+            if shared_mask >> other & 1:
+                is_matched = scene.ratio_sums[row, other] > _MIN_OVERLAP_RATIO
+                has_match |= is_matched
+                overlap = _get_pair_overlap(group, scene.members[row], other, category)
+                _count_sighting(overlap, is_matched)
+        if shared_mask:
+            _count_sighting(group.overlaps[category], has_match)
+    for category in range(CATEGORY_COUNT):
+        group.overlap_mask |= _update_overlap(group.overlaps[category]) << category
+        for second in range(group.member_count):
+            for first in range(second):
+                _update_overlap(_get_pair_overlap(group, first, second, category))
     if moving_count:
         for member in range(group.member_count):
             _write_sample(state, group, member)
@@ -133,21 +186,36 @@ def _compute_transform(group: Record, errors: Errors, first: int, second: int) -
 
 
 @internal_kernel
+def _compute_residual(
+    transform: _Transform, own: Record, index: int, other: Record, row: int
+) -> tuple[complex, float]:
+    """Return the residual of other's row against row index of own, and their interval."""
+    interval_s = own.ages_s[index] - other.ages_s[row] + transform.lag_s
+    offset_m = own.offsets_m[index] + own.velocities_m_s[index] * interval_s
+    return other.offsets_m[row] - transform.shift_m - transform.rotation * offset_m, interval_s
+
+
+@internal_kernel
 def _find_nearest(
     transform: _Transform, own: Record, index: int, other: Record
-) -> tuple[int, complex, float]:
-    """Return other's row nearest to row index of own (or -1), its residual, and the interval."""
-    position_m = transform.shift_m + transform.rotation * own.offsets_m[index]
-    velocity_m_s = transform.rotation * own.velocities_m_s[index]
-    best_row, best_residual_m, best_interval_s, best_m2 = -1, 0j, 0.0, math.inf
+) -> tuple[int, complex]:
+    """Return other's row nearest to row index of own (or -1), and its residual."""
+    best_row, best_residual_m, best_m2 = -1, 0j, math.inf
     for row in range(other.row_count):
-        interval_s = own.ages_s[index] - other.ages_s[row] + transform.lag_s
-        residual_m = other.offsets_m[row] - position_m - velocity_m_s * interval_s
+        residual_m, _ = _compute_residual(transform, own, index, other, row)
         distance_m2 = residual_m.real**2 + residual_m.imag**2
         if distance_m2 < best_m2:
             best_row, best_residual_m, best_m2 = row, residual_m, distance_m2
-            best_interval_s = interval_s
-    return best_row, best_residual_m, best_interval_s
+    return best_row, best_residual_m
+
+
+@internal_kernel
+def _find_slot_row(sample: Record, slot_index: int) -> int:
+    """Return the row of sample that has slot_index, or -1."""
+    for row in range(sample.row_count * (slot_index != NO_SLOT)):
+        if sample.slot_indices[row] == slot_index:
+            return row
+    return -1
 
 
 @internal_kernel
@@ -159,7 +227,7 @@ def _fit_shift(
     for position, sample in enumerate(own):
         for index in range(sample.row_count):
             if sample.velocities_m_s[index] != 0:
-                row, residual_m, _ = _find_nearest(transform, sample, index, other[position])
+                row, residual_m = _find_nearest(transform, sample, index, other[position])
                 if row >= 0 and abs(residual_m) < gate_m:
                     total_m, count = total_m + residual_m, count + 1
     shift_m = transform.shift_m + total_m / max(count, 1)
@@ -168,15 +236,18 @@ def _fit_shift(
 
 @internal_kernel
 def _score_sighting(
-    transform: _Transform, survey: _Transform, own: Record, index: int, other: Record
+    transform: _Transform, survey: _Transform, own: Record, index: int, other: Record, row: int
 ) -> int:
-    """Return the support that row index of own gets from a match in other, or 0 without one."""
-    row, residual_m, interval_s = _find_nearest(transform, own, index, other)
+    """Return the support that row index of own gets from other's row, or 0 if they do not match."""
     if row < 0:
         return 0
+    residual_m, interval_s = _compute_residual(transform, own, index, other, row)
     speed_m_s = abs(own.velocities_m_s[index])
     direction = own.velocities_m_s[index] / speed_m_s
-    residual_m *= (transform.rotation * direction).conjugate()
+    to_path = (transform.rotation * direction).conjugate()
+    if (other.velocities_m_s[row] * to_path).real < 0:  # they move in opposite directions
+        return 0
+    residual_m *= to_path
     sigma_m = math.sqrt(own.variances_m2[index] + other.variances_m2[row])
     across_m = max(_MIN_TOLERANCE_M, _TOLERANCE_SIGMAS * sigma_m)
     along_m = across_m + _TRAVEL_ERROR_SHARE * speed_m_s * abs(interval_s)
@@ -187,18 +258,23 @@ def _score_sighting(
     change_m += (transform.rotation - survey.rotation) * own.offsets_m[index]
     offset_m = (change_m * (survey.rotation * direction).conjugate()).imag
     is_parallel = (transform.rotation * survey.rotation.conjugate()).real > _MIN_PARALLEL_COSINE
-    is_offset = abs(offset_m) > _MIN_LANE_OFFSET_M
-    return 1 if own.is_vehicle[index] and is_parallel and is_offset else _DISTINCT_SAMPLE_SUPPORT
+    if own.is_vehicle[index]:
+        return 1 if is_parallel and abs(offset_m) > _MIN_LANE_OFFSET_M else _DISTINCT_SAMPLE_SUPPORT
+    return 1 if abs(offset_m) > _MIN_PAVEMENT_OFFSET_M else _DISTINCT_SAMPLE_SUPPORT
 
 
 @kernel
 def _replay_history(
-    state: CalibrationState, group: Record, errors: Errors, members: tuple[int, int], gate_m: float
-) -> tuple[int, float, int]:
+    state: CalibrationState,
+    group: Record,
+    errors: Errors,
+    members: tuple[int, int],
+    category_mask: int,
+    gate_m: float,
+) -> _Replay:
     """Look for the moving objects of members[0] in the samples of members[1], under errors.
 
-    Return the support, the contradictions per match, and how many more samples of members[1]
-    are complete than incomplete.
+    The errors may be imprecise, so the pair is first aligned on its residuals below gate_m.
     """
     first, second = members
     count = min(group.sample_count, HISTORY_LENGTH)
@@ -210,26 +286,78 @@ def _replay_history(
     transform = _fit_shift(transform, own_samples, other_samples, gate_m)
     transform = _fit_shift(transform, own_samples, other_samples, gate_m / 2)
     support = match_count = contradiction_count = complete_excess = 0
+    track_support = track_count = divergence_count = 0
     for step in range(count):
         position = (group.sample_count + step) % count
         own, other = own_samples[position], other_samples[position]
         previous, sample_support = own_samples[(position + count - 1) % count], 0
-        complete_excess += 1 if other.is_complete else -1
+        # A pole that is off, blind or frozen has no rows. That is not a partial upload.
+        complete_excess += 1 if other.is_complete else -min(other.row_count, 1)
         for index in range(own.row_count):
-            own.miss_counts[index] = 0
-            if own.velocities_m_s[index] == 0:
+            own.miss_counts[index] = own.match_counts[index] = 0
+            own.partner_slots[index], category = NO_SLOT, own.is_vehicle[index]
+            if own.velocities_m_s[index] == 0 or not category_mask >> category & 1:
                 continue
-            score = _score_sighting(transform, survey, own, index, other)
-            sample_support, match_count = max(sample_support, score), match_count + (score > 0)
+            last = _find_slot_row(previous, own.slot_indices[index]) if step else -1
+            row = _find_slot_row(other, previous.partner_slots[last]) if last >= 0 else -1
+            score = _score_sighting(transform, survey, own, index, other, row)
+            if score:
+                own.match_counts[index] = previous.match_counts[last]
+            else:
+                divergence_count += row >= 0
+                row, _ = _find_nearest(transform, own, index, other)
+                score = _score_sighting(transform, survey, own, index, other, row)
             offset_m = transform.shift_m + transform.rotation * own.offsets_m[index]
-            if other.is_complete and not score and is_in_view(monitor, offset_m):
-                own.miss_counts[index] = 1
-                for row in range(previous.row_count * (step > 0)):
-                    if previous.slot_indices[row] == own.slot_indices[index] >= 0:
-                        own.miss_counts[index] = previous.miss_counts[row] + 1
+            if score:
+                sample_support, match_count = max(sample_support, score), match_count + 1
+                own.partner_slots[index] = other.slot_indices[row]
+                own.match_counts[index] += 1
+                if own.match_counts[index] == _MIN_TRACK_SAMPLES:
+                    track_support, track_count = track_support + score, track_count + 1
+            elif other.is_complete and is_in_view(monitor, offset_m, category):
+                own.miss_counts[index] = 1 + (previous.miss_counts[last] if last >= 0 else 0)
                 contradiction_count += own.miss_counts[index] >= _MIN_MISS_COUNT
         support += sample_support
-    return support, contradiction_count / max(match_count, 1), complete_excess
+    return _Replay(
+        support,
+        contradiction_count / max(match_count, 1),
+        track_support,
+        divergence_count / max(track_count, 1),
+        complete_excess < 0,
+    )
+
+
+@internal_kernel
+def _is_partial(forward: _Replay, backward: _Replay) -> bool:
+    return forward.is_partial or backward.is_partial
+
+
+@internal_kernel
+def _is_uncontradicted(forward: _Replay, backward: _Replay) -> bool:
+    ratio = max(forward.contradiction_ratio, backward.contradiction_ratio)
+    return ratio <= _MAX_CONTRADICTIONS_PER_MATCH
+
+
+@internal_kernel
+def _is_occluded(replay: _Replay) -> bool:
+    """Return whether occlusion explains the contradictions of replay."""
+    is_continuous = replay.divergence_ratio <= _MAX_DIVERGENCES_PER_TRACK
+    return is_continuous and replay.contradiction_ratio <= _MAX_OCCLUDED_RATIO
+
+
+@internal_kernel
+def _check_pair(forward: _Replay, backward: _Replay) -> int:
+    """Return the verdict of one pair of poles. Partial uploads refute nothing."""
+    if _is_partial(forward, backward):
+        return _ACCEPTED if forward.support or backward.support else _UNDECIDED
+    for replay in (forward, backward):
+        is_subset = replay.contradiction_ratio <= _MAX_SUBSET_RATIO
+        if is_subset and replay.support >= _MIN_SUBSET_SUPPORT:
+            return _ACCEPTED
+    is_occluded = _is_occluded(forward) and _is_occluded(backward)
+    if is_occluded and min(forward.track_support, backward.track_support) >= _MIN_TRACK_SUPPORT:
+        return _ACCEPTED
+    return _UNDECIDED if is_occluded or _is_uncontradicted(forward, backward) else _REFUTED
 
 
 @kernel
@@ -238,26 +366,28 @@ def _check_history(
 ) -> int:
     """Return _REFUTED, _UNDECIDED or _ACCEPTED for errors, which change the members in member_mask.
 
-    Pairs of poles without contradictions add up their support. Partial uploads refute nothing.
-    The errors may be imprecise, so each pair is first aligned on its residuals below gate_m.
+    Pairs of poles without contradictions add up their support. Partial uploads need no support,
+    unless another pair has matches or contradictions.
     """
-    if group.has_overlap:
-        return _ACCEPTED
-    verdict, total_support = _REFUTED, 0
+    total_support, is_refuted, is_supported, is_partial = 0, False, False, False
     for second in range(group.member_count):
         for first in range(second):
             if not (member_mask >> first | member_mask >> second) & 1:
                 continue
-            forward = _replay_history(state, group, errors, (first, second), gate_m)
-            backward = _replay_history(state, group, errors, (second, first), gate_m)
-            if min(forward[2], backward[2]) < 0:
+            mask = _ALL_CATEGORIES_MASK
+            forward = _replay_history(state, group, errors, (first, second), mask, gate_m)
+            backward = _replay_history(state, group, errors, (second, first), mask, gate_m)
+            verdict = _check_pair(forward, backward)
+            support = max(forward.support, backward.support)
+            if verdict == _ACCEPTED:
                 return _ACCEPTED
-            if max(forward[1], backward[1]) <= _MAX_CONTRADICTIONS_PER_MATCH:
-                verdict, total_support = _UNDECIDED, total_support + max(forward[0], backward[0])
-            for support, contradiction_ratio, _ in (forward, backward):
-                if support >= _MIN_SUBSET_SUPPORT and contradiction_ratio <= _MAX_SUBSET_RATIO:
-                    return _ACCEPTED
-    return _ACCEPTED if total_support >= _MIN_SUPPORT else verdict
+            is_refuted |= verdict == _REFUTED
+            is_supported |= verdict == _UNDECIDED and support > 0
+            is_partial |= _is_partial(forward, backward)
+            total_support += support * _is_uncontradicted(forward, backward)
+    if total_support >= _MIN_SUPPORT or (is_partial and not (is_refuted or is_supported)):
+        return _ACCEPTED
+    return _REFUTED if is_refuted and not is_supported else _UNDECIDED
 
 
 @internal_kernel
@@ -265,6 +395,9 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
     """Return whether past traffic allows the group's candidate. Reject it if it is refuted."""
     errors, mask = group.candidate.errors, group.candidate_mask
     if not find_corrected_members(group, errors) & mask:
+        return True
+    is_agreed = group.overlap_mask == _ALL_CATEGORIES_MASK
+    if is_agreed or group.candidate_overlap_lead >= _MIN_OVERLAP_LEAD:
         return True
     verdict = _check_history(state, group, errors, mask, _FIT_GATE_M)
     if verdict == _REFUTED:
@@ -276,6 +409,10 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
 @internal_kernel
 def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: float) -> bool:
     """Return whether past traffic allows delaying the members in mask. Overwrites the bridge."""
+    is_agreed = group.overlap_mask == _ALL_CATEGORIES_MASK
+    age_frames = state.scene[0].frame - group.lag_support_frame
+    if is_agreed or (group.overlap_mask and age_frames <= _MAX_LAG_SUPPORT_AGE_FRAMES):
+        return True
     errors = state.bridge[0].current.errors
     copy_errors(errors, group.current.errors, -1)
     for member in range(group.member_count):
@@ -286,12 +423,29 @@ def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: 
     return verdict == _ACCEPTED
 
 
-@internal_kernel
-def is_refinement_refuted(state: CalibrationState, group: Record) -> bool:
-    """Return whether least squares is moving poles together that see different road users."""
-    errors, mask = group.current.errors, 0
-    for member in range(group.member_count):
-        for column in (X, Y, HEADING, LATENCY):
-            deviation = errors[member, column] - group.priors[member, column]
-            mask |= (abs(deviation) > USUAL_SIGMAS[column]) << member
-    return mask != 0 and _check_history(state, group, errors, mask, _FIT_GATE_M) == _REFUTED
+@kernel
+def discard_refuted_pairs(state: CalibrationState, group: Record) -> None:
+    """Zero scene.pair_ratios where past traffic shows that two poles see different road users.
+
+    Least squares would pull such poles together, and their residuals would count as noise. While
+    that is undecided, this applies to the pairs that may be in different lanes.
+    """
+    scene, errors = state.scene[0], group.current.errors
+    for pair in range(scene.pair_count):
+        row, other = scene.pair_rows[pair, 0], scene.pair_rows[pair, 1]
+        first, second = int(scene.members[row]), int(scene.members[other])
+        category = max(get_category(scene, row), get_category(scene, other))
+        overlap = _get_pair_overlap(group, first, second, category)
+        if overlap.is_proven:
+            continue
+        if overlap.replay_frame != scene.frame:
+            mask = 1 << category
+            forward = _replay_history(state, group, errors, (first, second), mask, _FIT_GATE_M)
+            backward = _replay_history(state, group, errors, (second, first), mask, _FIT_GATE_M)
+            is_partial = _is_partial(forward, backward)
+            overlap.verdict = _ACCEPTED if is_partial else _check_pair(forward, backward)
+            overlap.replay_frame = scene.frame
+        x_m, y_m, _, _, _, _, _ = compute_residual(scene, row, other)
+        is_distant = x_m**2 + y_m**2 > _MIN_LANE_OFFSET_M**2
+        if overlap.verdict == _REFUTED or (overlap.verdict == _UNDECIDED and is_distant):
+            scene.pair_ratios[pair] = 0.0

@@ -14,6 +14,7 @@ from polefuse.fusion.calibration.health import is_confirmed
 from polefuse.fusion.calibration.matching import (
     compute_ratio,
     compute_residual,
+    get_category,
     measure_novelty,
     measure_speed,
 )
@@ -48,6 +49,7 @@ _CAR_LENGTH_M: Final = 5.0
 _COINCIDENCE_SCORE: Final = 0.5
 _COINCIDENCE_M: Final = 6.0
 _MAX_GAIN: Final = 7.0  # per comparison, so that one late image decides nothing
+_MIN_SUPPORT_GAIN: Final = 0.5  # from which a lag explains a sighting
 _UNSETTLED_EVIDENCE: Final = 3.0
 # The negative prior log-odds of a change by each lag, of each late pole, and of a late majority.
 # A small lag costs more because a sensor's persistent error resembles it.
@@ -98,7 +100,9 @@ def _get_gain_offset(late_member: int, punctual_member: int) -> int:
 
 
 @internal_kernel
-def _compare_members(scene: Record, member: int, other: int, elapsed_s: float) -> None:
+def _compare_members(
+    scene: Record, group: Record, member: int, other: int, elapsed_s: float
+) -> None:
     """Write scene.lag_gains for both orders of two members, from the moving objects of member."""
     lags_s = load_vector(_LAGS_S, 0)
     own_gains = other_gains = 0 * lags_s
@@ -115,6 +119,9 @@ def _compare_members(scene: Record, member: int, other: int, elapsed_s: float) -
             novelty = measure_novelty(speed_m_s + _ERROR_DRIFT_M_S, elapsed_s) * (1 + 1.5 * shift)
             own_gains += novelty * (earlier - baseline)
             other_gains += novelty * (later - baseline)
+            is_explained = pack_mask(max(earlier, later) > baseline + _MIN_SUPPORT_GAIN) != 0
+            if is_explained and group.overlap_mask >> get_category(scene, row) & 1:
+                group.lag_support_frame = scene.frame
     store_vector(scene.lag_gains, _get_gain_offset(member, other), own_gains)
     store_vector(scene.lag_gains, _get_gain_offset(other, member), other_gains)
 
@@ -174,7 +181,7 @@ def detect_lag(
             is_new = max(pair[0].upload_frame, pair[1].upload_frame) > group.compared_frame
             # The tokens of an excluded pole have no slots, and therefore no velocities.
             members = (second, first) if pair[0].is_excluded else (first, second)
-            _compare_members(scene, members[0], members[1], elapsed_s * is_new)
+            _compare_members(scene, group, members[0], members[1], elapsed_s * is_new)
     best_mask, best_lag_s, group.has_lag_evidence = 0, 0.0, False
     best_log_odds = -_compute_lag_cost(group, monitors, 0, 0.0) / 2
     for mask in range(1, (1 << group.member_count) - 1):

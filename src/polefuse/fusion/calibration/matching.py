@@ -64,6 +64,12 @@ def get_position(scene: Record, row: int) -> complex:
 
 
 @internal_kernel
+def get_category(scene: Record, row: int) -> int:
+    """Return 1 if the object of row is probably a vehicle, and otherwise 0."""
+    return int(scene.vehicle_probability[row] > 0.5)
+
+
+@internal_kernel
 def measure_speed(scene: Record, row: int) -> float:
     """Return the part of the speed of row that its variance does not explain."""
     excess = scene.vx_m_s[row] ** 2 + scene.vy_m_s[row] ** 2 - 2 * scene.velocity_m2_s2[row]

@@ -25,7 +25,7 @@ from polefuse.fusion.calibration.health import (
 from polefuse.fusion.calibration.history import (
     check_candidate_history,
     check_lag_history,
-    is_refinement_refuted,
+    discard_refuted_pairs,
     record_history,
 )
 from polefuse.fusion.calibration.latency import adopt_lag, detect_lag
@@ -177,11 +177,9 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
     is_converged = current.update_count >= _CONVERGED_UPDATE_COUNT and not group.is_ambiguous
     period = _CONVERGED_PERIOD_FRAMES if is_converged else _REFINEMENT_PERIOD_FRAMES
     if interval >= period or current.update_count < _INITIAL_UPDATE_COUNT:
-        if not is_refinement_refuted(state, group):
-            update_noise(scene, group, sightings, monitors, sector, trusted_mask)
-            refine_estimate(
-                scene, group, sightings, current, trusted_mask, trusted_mask, interval_s
-            )
+        discard_refuted_pairs(state, group)
+        update_noise(scene, group, sightings, monitors, sector, trusted_mask)
+        refine_estimate(scene, group, sightings, current, trusted_mask, trusted_mask, interval_s)
         group.updated_frame = frame
     if group.candidate_mask:
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)

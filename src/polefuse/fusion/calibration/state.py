@@ -26,6 +26,8 @@ MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
 HISTORY_LENGTH: Final = 64
 HISTORY_SIGHTING_COUNT: Final = 32
+# A category is 1 for vehicles and 0 for other road users, which poles detect in different areas.
+CATEGORY_COUNT: Final = 2
 
 # One token without the estimated errors of its pole, in the axes that the survey implies.
 SIGHTING_DTYPE: Final = np.dtype(
@@ -53,7 +55,9 @@ SAMPLE_DTYPE: Final = np.dtype(
         ("velocities_m_s", np.complex64, HISTORY_SIGHTING_COUNT),  # 0 unless it is known to move
         *((name, np.float32, HISTORY_SIGHTING_COUNT) for name in ("ages_s", "variances_m2")),
         ("slot_indices", np.int32, HISTORY_SIGHTING_COUNT),
-        ("miss_counts", np.int8, HISTORY_SIGHTING_COUNT),  # scratch space
+        # Scratch space: the other pole's matched slot, and the consecutive misses and matches.
+        ("partner_slots", np.int32, HISTORY_SIGHTING_COUNT),
+        *((name, np.int8, HISTORY_SIGHTING_COUNT) for name in ("miss_counts", "match_counts")),
         ("is_vehicle", np.int8, HISTORY_SIGHTING_COUNT),
         ("row_count", np.int32),
         ("is_complete", np.bool_),
@@ -70,7 +74,7 @@ MONITOR_DTYPE: Final = np.dtype(
         *((name, np.float32) for name in ("log_variance", "variance_information")),
         # By bearing, in the axes that the survey implies. See field_of_view.py.
         *((name, np.float32, BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
-        ("seen_ranges_m", np.float32, BEARING_BIN_COUNT),  # of the furthest sighting
+        ("seen_ranges_m", np.float32, (CATEGORY_COUNT, BEARING_BIN_COUNT)),  # furthest sighting
         ("axis", np.complex64),  # the surveyed heading, of unit length
         # See health.py.
         ("miss_evidence", np.float32, BEARING_BIN_COUNT),
@@ -104,6 +108,16 @@ ESTIMATE_DTYPE: Final = np.dtype(
     ]
 )
 
+# Whether poles see the same road users of one category. See history.py.
+OVERLAP_DTYPE: Final = np.dtype(
+    [
+        # Moving sightings in another pole's view, and those that it matched.
+        *((name, np.float32) for name in ("shared_count", "matched_count")),
+        ("replay_frame", np.int64),  # in which verdict was last computed
+        *((name, np.int32) for name in ("is_proven", "verdict")),
+    ]
+)
+
 GROUP_DTYPE: Final = np.dtype(
     [
         *((name, np.int64) for name in ("member_count", "compared_frame", "updated_frame")),
@@ -119,13 +133,16 @@ GROUP_DTYPE: Final = np.dtype(
         ("candidate_lead", np.float64),  # its log-odds against current
         ("candidate_gain", np.float64),  # its log-likelihood ratio on the newest sightings alone
         ("candidate_weight", np.float64),  # how much the objects in view may still count
-        # The part of the lead that moving objects gave.
-        ("candidate_motion_lead", np.float64),
+        # The part of the lead that moving objects gave, and those of overlap_mask's categories.
+        *((name, np.float64) for name in ("candidate_motion_lead", "candidate_overlap_lead")),
         # All that matches have added to the lead, and the part that resolves a contradiction.
         *((name, np.float64) for name in ("candidate_support", "candidate_resolved_support")),
-        # See history.py. The last two count moving sightings in other poles' views, and matches.
-        *((name, np.int64) for name in ("has_overlap", "sample_count", "sample_frame")),
-        *((name, np.int64) for name in ("shared_count", "matched_count")),
+        # See history.py. overlap_mask has the categories on which any two members have agreed.
+        *((name, np.int64) for name in ("overlap_mask", "sample_count", "sample_frame")),
+        ("overlaps", OVERLAP_DTYPE, CATEGORY_COUNT),
+        ("pair_overlaps", OVERLAP_DTYPE, MAX_MEMBERS**2 * CATEGORY_COUNT),
+        # The newest frame in which a lag explained an object of a category in overlap_mask.
+        ("lag_support_frame", np.int64),
         ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
         # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
