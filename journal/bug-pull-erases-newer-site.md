@@ -7,10 +7,13 @@ revision. After the restore, a removed pole was back with its key.
 
 **Cause.** Commands adopted a later decided `access.json`, but only `site restore` did so for `site.toml`.
 
-**Fix.** Every command first sends the nodes a later decided site file, with its bundles. `site pull` refuses to overwrite a file that stems from a
-later revision which it cannot send, because the file was edited, belongs to another line of changes, or was written by 0.1.0. It says how to go on.
-`site restore` now also waits until the sectors that are not moving use that revision.
+**Fix.** `site pull` and the site commands refuse a file that stems from a later revision than the nodes have, and say how to go on. Only `site restore` sends it.
 
-**Cost.** A restore from copies that predate a change takes about 2 s longer.
+**pull-stops-restored-site, keys-list-deletes-results.** The first fix let every command send that file. The next tester model ran `site pull` and `keys list` from a directory
+whose revisions a restore had given up. The serving site lost its quorum, or applied a shorter retention period and deleted results. That push is removed again.
 
-**Test.** `test_pull_keeps_the_revisions_that_only_the_site_file_has`.
+**pulled-directory-cannot-restore.** The same tester restored from a pulled directory, which named a bundle that neither it nor the backups had. `site pull` now copies the bundles.
+
+**Cost.** A directory whose revisions were given up needs one edit before `site pull`.
+
+**Tests.** `test_pull_keeps_the_revisions_that_only_the_site_file_has`, `test_no_command_sends_the_revisions_that_a_restore_gave_up` and `test_pulled_directory_restores_a_later_bundle`.

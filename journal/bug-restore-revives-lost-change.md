@@ -9,9 +9,15 @@
 bundle or secret was lost. Any other command on the copies would have done the same.
 
 **Fix.** A vote says whether its accepted change came only from the cache directory. If all votes on it do, the proposer decides it only if
-the files that its command created still exist: a root key, an authority's key, a node's key, a new sector's marker or a bundle.
+the files that its command created still exist: a root key, an authority's key, a new sector's marker or a bundle.
 Otherwise a restore, or a change on copies that await one, gives it up and says so, provided that all voters answer. `site pull` leaves it alone.
 The restore runs that round before service resumes, and saves a change that returns, so a lost revocation applies before any token is served.
+
+**lost-add-node-blocks-revocation.** A node's key was on that list at first. The next tester model added a node during an unmount, after which no other site directory
+could revoke a token. The site runs without that key, so the change is now decided again.
+
+**pull-erases-remembered-revocation.** The same tester showed that a `site pull` before the loss clears the remembered change. The manual had called that memory
+certain for one commit. It is a by-product of the votes, and the remedy remains to repeat the revocations.
 
 **Cost.** With a voter down, such a change blocks commands until that node or the missing file is back. Votes have one more optional field.
 

@@ -13,6 +13,10 @@ a change while a voter runs on a copy that awaits it. A promise on an earlier ba
 Keeping the whole access list in the cache directory was rejected: it would bring back a lost root key or authority after every restore with an old site directory.
 
 **Cost.** Before `site restore --without-data`, nothing can be revoked; the nodes serve no token then. Changes of the node list stay possible, because
-a restore may need a dead node replaced. If the volumes return instead, the next command from that site directory sends them again.
+a restore may need a dead node replaced. If the volumes return instead, the next `site pull` decides such a change again, if it was the only one.
+
+**unmount-guard-skipped-by-early-copy.** The next tester model used a directory that was copied before `site bootstrap`. `site pull` now removes its bootstrap markers.
+**Open** without that pull (`test_revocation_from_an_early_directory_survives_a_mount`), and as **unmount-guard-skipped-by-leftover**, where one mount point hides an old history
+that passes for a copy awaiting its restore. Both need the nodes to apply the change in their cache directories by themselves, which was not tried.
 
 **Tests.** `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`.

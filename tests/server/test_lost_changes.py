@@ -1,14 +1,13 @@
 """Commands on real nodes whose data directories lack decided changes."""
 
+import contextlib
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
-from polefuse.config import site_edits
 from polefuse.config.access import compute_key_id
 from polefuse.config.configuration import Configuration
-from polefuse.config.site import Node
 from polefuse.config.site_directory import write_site_directory
 from polefuse.server.admin.histories import HistoryOperator
 from polefuse.server.admin.lost_changes import describe_missing_input
@@ -27,6 +26,24 @@ def cluster(tmp_path):
         yield cluster
 
 
+def replace_directory(cluster, name, source_name):
+    shutil.rmtree(cluster.path / name)
+    shutil.copytree(cluster.path / source_name, cluster.path / name)
+
+
+@contextlib.contextmanager
+def unmount_volumes(cluster):
+    with restart_nodes(cluster):
+        for name in NAMES:
+            (cluster.path / name).rename(cluster.path / f"{name}-volume")
+    yield
+    with restart_nodes(cluster):
+        for name in NAMES:
+            shutil.rmtree(cluster.path / name)
+            (cluster.path / f"{name}-volume").rename(cluster.path / name)
+    cluster.wait_until_ready()
+
+
 def create_copies(cluster):
     cluster.receive_results(cluster.get_urls()[0], 0, 10)
     for name in NAMES:
@@ -38,8 +55,7 @@ def create_copies(cluster):
 def install_copies(cluster, names):
     with restart_nodes(cluster):
         for name in names:
-            shutil.rmtree(cluster.path / name)
-            shutil.copytree(cluster.path / f"{name}-copy", cluster.path / name)
+            replace_directory(cluster, name, f"{name}-copy")
 
 
 @pytest.mark.processes
@@ -85,20 +101,61 @@ def test_restore_keeps_and_saves_a_lost_revocation(cluster):
 def test_no_revocation_is_saved_only_below_the_mount_points(cluster, change_count):
     for index in range(change_count):
         cluster.run_command("site", "set-budget", 0, 5 + index)
-    with restart_nodes(cluster):
-        for name in NAMES:
-            (cluster.path / name).rename(cluster.path / f"{name}-volume")
-    for arguments in (("keys", "revoke-pole", "id:1"), ("site", "remove-poles", "id:1")):
-        refusal = cluster.run_command(*arguments, expected_status=1).stderr
-        assert "nothing was changed; mount the data volumes" in refusal
-    cluster.run_command("site", "pull")
-    assert cluster.site.revision == 1 + change_count
-    with restart_nodes(cluster):
-        for name in NAMES:
-            shutil.rmtree(cluster.path / name)
-            (cluster.path / f"{name}-volume").rename(cluster.path / name)
-    cluster.wait_until_ready()
+    with unmount_volumes(cluster):
+        for arguments in (("keys", "revoke-pole", "id:1"), ("site", "remove-poles", "id:1")):
+            refusal = cluster.run_command(*arguments, expected_status=1).stderr
+            assert "nothing was changed; mount the data volumes" in refusal
+        cluster.run_command("site", "pull", expected_status=1 if change_count else 0)
+        assert cluster.site.revision == 1 + change_count
     cluster.run_command("keys", "revoke-pole", "id:1")
+
+
+@pytest.mark.processes
+def test_pull_tells_an_early_directory_that_the_site_is_bootstrapped(cluster):
+    replace_directory(cluster, "site", "installed")
+    assert cluster.directory.get_bootstrap_path(0).exists()
+    cluster.run_command("site", "pull")
+    with unmount_volumes(cluster):
+        cluster.run_command("keys", "revoke-pole", "id:1", expected_status=1)
+
+
+@pytest.mark.processes
+def test_node_added_below_the_mount_points_blocks_no_other_directory(cluster):
+    shutil.copytree(cluster.directory.path, cluster.path / "site-copy")
+    with unmount_volumes(cluster):
+        cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}")
+    replace_directory(cluster, "site", "site-copy")
+    cluster.run_command("site", "pull")
+    cluster.run_command("keys", "revoke-pole", "id:1")
+
+
+@pytest.mark.processes
+def test_no_command_sends_the_revisions_that_a_restore_gave_up(cluster):
+    create_copies(cluster)
+    for budget in (5, 6):
+        cluster.run_command("site", "set-budget", 0, budget)
+    shutil.copytree(cluster.directory.path, cluster.path / "site-later")
+    install_copies(cluster, (*NAMES, "site"))
+    cluster.run_command("site", "restore", "--yes")
+    replace_directory(cluster, "site", "site-later")
+    cluster.run_command("keys", "list")
+    assert cluster.fetch_status("n0")["site_revision"] == 1
+    assert "set revision = 1" in cluster.run_command("site", "pull", expected_status=2).stderr
+    cluster.directory.save_site(replace(cluster.site, revision=1))
+    cluster.run_command("site", "pull")
+    assert {cluster.fetch_status(name)["site_revision"] for name in NAMES} == {1}
+    assert cluster.site.lineage[1:] == ()
+
+
+@pytest.mark.processes
+def test_pulled_directory_restores_a_later_bundle(cluster):
+    create_copies(cluster)
+    cluster.run_command("site", "set-bundle", "dense")
+    replace_directory(cluster, "site", "site-copy")
+    cluster.run_command("site", "pull")
+    install_copies(cluster, NAMES)
+    cluster.run_command("site", "restore", "--yes")
+    assert len(cluster.receive_results(cluster.get_urls()[0], 0, 10)) == 10
 
 
 @pytest.mark.processes
@@ -112,7 +169,9 @@ def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster):
     assert "has revision 3" in cluster.run_command("site", "pull", expected_status=2).stderr
     assert cluster.site == edited
     cluster.directory.save_site(expected)
-    cluster.run_command("site", "pull")
+    for arguments in (("pull",), ("set-budget", 0, 6)):
+        assert "has revision 3" in cluster.run_command("site", *arguments, expected_status=2).stderr
+        assert cluster.site == expected
     cluster.run_command("site", "restore", "--yes")
     assert cluster.site == expected
     assert cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]["revision"] == 3
@@ -138,19 +197,17 @@ def test_restore_awaits_no_history_that_was_deleted(cluster):
     assert 2 not in operator.fetch_members()[0]
 
 
-def test_each_file_that_a_command_creates_is_an_input_of_its_change(tmp_path):
+def test_each_file_that_the_site_needs_after_a_change_is_an_input_of_it(tmp_path):
     directory = write_site_directory(tmp_path / "site", build_test_site(1, 1, build_nodes(3, 1)))
     directory.get_bootstrap_path(0).unlink()
     old_directory = type(directory)(shutil.copytree(directory.path, tmp_path / "copy"))
     base = Configuration(directory.load_site(), directory.load_access())
     site, access = base.site, base.access
-    directory.mark_new_nodes([Node(3, "new", "127.0.0.1", 9000, 1)])
     directory.mark_new_sectors([1], "checksum")
     sectors = (*site.sectors, replace(site.sectors[0], id=1))
     successors = {
         "root key": replace(access, root_key_ids=(compute_key_id(directory.add_root_key()),)),
         "authority": replace(access, authorities=(directory.add_authority(),)),
-        "node new": site_edits.add_node(site, "new", "127.0.0.1", 9000, 1, ""),
         "sector 1": replace(site, sectors=sectors, lineage=("checksum",)),
         "bundle": replace(site, sectors=(replace(site.sectors[0], bundle_hashes=("a",)),)),
     }

@@ -28,6 +28,7 @@ from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
 from polefuse.server.admin.cluster_view import ClusterView, check_move, list_pending_work
 from polefuse.server.admin.directory_updates import (
     prepare_key_files,
+    save_bundle_archive,
     save_configuration,
     save_credentials,
 )
@@ -37,6 +38,7 @@ from polefuse.server.admin.histories import (
     is_bootstrapped,
     list_interrupted_sectors,
     recall_former_members,
+    remove_initial_markers,
 )
 from polefuse.server.admin.lost_changes import describe_missing_input, has_history, list_copy_ids
 from polefuse.server.admin.progress import wait_for_sectors
@@ -84,19 +86,6 @@ class Administrator:
         self._client.destroyed_ids = self.site.destroyed_node_ids
         self.down_ids = {node.id for node in view.failures}
         self._adopt_local_access()
-        self._adopt_local_site(view)
-
-    def _adopt_local_site(self, view: ClusterView) -> None:
-        """Send the nodes in view a later decided site file, whose revisions they have lost."""
-        if self.directory.load_header().revision <= self.site.revision:
-            return
-        try:
-            self.site = choose_revision(self.site, self.directory.load_site())
-        except InputError:
-            return  # The file is edited or conflicts, which each command reports in its own way.
-        self._client.destroyed_ids = self.site.destroyed_node_ids
-        HistoryOperator(self.directory, self.site, self.site.sectors).upload_bundles()
-        self._client.push_configuration(list(view.statuses), Configuration(self.site, self.access))
 
     def _adopt_local_access(self) -> None:
         """Keep a key revoked even if all nodes were started from earlier copies of their disks.
@@ -168,6 +157,7 @@ class Administrator:
 
     def require_no_local_edits(self) -> None:
         """Raise InputError if rewriting the site file would discard an edit."""
+        self._require_no_later_revision()
         local, running = self.local_site, self.site
         if local.revision >= running.revision and compute_checksum(local) != compute_checksum(
             running
@@ -406,9 +396,12 @@ class Administrator:
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
         self._settle_interrupted_change()
+        self._require_no_later_revision()
+        view = self.fetch_view()
         with self._lock_directory():
-            self._require_no_later_revision()
+            self._save_missing_bundles(view)
             save_configuration(self.directory, self.site, self.access)
+        remove_initial_markers(self.directory, view.statuses.values())
         if sectors := list_interrupted_sectors(self.directory, self.site):
             try:
                 HistoryOperator(self.directory, self.site, sectors).bootstrap_sectors()
@@ -417,28 +410,51 @@ class Administrator:
                     f"A new sector has not started ({error}); run `polefuse site bootstrap`"
                 )
 
+    def _fetch_bundle(self, view: ClusterView, bundle_hash: str) -> bytes | None:
+        """Return the archive of a bundle if a node in view holds it."""
+        for node in view.statuses:
+            with contextlib.suppress(ClusterError):
+                return self._client.fetch_bundle(node, bundle_hash)
+        return None
+
+    def _save_missing_bundles(self, view: ClusterView) -> None:
+        """Copy the sectors' bundles to the directory, since the nodes' backups may predate them."""
+        for bundle_hash in {item for sector in self.site.sectors for item in sector.bundle_hashes}:
+            if read_bundle_archive(self.directory.path, bundle_hash):
+                continue
+            if archive := self._fetch_bundle(view, bundle_hash):
+                save_bundle_archive(self.directory, bundle_hash, archive)
+            else:
+                self._report(f"Neither this directory nor a running node has bundle {bundle_hash}")
+
     def _require_no_later_revision(self) -> None:
-        """Raise InputError if the site file may be the only record of a decided revision."""
-        header, running = self.directory.load_header(), self.site
+        """Raise InputError if the site file may be the only record of a decided revision.
+
+        Only a restore may send such a file, because an earlier restore may have given it up.
+        """
+        header = self.directory.load_header()
+        if header.revision > self.site.revision:  # A concurrent command may have saved it.
+            self._refresh_state()
+        running = self.site
         # Version 0.1.0 wrote no lineage.
         is_released = not (running.id or header.lineage or running.lineage[1:])
         is_unknown = bool(set(header.lineage[-1:]) - set(running.lineage))
         if header.revision > running.revision and (is_released or is_unknown):
+            self._require_data_volume(self.fetch_view())
             raise InputError(
                 f"{self.directory.site_path} has revision {header.revision}, which the nodes at "
-                f"revision {running.revision} lack. Undo its edits and run `polefuse site "
-                f"restore`, or keep a copy, set revision = {running.revision}, run `polefuse site "
-                "pull`, and repeat the changes that the copy holds"
+                f"revision {running.revision} lack. If they await a restore, undo its edits and "
+                "run `polefuse site restore`. Otherwise keep a copy, set revision = "
+                f"{running.revision}, run `polefuse site pull`, and repeat the changes that the "
+                "copy holds"
             )
 
     def _create_proposer(
         self, view: ClusterView, restored_ids: Collection[int]
     ) -> ConfigurationProposer:
         def has_bundle(bundle_hash: str) -> bool:
-            for node in view.statuses:
-                with contextlib.suppress(ClusterError):
-                    return bool(self._client.fetch_bundle(node, bundle_hash))
-            return bool(read_bundle_archive(self.directory.path, bundle_hash))
+            archive = read_bundle_archive(self.directory.path, bundle_hash)
+            return bool(archive or self._fetch_bundle(view, bundle_hash))
 
         base = Configuration(self.site, self.access)
         describe = functools.partial(describe_missing_input, self.directory, base, has_bundle)
@@ -460,10 +476,9 @@ class Administrator:
         proposer = self._create_proposer(view, view.reachable_ids if accepts_loss else ())
         try:
             decided = proposer.decide_successor(base)
-        except ClusterError:
+        except ClusterError as error:
             self._report(
-                "Too few nodes can vote, so the change of an interrupted command may still take "
-                "effect later"
+                f"The change of an interrupted command may still take effect later ({error})"
             )
             return False
         self._report_discarded_change(proposer)

@@ -3,10 +3,11 @@
 from collections.abc import Hashable, Iterator
 
 from polefuse.config.access import AccessList
+from polefuse.config.files import replace_file
 from polefuse.config.pole_file import list_replica_addresses, load_pole_file
 from polefuse.config.site import Site
-from polefuse.config.site_directory import SiteDirectory
-from polefuse.durability import sync_directory
+from polefuse.config.site_directory import SiteDirectory, get_bundle_path
+from polefuse.durability import create_directory, sync_directory
 from polefuse.errors import InputError
 
 
@@ -37,6 +38,16 @@ def save_configuration(directory: SiteDirectory, site: Site, access: AccessList)
             sync_directory(marker_path.parent)
     save_credentials(directory, site, access)
     directory.save_site(site)
+
+
+def save_bundle_archive(directory: SiteDirectory, bundle_hash: str, archive: bytes) -> None:
+    """Write archive to the directory's file for bundle_hash."""
+    path = get_bundle_path(directory.path, bundle_hash)
+    try:
+        create_directory(path.parent)
+        replace_file(path, archive)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
 
 
 def save_credentials(directory: SiteDirectory, site: Site, access: AccessList) -> None:

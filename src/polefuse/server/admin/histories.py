@@ -3,7 +3,7 @@
 import contextlib
 import secrets
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from statistics import median_low
 from typing import Final
@@ -19,6 +19,7 @@ from polefuse.replication.interface import Permit, ReplicaStatus
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
 from polefuse.server.admin.survival import find_members
 from polefuse.server.bundle_store import read_bundle_archive
+from polefuse.server.status import NodeStatus
 
 DEFAULT_TIMEOUT_S: Final = 30.0
 _POLL_INTERVAL_S: Final = 0.1
@@ -94,7 +95,7 @@ class HistoryOperator:
 
         It first waits until the replicas have heard those of the nodes that are retiring.
         """
-        self.upload_bundles()
+        self._upload_bundles()
         holder_ids = self._fetch_holders(self._wait_for_replicas(_list_disk_errors))
 
         def list_unheard_replicas(statuses: _Statuses) -> Iterator[str]:
@@ -135,7 +136,7 @@ class HistoryOperator:
 
     def validate_copies(self, allows_empty: bool) -> list[int]:
         """Return the IDs of the empty sectors. Raise ClusterError if a restore must be refused."""
-        self.upload_bundles()
+        self._upload_bundles()
         statuses = self._wait_for_replicas(_list_disk_errors)
         for sector, replicas in statuses.items():
             histories = {
@@ -186,7 +187,7 @@ class HistoryOperator:
             for node in self._list_retiring_nodes(sector)
         )
 
-    def upload_bundles(self) -> None:
+    def _upload_bundles(self) -> None:
         """A replica does not start without its bundles, which an empty node or a copy may lack."""
         for bundle_hash in {item for sector in self._sectors for item in sector.bundle_hashes}:
             if archive := read_bundle_archive(self._directory.path, bundle_hash):
@@ -263,6 +264,18 @@ def is_bootstrapped(directory: SiteDirectory, site: Site) -> bool:
         or _get_sent_path(directory, sector.id).exists()
         for sector in site.sectors
     )
+
+
+def remove_initial_markers(directory: SiteDirectory, statuses: Iterable[NodeStatus]) -> None:
+    """Record which sectors were started from another copy of directory, according to statuses."""
+    started_ids = {
+        item.id for status in statuses for item in status.sectors if item.replication.history_id
+    }
+    with _report_file_errors():
+        for sector in started_ids:
+            if _read_marker(directory, sector) == "":
+                (path := directory.get_bootstrap_path(sector)).unlink(missing_ok=True)
+                sync_directory(path.parent)
 
 
 def _read_marker(directory: SiteDirectory, sector: int) -> str | None:

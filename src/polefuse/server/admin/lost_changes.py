@@ -36,7 +36,7 @@ def describe_missing_input(
     has_bundle: Callable[[str], bool],
     successor: Configuration,
 ) -> str | None:
-    """Return a file that the command which proposed successor created, and that is missing now."""
+    """Return a missing file that successor needs, and that its command has created."""
     access, site = successor.access, successor.site
     if key_ids := set(access.root_key_ids[:1]) - set(base.access.root_key_ids):
         with contextlib.suppress(InputError):
@@ -48,10 +48,6 @@ def describe_missing_input(
             directory.load_authority(replace(access, authorities=(authority,)))
         except InputError:
             return "private key of a certificate authority"
-    node_ids = {node.id for node in base.site.nodes}
-    for node in (node for node in site.nodes if node.id not in node_ids):
-        if not (directory.get_new_node_path(node).exists() or directory.find_public_key(node)):
-            return f"private key of node {node.name}"
     sectors = (*base.site.sectors, *list_interrupted_sectors(directory, site))
     if sector_ids := {item.id for item in site.sectors} - {item.id for item in sectors}:
         return f"history of sector {min(sector_ids)}"

@@ -4,14 +4,13 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
-from polefuse.config.files import replace_file
 from polefuse.config.site import Sector
 from polefuse.config.site_directory import get_bundle_path
 from polefuse.config.site_edits import set_bundle
 from polefuse.constants import FRAMES_PER_SECOND
-from polefuse.durability import create_directory
 from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
+from polefuse.server.admin.directory_updates import save_bundle_archive
 from polefuse.server.admin.disk_forecast import count_retained_frames
 from polefuse.server.sector.status import SectorStatus
 
@@ -20,9 +19,7 @@ def upload_bundle(administrator: Administrator, archive: bytes) -> str:
     """Save archive on the running nodes and in the site directory, and return its hash."""
     client = ClusterClient(administrator.directory, "admin")
     bundle_hash = client.push_bundle(list(administrator.fetch_statuses()), archive)
-    path = get_bundle_path(administrator.directory.path, bundle_hash)
-    create_directory(path.parent)
-    replace_file(path, archive)
+    save_bundle_archive(administrator.directory, bundle_hash, archive)
     return bundle_hash
 
 
