@@ -123,3 +123,12 @@ def test_jitter_drift_and_a_burst_are_no_backlog():
     for frame in range(100_000):
         send_frame = 530 if 500 <= frame < 530 else frame
         assert not detector.detect_backlog(frame, send_frame / 10 * 1.0005 + random.random() / 4)
+
+
+def test_spare_stays_while_it_is_the_only_timely_replica():
+    selector = ReplicaSelector(Random(0))
+    for _ in range(3):
+        selector.select_replicas(URLS, {"a": 0, "b": 0}, 0)
+    for frame in range(10, 300, 5):
+        frames = {"a": frame - 5, "b": frame - 5, "c": frame}
+        assert selector.select_replicas(URLS, frames, frame / 10, is_congested=frame < 110) == URLS

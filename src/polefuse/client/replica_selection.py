@@ -87,6 +87,9 @@ class ReplicaSelector(Generic[Replica]):
         has_spare = set(self._selected).issuperset(replicas[_REQUIRED_STREAM_COUNT:])
         self.is_degraded = has_spare and len(healthy) < _REQUIRED_STREAM_COUNT
         advance_s = min(self._advance_times_s.get(replica, -math.inf) for replica in preferred)
+        # A spare that is ahead of both others shows that their paths cause the delays.
+        if healthy and healthy.isdisjoint(preferred):
+            is_congested = False
         if is_congested and now_s < advance_s + _CONGESTED_SILENCE_TIMEOUT_S:
             self._spare_start_s, self._spare_end_s = math.inf, -math.inf
         elif healthy.issuperset(preferred):
