@@ -134,6 +134,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [restore-skips-copies](bug-restore-skips-copies.md),
 [stale-owner-blocks-changes](bug-stale-owner-blocks-changes.md),
 [revocation-ignored-by-primary](bug-revocation-ignored-by-primary.md),
+[announced-revision-stops-site](bug-announced-revision-stops-site.md),
+[client-drops-only-timely-replica](bug-client-drops-only-timely-replica.md),
 [change-hangs-on-member-cut-off-mid-command](bug-change-hangs-on-member-cut-off-mid-command.md),
 [expired-frame-served-after-pause](bug-expired-frame-served-after-pause.md),
 [zeroed-vote-block](bug-zeroed-vote-block.md),

@@ -10,7 +10,7 @@ from typing import Final
 import msgspec
 
 from polefuse.config.site import Replica
-from polefuse.server.configuration_sync import ConfigurationSynchronizer
+from polefuse.server.configuration_sync import ConfigurationSynchronizer, Decision
 from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.worker_configuration import WorkerConfiguration
@@ -30,11 +30,13 @@ _LEASE_DURATION_S: Final = 3
 
 
 class Announcement(msgspec.Struct, frozen=True, array_like=True, tag=0):
-    """The revisions that the sender uses."""
+    """The configuration that the sender uses, and the newer ones that it has heard of."""
 
     site_identity: int
     site_revision: int
     access_revision: int
+    checksum: str
+    missed_decisions: list[Decision]
 
 
 class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -100,6 +102,10 @@ class ConfigurationGossip:
         if isinstance(message, Announcement):
             if message.site_identity == configuration.site.compute_identity():
                 self._announcements[peer] = message, time.monotonic()
+                decision = Decision(
+                    message.site_revision, message.access_revision, message.checksum
+                )
+                self._synchronizer.record_decisions([decision, *message.missed_decisions])
         elif isinstance(message, ChunkRequest):
             document, offset = configuration.configuration_json, message.offset
             content = bytes(document[offset : offset + _CHUNK_BYTES])
@@ -111,9 +117,16 @@ class ConfigurationGossip:
         """Queue the announcements and start the fetch that are due. Call it periodically."""
         configuration, now_s = self._get_configuration(), time.monotonic()
         site, access = configuration.site, configuration.access
+        missed_decisions = self._synchronizer.list_missed_decisions()
         if configuration.checksum and now_s >= self._announcement_s:
             self._announcement_s = now_s + _ANNOUNCEMENT_INTERVAL_S
-            announcement = Announcement(site.compute_identity(), site.revision, access.revision)
+            announcement = Announcement(
+                site.compute_identity(),
+                site.revision,
+                access.revision,
+                configuration.checksum,
+                missed_decisions,
+            )
             for peer in filter(self._links.is_connected, self._peers):
                 self._queue_message(peer, announcement)
         revisions: dict[int, int] = {}  # by node ID
@@ -126,13 +139,13 @@ class ConfigurationGossip:
         self._context.announced_access_revisions[self._links.local.worker] = (
             self._synchronizer.select_revision(revisions)
         )
-        if not sources:
+        if not sources and not missed_decisions:
             self._fetch_s = now_s + _FETCH_DELAY_S
         elif self._fetch_task is None and now_s >= max(
             self._fetch_s, self._context.fetch_lease_expiry_s.value
         ):
             self._renew_lease()
-            self._fetch_task = asyncio.create_task(self._adopt_from_peer(random.choice(sources)))
+            self._fetch_task = asyncio.create_task(self._adopt_newer_configuration(sources))
 
     def _queue_message(self, peer: Replica, message: GossipMessage) -> None:
         if self._context.environment.can_send_to_peer(peer.node):
@@ -143,10 +156,13 @@ class ConfigurationGossip:
         """Keep the other workers from fetching too. A race only costs a second transfer."""
         self._context.fetch_lease_expiry_s.value = int(time.monotonic()) + _LEASE_DURATION_S
 
-    async def _adopt_from_peer(self, peer: Replica) -> None:
+    async def _adopt_newer_configuration(self, sources: list[Replica]) -> None:
         try:
-            if content := await self._fetch_configuration(peer):
-                await self._synchronizer.adopt_configuration(peer.node, content)
+            await self._synchronizer.adopt_accepted_proposal()
+            if sources and self._synchronizer.list_missed_decisions():
+                peer = random.choice(sources)
+                if content := await self._fetch_configuration(peer):
+                    await self._synchronizer.adopt_configuration(peer.node, content)
         finally:
             self._context.fetch_lease_expiry_s.value = 0
             self._fetch_task, self._fetch_s = None, time.monotonic() + _FETCH_INTERVAL_S

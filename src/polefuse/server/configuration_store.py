@@ -119,6 +119,13 @@ class ConfigurationStore:
         if conflicts:
             raise conflicts[0]
 
+    def adopt_accepted_proposal(self, decided_checksums: set[str]) -> None:
+        """Adopt the successor that this node has accepted, if it has one of decided_checksums."""
+        vote = select_vote(self.configuration, self._checksum, self._vote, self._host_vote)
+        successor = vote.accepted.successor if vote.accepted else None
+        if successor and successor.compute_checksum() in decided_checksums:
+            self.adopt_configuration(successor)
+
     def save_configuration(self) -> None:
         """Make the configuration in use durable, if it is not yet."""
         configuration = self.configuration

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from http import HTTPStatus
 from typing import Final
 
 import aiohttp
+import msgspec
 
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.node_proofs import NODE_PROOF_HEADER
@@ -16,6 +17,7 @@ from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
 from polefuse.server.api.node_endpoints import (
     ACCESS_REVISION_HEADER,
+    CONFIGURATION_TAG_HEADER,
     SERVING_HEADER,
     format_configuration_tag,
 )
@@ -32,6 +34,14 @@ _NODES_PER_POLL: Final = 3
 # The supervisor does not answer while its disk stalls.
 _ADOPTION_TIMEOUT_S: Final = 5.0
 _REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=30, sock_connect=1, sock_read=2)
+
+
+class Decision(msgspec.Struct, frozen=True, array_like=True):
+    """Identifies a configuration that some node has used, and that is therefore decided."""
+
+    site_revision: int
+    access_revision: int
+    checksum: str
 
 
 class ConfigurationSynchronizer:
@@ -59,6 +69,30 @@ class ConfigurationSynchronizer:
         self._proofs: dict[int, tuple[Credentials, str]] = {}  # by recipient
         self._access_revisions: dict[int, int] = {}  # by node ID, as last reported
         self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
+        self._decisions: set[Decision] = set()
+
+    def record_decisions(self, decisions: Iterable[Decision]) -> None:
+        """Remember decisions until this node has their revisions."""
+        self._decisions.update(decisions)
+
+    def list_missed_decisions(self) -> list[Decision]:
+        """Return the recorded decisions that are newer than this node's configuration."""
+        configuration = self._get_configuration()
+        self._decisions = {
+            item
+            for item in self._decisions
+            if item.site_revision > configuration.site.revision
+            or item.access_revision > configuration.access.revision
+        }
+        return list(self._decisions)
+
+    async def adopt_accepted_proposal(self) -> None:
+        """Take a missed decision from this node's own vote, since its only holder may fail."""
+        checksums = msgspec.json.encode([item.checksum for item in self.list_missed_decisions()])
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ADOPTION_TIMEOUT_S):
+                if error := (await self._offer_document(RequestKind.DECISIONS, checksums)).error:
+                    log_warning("configuration_refused", peer=self._node_id, error=error)
 
     async def poll_forever(self) -> None:
         """Call poll_nodes periodically."""
@@ -139,6 +173,9 @@ class ConfigurationSynchronizer:
         identity, _, revision = headers.get(ACCESS_REVISION_HEADER, "").partition("-")
         if identity == str(self._get_configuration().site.compute_identity()):
             self._access_revisions[node.id] = int(revision)
+            if tag := headers.get(CONFIGURATION_TAG_HEADER):
+                site_revision, _, checksum = tag.strip('"').split("-", 2)
+                self.record_decisions([Decision(int(site_revision), int(revision), checksum)])
             if SERVING_HEADER in headers:
                 self._context.served_access_revision.value = int(revision)
             self._publish_revision()
@@ -169,7 +206,7 @@ class ConfigurationSynchronizer:
         """Offer the supervisor the JSON content from node_id, and return whether it was taken."""
         try:
             async with asyncio.timeout(_ADOPTION_TIMEOUT_S):
-                reply = await self._offer_configuration(content)
+                reply = await self._offer_document(RequestKind.CONFIGURATION, content)
         except TimeoutError:
             log_warning("configuration_refused", peer=node_id, error="the supervisor is blocked")
             return False
@@ -180,11 +217,9 @@ class ConfigurationSynchronizer:
             log_warning("configuration_refused", peer=node_id, error=error)
         return not error
 
-    async def _offer_configuration(self, content: bytes) -> ChangeReply:
-        """Submit one configuration at a time, so that none accumulate at a blocked supervisor."""
+    async def _offer_document(self, kind: RequestKind, content: bytes) -> ChangeReply:
+        """Submit one document at a time, so that none accumulate at a blocked supervisor."""
         while self._adoption and not self._adoption.done():
             await asyncio.wait([self._adoption])
-        self._adoption = asyncio.create_task(
-            self._supervisor.submit_request(RequestKind.CONFIGURATION, [content])
-        )
+        self._adoption = asyncio.create_task(self._supervisor.submit_request(kind, [content]))
         return await asyncio.shield(self._adoption)

@@ -29,6 +29,7 @@ class RequestKind(Enum):
 
     CONFIGURATION = "configuration"  # decided; the supervisor saves and distributes it
     PROPOSAL = "proposal"
+    DECISIONS = "decisions"  # the checksums of configurations that other nodes have used
 
 
 class ChangeReply(NamedTuple):

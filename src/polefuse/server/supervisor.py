@@ -166,7 +166,10 @@ class _Supervisor:
                 if kind is RequestKind.PROPOSAL:
                     vote = store.record_vote(msgspec.json.decode(body, type=Proposal))
                     return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
-                store.adopt_configuration(msgspec.json.decode(body, type=Configuration))
+                if kind is RequestKind.DECISIONS:
+                    store.adopt_accepted_proposal(msgspec.json.decode(body, type=set[str]))
+                else:
+                    store.adopt_configuration(msgspec.json.decode(body, type=Configuration))
             finally:
                 # A revocation takes effect before it is saved, since the disk may fail or stall.
                 if previous != (store.configuration, store.is_verified):

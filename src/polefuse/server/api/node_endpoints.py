@@ -21,6 +21,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 # The site's identity and the access revision, in each answer to a node.
 ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"
 # Present in such an answer if the node serves tokens with that revision.
+CONFIGURATION_TAG_HEADER: Final = "Polefuse-Configuration-Tag"
 SERVING_HEADER: Final = "Polefuse-Serving"
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
@@ -76,6 +77,8 @@ class NodeEndpoints:
             response.headers[ACCESS_REVISION_HEADER] = (
                 f"{site.compute_identity()}-{access.revision}"
             )
+            tag = format_configuration_tag(self.configuration)
+            response.headers[CONFIGURATION_TAG_HEADER] = tag
             with contextlib.suppress(ApiError):
                 await self.verify_access_list()
                 response.headers[SERVING_HEADER] = "1"
