@@ -28,8 +28,7 @@ Accuracy on 25 intersections for 15 s, with seed 701, or 701 to 703 where marked
 
 In the last row, mAP rises from 91.6 to 92.3 and hazard AP falls from 65.9 to 60.3. In the last two, false alarms per
 intersection-hour rise from 42 to 64 and from 51 to 61. At most 0.6% of the results of these runs are incomplete.
-A pole cannot know that another one has sent an object. With detectors and the tester's traffic at 0.45 Mbit/s, up to 12% of
-the results of an intersection with four poles are therefore incomplete, mostly without a missing car. At 1 Mbit/s it is under 1%.
+This fix also [flagged complete results](bug-complete-results-flagged-incomplete.md), which a later one corrected.
 
 ## Tests
 

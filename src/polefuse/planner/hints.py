@@ -27,10 +27,14 @@ HINT_HEADER: Final = np.dtype(
         ("min_confidence_percent", "u1"),  # of a token that is sent
         ("refresh_frames", "u1"),  # a token unsent for this long is worth its bytes; 0: no limit
         ("skip_mask", "<u2"),  # bit frame % SKIP_PERIOD_FRAMES: the pole leaves that grant unused
+        # The intersection's centre in the pole's coordinates, in CENTRE_STEP_M; both 0 if unknown.
+        ("centre_x", "i1"),
+        ("centre_y", "i1"),
     ]
 )
 HINT_HEADER_BYTES: Final = HINT_HEADER.itemsize
 UNLIMITED_RANGE: Final = 255  # as max_range_m
+CENTRE_STEP_M: Final = 2.0
 SKIP_PERIOD_FRAMES: Final = 12  # whole rotations of 2, 3, 4 or 6 poles
 
 # A summary starts with a prefix that depends on the ranking:

@@ -31,6 +31,7 @@ from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.probes import add_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
+from polefuse.planner.ranges import encode_centres, write_centres
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.standing_grants import StandingGrants
 from polefuse.planner.summaries import Summaries, decode_summaries, mark_earlier_tokens
@@ -104,7 +105,7 @@ class SectorPlanner:
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
         self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
-        self._bundle = bundle
+        self._bundle, self._centres = bundle, encode_centres(layout)
         self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
         self._standing_grants: StandingGrants | None = None
@@ -260,6 +261,7 @@ class SectorPlanner:
         probabilities = compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable)
         request = self._build_request(frame, budget_bytes, probabilities)
         plan, expected_bytes = self._policy.draft_plan(request)
+        write_centres(plan, self._centres)
         order = get_hint_headers(plan.hints)["upload_priority"].argsort(kind="stable")
         # The windows that cover a frame come from five plans, whose send times must agree.
         phase = 0 if plan.is_repeatable.any() else frame

@@ -22,7 +22,7 @@ from polefuse.planner.pacing import estimate_window_bytes, pace_uploads
 from polefuse.planner.parameters import GrantRules, SensorPrior, StandingRules, read_parameters
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.radio import RadioEstimate
-from polefuse.planner.ranges import compute_ranges_m, extend_ranges
+from polefuse.planner.ranges import compute_ranges_m, encode_centres, extend_ranges, write_centres
 from polefuse.planner.summaries import MAX_SUMMARY_BYTES
 from polefuse.planner.thinning import compute_skip_masks
 from polefuse.planner.value import Records
@@ -171,6 +171,7 @@ class StandingGrants:
         plan.hints[poles, :HINT_HEADER_BYTES] = terms.hint
         plan.hint_lengths[poles] = HINT_HEADER_BYTES
         extend_ranges(plan, self._ranges_m)
+        write_centres(plan, encode_centres(self._layout))
         get_hint_headers(plan.hints)["skip_mask"] = self._skip_masks
         expected_bytes = estimate_window_bytes(byte_limit, terms.rate, len(rows))
         # Half of the intersections get their early upload in even frames, and half in odd ones.

@@ -6,11 +6,13 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import PLAN_LEAD_FRAMES, TOKENS_PER_POLE
+from polefuse.constants import PLAN_LEAD_FRAMES, SCORED_RADIUS_M, TOKENS_PER_POLE
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.hints import (
+    CENTRE_STEP_M,
     HINT_HEADER,
     HINT_HEADER_BYTES,
+    PRICE_LEVEL,
     RANK_BY_CONFIDENCE,
     RANK_BY_SALIENCE,
     RANK_BY_VALUE,
@@ -49,6 +51,9 @@ _TRACKED_REFRESH_FRAMES: Final = 30
 _TRACKED_TIMEOUT_FRAMES: Final = 50
 _CONFIRMING_TOKEN_COUNT: Final = 3
 _OVERDUE_VALUE: Final = 100.0  # exceeds the token network's values
+_LACKING_VALUE: Final = 1000.0  # of a candidate without a slot, which precedes every refresh
+# The margin covers the rounding of the centre and an error in the pole's surveyed pose.
+_RELEVANT_RADIUS_M: Final = SCORED_RADIUS_M + 5.0
 # Objects count as missing for this long after an omission, in which fusion confirms them.
 _OMISSION_FRAMES: Final = 10
 
@@ -57,6 +62,7 @@ _TOKEN_STATE: Final = np.dtype(
         ("sent_frame", "i8"),
         ("seen_frame", "i8"),
         ("first_frame", "i8"),  # in which this candidate was seen
+        ("outside_frame", "i8"),  # the newest in which it was beyond _RELEVANT_RADIUS_M
         ("current", TOKEN),  # in seen_frame
         ("sent", TOKEN),  # in sent_frame
         ("sent_count", "i4"),  # of this candidate
@@ -134,26 +140,37 @@ def _raise_overdue_values(
     states: Records,
     indices: NDArray[np.int64],
     values: NDArray[np.float64],
+    has_omission: bool,
 ) -> NDArray[np.bool_]:
-    """Rank overdue candidates first. Return, by token index, which of them the server may lack.
+    """Rank overdue candidates near the centre first. Return [index]: the server may lack it.
 
     The token network takes a candidate whose slot has ended for clutter, and would never resend it.
+    With has_omission, such a candidate is missing at any age, which prolongs that omission.
     """
     header, levels = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], _read_levels(hint)
     has_levels, is_missing = levels.max() > NO_LEVEL, np.zeros(TOKENS_PER_POLE, np.bool_)
+    centre_m = CENTRE_STEP_M * complex(header["centre_x"], header["centre_y"])
     for row, index in enumerate(indices):
         state = states[index]
+        if centre_m != 0 and abs(state["current"]["position_m"] - centre_m) > _RELEVANT_RADIUS_M:
+            state["outside_frame"] = state["seen_frame"]
+            continue
         if not _is_likely(state["current"]):
             continue
         start_frame = state["sent_frame"] if state["is_reported"] else state["first_frame"]
         age = abs(state["seen_frame"] - start_frame)
-        if has_levels and levels[index] <= 0 and age > PLAN_LEAD_FRAMES:
-            state["tracked_count"] = 0
-        is_tracked = state["is_reported"] and state["tracked_count"] >= _CONFIRMING_TOKEN_COUNT
+        has_slot, has_lost_slot = state["is_reported"], False
+        if has_slot and has_levels and levels[index] <= 0 and age > PLAN_LEAD_FRAMES:
+            state["tracked_count"], has_slot, has_lost_slot = 0, False, True
+        is_tracked = has_slot and state["tracked_count"] >= _CONFIRMING_TOKEN_COUNT
         period = _TRACKED_REFRESH_FRAMES if is_tracked else _UNTRACKED_REFRESH_FRAMES
-        is_missing[index] = age >= (_TRACKED_TIMEOUT_FRAMES if is_tracked else period)
+        timeout = _TRACKED_TIMEOUT_FRAMES if has_slot else _UNTRACKED_REFRESH_FRAMES
+        is_missing[index] = age >= timeout or (has_omission and has_lost_slot)
+        is_missing[index] &= abs(state["seen_frame"] - state["outside_frame"]) >= timeout
+        # A level below PRICE_LEVEL means that the slot needs no token from this pole.
+        is_missing[index] &= not (has_slot and 0 < levels[index] < PRICE_LEVEL)
         if age >= period and header["ranking"] == RANK_BY_VALUE:
-            values[row] = _OVERDUE_VALUE + age - period
+            values[row] = (_OVERDUE_VALUE if has_slot else _LACKING_VALUE) + age - period
     return is_missing
 
 
@@ -328,12 +345,13 @@ def _select_tokens(
     limits: GrantLimits,
     weights: Weights,
     is_pending: NDArray[np.bool_],
+    has_omission: bool,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.uint8], bool]:
     """Fill is_pending. Return a Selection's fields, and whether it omits a missing candidate."""
     header = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0]
     indices = _list_candidates(states, tokens, header["max_range_m"], frame)
     values = _compute_values(hint, states, indices, token_rates, weights)
-    is_missing = _raise_overdue_values(hint, states, indices, values)
+    is_missing = _raise_overdue_values(hint, states, indices, values, has_omission)
     min_value = decode_priority(header["min_priority"]) if header["min_priority"] else 0.0
     count = _sort_by_value(indices, values, min_value)
     if min_value:
@@ -400,6 +418,7 @@ class TokenSelector:
             grant.limits,
             self._weights,
             self.is_pending,
+            self.has_omitted_objects(frame),
         )
         if has_omission:
             self._omission_frames = range(frame, frame + _OMISSION_FRAMES)
