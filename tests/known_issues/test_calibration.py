@@ -3,6 +3,7 @@
 from tests.fusion.signal_traffic import STEP_S
 from tests.fusion.test_invented_corrections import TwoLaneSite
 from tests.fusion.test_shared_road_users import DURATION_S, create_occluded_site, generate_street
+from tests.fusion.test_surveyed_street import create_site
 from tests.known_issues.marks import mark_known_issue
 
 
@@ -24,3 +25,18 @@ def test_occluded_street_with_a_survey_error_across_the_lanes_is_reconciled():
     site.move_pole(1, 3j, 0)
     site.count_errors(DURATION_S)
     assert site.measure_disagreement(1) < 0.6
+
+
+@mark_known_issue("noisy velocities can make a shift match one-way traffic better than a latency")
+def test_late_pole_before_oncoming_traffic_is_not_reported_as_misaligned():
+    site = create_site(6, generate_street(6, 7.5, 6), lag_s=0.3)
+    site.count_errors(20)
+    assert not site.get_fusion().pole_health.is_misaligned.any()
+
+
+@mark_known_issue("each direction's vehicles are explained by a latency of one of the poles")
+def test_survey_error_along_the_street_is_reconciled():
+    site = create_site(4, generate_street(4, 7.5, 6))
+    site.move_pole(2, 3.9, 0)
+    site.count_errors(60)
+    assert site.measure_disagreement(2) < 0.6

@@ -48,8 +48,8 @@ def extend_view(monitor: Record, sightings: RecordArray) -> None:
     for sighting in sightings[: monitor.sighting_count]:
         index = find_bearing_bin(sighting.direction.real, sighting.direction.imag)
         range_m = sighting.range_m + _RANGE_MARGIN_M
-        # A pole that detects a pedestrian also detects a vehicle there, but not the reverse.
-        for category in range(int(sighting.vehicle_probability > 0.5), CATEGORY_COUNT):
+        # A pole that detects a pedestrian also detects larger users there, but not the reverse.
+        for category in range(sighting.category, CATEGORY_COUNT):
             seen_m = monitor.seen_ranges_m[category, index]
             monitor.seen_ranges_m[category, index] = max(seen_m, range_m)
 

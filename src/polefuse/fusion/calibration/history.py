@@ -28,7 +28,11 @@ from polefuse.fusion.calibration.state import (
     HISTORY_SIGHTING_COUNT,
     LATENCY,
     MAX_MEMBERS,
+    PEDESTRIAN_CATEGORY,
+    VEHICLE_CATEGORY,
     CalibrationState,
+    X,
+    Y,
 )
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import Record, RecordArray
@@ -37,6 +41,8 @@ from polefuse.jit import internal_kernel, kernel
 _REFUTED, _UNDECIDED, _ACCEPTED = range(3)
 
 _ALL_CATEGORIES_MASK: Final = (1 << CATEGORY_COUNT) - 1
+# Poles that share the smallest and the largest road users also share cyclists.
+_AGREEMENT_MASK: Final = 1 << PEDESTRIAN_CATEGORY | 1 << VEHICLE_CATEGORY
 
 _PERIOD_FRAMES: Final = 9
 _MAX_UPLOAD_AGE_FRAMES: Final = 3
@@ -75,6 +81,11 @@ _MAX_OCCLUDED_RATIO: Final = 2.0
 _MIN_TRACK_SAMPLES: Final = 3
 _MIN_TRACK_SUPPORT: Final = 24
 _MAX_DIVERGENCES_PER_TRACK: Final = 0.3
+# A latency under the surveyed poses replaces a shift if it reaches this share of its agreement.
+_MIN_AGREEMENT_SHARE: Final = 0.85
+_LAG_STEP_S: Final = 0.05
+_MIN_LAG_STEPS: Final = 2
+_MAX_LAG_STEPS: Final = 20
 
 
 class _Transform(NamedTuple):
@@ -97,7 +108,8 @@ class _Replay(NamedTuple):
 
 @internal_kernel
 def _is_moving(scene: Record, row: int) -> bool:
-    min_m_s = _MIN_VEHICLE_SPEED_M_S if get_category(scene, row) else _MIN_PEDESTRIAN_SPEED_M_S
+    is_vehicle = get_category(scene, row) == VEHICLE_CATEGORY
+    min_m_s = _MIN_VEHICLE_SPEED_M_S if is_vehicle else _MIN_PEDESTRIAN_SPEED_M_S
     return measure_speed(scene, row) > min_m_s
 
 
@@ -120,8 +132,15 @@ def _write_sample(state: CalibrationState, group: Record, member: int) -> None:
         sample.velocities_m_s[index] = velocity_m_s if _is_moving(scene, row) else 0j
         sample.ages_s[index] = scene.age_s[row] - errors[member, LATENCY]
         sample.variances_m2[index] = (scene.xx_m2[row] + scene.yy_m2[row]) / 2
-        sample.is_vehicle[index] = get_category(scene, row)
+        sample.categories[index] = get_category(scene, row)
         sample.slot_indices[index] = get_sighting(scene, group, state.sightings, row).slot_index
+
+
+@kernel
+def _append_samples(state: CalibrationState, group: Record) -> None:
+    for member in range(group.member_count):
+        _write_sample(state, group, member)
+    group.sample_count, group.sample_frame = group.sample_count + 1, state.scene[0].frame
 
 
 @internal_kernel
@@ -170,9 +189,7 @@ def record_history(state: CalibrationState, group: Record) -> None:
             for first in range(second):
                 _update_overlap(_get_pair_overlap(group, first, second, category))
     if moving_count:
-        for member in range(group.member_count):
-            _write_sample(state, group, member)
-        group.sample_count, group.sample_frame = group.sample_count + 1, scene.frame
+        _append_samples(state, group)
 
 
 @internal_kernel
@@ -258,7 +275,7 @@ def _score_sighting(
     change_m += (transform.rotation - survey.rotation) * own.offsets_m[index]
     offset_m = (change_m * (survey.rotation * direction).conjugate()).imag
     is_parallel = (transform.rotation * survey.rotation.conjugate()).real > _MIN_PARALLEL_COSINE
-    if own.is_vehicle[index]:
+    if own.categories[index] == VEHICLE_CATEGORY:
         return 1 if is_parallel and abs(offset_m) > _MIN_LANE_OFFSET_M else _DISTINCT_SAMPLE_SUPPORT
     return 1 if abs(offset_m) > _MIN_PAVEMENT_OFFSET_M else _DISTINCT_SAMPLE_SUPPORT
 
@@ -295,7 +312,7 @@ def _replay_history(
         complete_excess += 1 if other.is_complete else -min(other.row_count, 1)
         for index in range(own.row_count):
             own.miss_counts[index] = own.match_counts[index] = 0
-            own.partner_slots[index], category = NO_SLOT, own.is_vehicle[index]
+            own.partner_slots[index], category = NO_SLOT, own.categories[index]
             if own.velocities_m_s[index] == 0 or not category_mask >> category & 1:
                 continue
             last = _find_slot_row(previous, own.slot_indices[index]) if step else -1
@@ -396,7 +413,7 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
     errors, mask = group.candidate.errors, group.candidate_mask
     if not find_corrected_members(group, errors) & mask:
         return True
-    is_agreed = group.overlap_mask == _ALL_CATEGORIES_MASK
+    is_agreed = group.overlap_mask & _AGREEMENT_MASK == _AGREEMENT_MASK
     if is_agreed or group.candidate_overlap_lead >= _MIN_OVERLAP_LEAD:
         return True
     verdict = _check_history(state, group, errors, mask, _FIT_GATE_M)
@@ -409,7 +426,7 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
 @internal_kernel
 def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: float) -> bool:
     """Return whether past traffic allows delaying the members in mask. Overwrites the bridge."""
-    is_agreed = group.overlap_mask == _ALL_CATEGORIES_MASK
+    is_agreed = group.overlap_mask & _AGREEMENT_MASK == _AGREEMENT_MASK
     age_frames = state.scene[0].frame - group.lag_support_frame
     if is_agreed or (group.overlap_mask and age_frames <= _MAX_LAG_SUPPORT_AGE_FRAMES):
         return True
@@ -421,6 +438,72 @@ def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: 
     if verdict == _REFUTED:
         group.lag_evidence[:] = 0.0
     return verdict == _ACCEPTED
+
+
+@internal_kernel
+def has_shifted_member(group: Record) -> bool:
+    """Return whether group.current moves a member over _MIN_TOLERANCE_M from its prior."""
+    errors, is_shifted = group.current.errors, False
+    for member in range(group.member_count):
+        shift_m = get_origin(group, errors, member) - get_origin(group, group.priors, member)
+        is_shifted |= abs(shift_m) > _MIN_TOLERANCE_M
+    return is_shifted
+
+
+@kernel
+def _measure_agreement(
+    state: CalibrationState, group: Record, errors: Errors, sample_count: int
+) -> float:
+    """Count the matches of the newest sample_count samples, each weighted by its closeness."""
+    agreement = 0.0
+    for second in range(group.member_count):
+        for first in range(second):
+            transform = _compute_transform(group, errors, first, second)
+            for step in range(max(group.sample_count - sample_count, 0), group.sample_count):
+                own = state.history[group.pole_rows[first], step % HISTORY_LENGTH]
+                other = state.history[group.pole_rows[second], step % HISTORY_LENGTH]
+                for index in range(own.row_count * (other.row_count > 0)):
+                    _, residual_m = _find_nearest(transform, own, index, other)
+                    agreement += max(0.0, 1 - (abs(residual_m) / _MIN_TOLERANCE_M) ** 4)
+    return agreement
+
+
+@internal_kernel
+def _set_surveyed_lag(group: Record, errors: Errors, mask: int, lag_s: float) -> None:
+    """Set errors to the surveyed poses, with the members in mask delayed by lag_s."""
+    copy_errors(errors, group.current.errors, -1)
+    for member in range(len(errors)):
+        for column in (X, Y, HEADING, LATENCY):
+            errors[member, column] = group.priors[member, column]
+        errors[member, LATENCY] += lag_s * (mask >> member & 1)
+
+
+@kernel
+def replace_shift_by_lag(state: CalibrationState, group: Record) -> bool:
+    """Restore the surveyed poses if a latency explains the scene and the history about as well.
+
+    On traffic in one direction, a latency equals a shift along the lane. The scene must hold the
+    rows of group.current. Overwrites the bridge, and returns whether group.current has changed.
+    """
+    _append_samples(state, group)
+    current, errors = group.current.errors, state.bridge[0].current.errors
+    best_mask, best_lag_s, all_mask = 0, 0.0, (1 << group.member_count) - 1
+    best_agreement = _MIN_AGREEMENT_SHARE * _measure_agreement(state, group, current, 1)
+    for member in range(group.member_count):
+        for mask in (1 << member, all_mask & ~(1 << member)):
+            for step in range(_MIN_LAG_STEPS, _MAX_LAG_STEPS + 1):
+                _set_surveyed_lag(group, errors, mask, step * _LAG_STEP_S)
+                agreement = _measure_agreement(state, group, errors, 1)
+                if agreement > best_agreement:
+                    best_mask, best_lag_s, best_agreement = mask, step * _LAG_STEP_S, agreement
+    if not best_mask:
+        return False
+    _set_surveyed_lag(group, errors, best_mask, best_lag_s)
+    min_agreement = _MIN_AGREEMENT_SHARE * _measure_agreement(state, group, current, HISTORY_LENGTH)
+    if _measure_agreement(state, group, errors, HISTORY_LENGTH) < min_agreement:
+        return False
+    copy_errors(current, errors, -1)
+    return True
 
 
 @kernel

@@ -65,8 +65,8 @@ def get_position(scene: Record, row: int) -> complex:
 
 @internal_kernel
 def get_category(scene: Record, row: int) -> int:
-    """Return 1 if the object of row is probably a vehicle, and otherwise 0."""
-    return int(scene.vehicle_probability[row] > 0.5)
+    """Return the most probable category of the object of row."""
+    return int(scene.categories[row])
 
 
 @internal_kernel
@@ -125,6 +125,7 @@ def project_sightings(
             scene.age_s[row] = age_s + errors[member, LATENCY]
             scene.existence[row], scene.length_m[row] = sighting.existence, sighting.length_m
             scene.vehicle_probability[row] = sighting.vehicle_probability
+            scene.categories[row] = sighting.category
 
 
 @internal_kernel

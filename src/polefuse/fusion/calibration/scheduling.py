@@ -26,7 +26,9 @@ from polefuse.fusion.calibration.history import (
     check_candidate_history,
     check_lag_history,
     discard_refuted_pairs,
+    has_shifted_member,
     record_history,
+    replace_shift_by_lag,
 )
 from polefuse.fusion.calibration.latency import adopt_lag, detect_lag
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
@@ -188,6 +190,8 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
     is_adopted = is_adopted and check_candidate_history(state, group)
     if late_mask and not check_lag_history(state, group, late_mask, lag_s):
         late_mask = 0
+    # Once poles have agreed, a new latency needs no history, and is found before a shift.
+    may_be_lag = not group.overlap_mask or has_shifted_member(group)
     if is_adopted:
         sector.pose_fault_count += 1
         for member in range(group.member_count):
@@ -198,6 +202,11 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
         adopt_lag(sector, group, late_mask, lag_s)
         reset_estimate(current, group)
     if is_adopted or late_mask:
+        if may_be_lag and has_shifted_member(group):
+            _load_scene(state, group, frame)
+            if replace_shift_by_lag(state, group):
+                reset_estimate(current, group)
+                group.candidate_mask = 0
         group.lag_evidence[:] = 0.0
         group.updated_frame = frame
     if group.updated_frame == frame:

@@ -7,8 +7,13 @@ the pole sends its slot again or MAX_SIGHTING_AGE_FRAMES have passed.
 import cmath
 from typing import Final
 
-from polefuse.constants import BUS
+from polefuse.constants import BUS, CYCLIST, PEDESTRIAN
 from polefuse.fusion.calibration.field_of_view import add_detection
+from polefuse.fusion.calibration.state import (
+    CYCLIST_CATEGORY,
+    PEDESTRIAN_CATEGORY,
+    VEHICLE_CATEGORY,
+)
 from polefuse.fusion.geometry import measure_surface_distance, project_covariance
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.slots import CLASS_PRIOR, Record, RecordArray
@@ -43,6 +48,10 @@ def _describe_token(sighting: Record, token: Record, pole: Record, rotation: com
     for index in range(BUS + 1):
         share += CLASS_PRIOR[index] * token.class_ratios[index]
     sighting.vehicle_probability = share = share if 0 <= share <= 1 else 1.0
+    cyclist_share = CLASS_PRIOR[CYCLIST] * token.class_ratios[CYCLIST]
+    is_cyclist = cyclist_share > CLASS_PRIOR[PEDESTRIAN] * token.class_ratios[PEDESTRIAN]
+    category = CYCLIST_CATEGORY if is_cyclist else PEDESTRIAN_CATEGORY
+    sighting.category = VEHICLE_CATEGORY if share > 0.5 else category
     sighting.velocity_m_s = token.radial_speed_m_s * sighting.direction
     sighting.velocity_m2_s2 = _UNKNOWN_PEDESTRIAN_M2_S2 + share * _UNKNOWN_VEHICLE_M2_S2
     sighting.surface_m = _NOMINAL_PEDESTRIAN_SURFACE_M + share * _NOMINAL_VEHICLE_SURFACE_M

@@ -26,8 +26,9 @@ MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
 HISTORY_LENGTH: Final = 64
 HISTORY_SIGHTING_COUNT: Final = 32
-# A category is 1 for vehicles and 0 for other road users, which poles detect in different areas.
-CATEGORY_COUNT: Final = 2
+# Poles detect the categories of road users up to different ranges, which ascend in this order.
+CATEGORY_COUNT: Final = 3
+PEDESTRIAN_CATEGORY, CYCLIST_CATEGORY, VEHICLE_CATEGORY = range(CATEGORY_COUNT)
 
 # One token without the estimated errors of its pole, in the axes that the survey implies.
 SIGHTING_DTYPE: Final = np.dtype(
@@ -44,6 +45,7 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("length_m", np.float32),  # of its slot, or 0
         ("vehicle_probability", np.float32),
         ("existence", np.float32),  # of its slot, or 0
+        ("category", np.int32),
     ],
     align=True,
 )
@@ -58,7 +60,7 @@ SAMPLE_DTYPE: Final = np.dtype(
         # Scratch space: the other pole's matched slot, and the consecutive misses and matches.
         ("partner_slots", np.int32, HISTORY_SIGHTING_COUNT),
         *((name, np.int8, HISTORY_SIGHTING_COUNT) for name in ("miss_counts", "match_counts")),
-        ("is_vehicle", np.int8, HISTORY_SIGHTING_COUNT),
+        ("categories", np.int8, HISTORY_SIGHTING_COUNT),
         ("row_count", np.int32),
         ("is_complete", np.bool_),
     ],
@@ -182,7 +184,7 @@ _PADDED_ROWS: Final = MAX_SCENE_ROWS + LANE_COUNT
 SCENE_DTYPE: Final = np.dtype(
     [
         *((name, np.float32, _PADDED_ROWS) for name in _ROW_NAMES),
-        ("members", np.int32, _PADDED_ROWS),
+        *((name, np.int32, _PADDED_ROWS) for name in ("members", "categories")),
         ("block_ratios", np.float32, LANE_COUNT),
         ("starts", np.int64, MAX_MEMBERS + 1),  # the rows of member i are starts[i]:starts[i + 1]
         *((name, np.int64) for name in ("frame", "pair_count")),

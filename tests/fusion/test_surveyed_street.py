@@ -1,0 +1,62 @@
+"""Cyclists and latencies do not change the pose of a correctly surveyed pole."""
+
+import math
+
+import numpy as np
+import pytest
+
+from polefuse.constants import CYCLIST, PEDESTRIAN
+from tests.fusion.signal_traffic import STEP_S, RoadUser
+from tests.fusion.test_shared_road_users import (
+    DURATION_S,
+    PEDESTRIAN_RANGE_M,
+    StreetSite,
+    generate_street,
+)
+
+
+class LateSite(StreetSite):
+    """The images of pole 2 are lag_s older than it reports."""
+
+    def __init__(self, seed, users, is_visible, lag_s):
+        self.lag_s = lag_s
+        super().__init__(seed, users, is_visible, (0, math.inf, 0))
+
+    def _detect_users(self, sensor, name, users, time_s):
+        lag_s = self.lag_s * (sensor is self.sensors[2])
+        return super()._detect_users(sensor, name, users, time_s - lag_s)
+
+
+def create_site(seed, users, lag_s=0.0):
+    """Poles 0 and 2 are on opposite corners. Both see all users except distant pedestrians."""
+
+    def is_visible(pole, index, time_s):
+        position_m = users[index].get_position(time_s) or 0j
+        is_near = abs(position_m - (1 - pole) * (11 + 11j)) < PEDESTRIAN_RANGE_M
+        return is_near or users[index].class_index != PEDESTRIAN
+
+    return LateSite(seed, users, is_visible, lag_s)
+
+
+def create_cyclist_site(seed):
+    users = generate_street(seed, 1, 6)
+    for direction, start_s in ((1, -5), (-1, 15)):
+        positions_m = direction * (np.arange(-60, 60, 5 * STEP_S) - 4.8j)
+        users.append(RoadUser(CYCLIST, direction, round(start_s / STEP_S), list(positions_m)))
+    return create_site(seed, users)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_poles_that_share_cyclists_but_not_pedestrians_keep_their_survey(seed):
+    assert not create_cyclist_site(seed).count_errors(DURATION_S)["faulty_pole"]
+
+
+@pytest.mark.parametrize(("seed", "lag_s"), [(0, 0.3), (6, 0.3), (0, 0.45)])
+def test_late_pole_on_a_two_way_street_ends_with_its_latency_and_its_survey(seed, lag_s):
+    site = create_site(seed, generate_street(seed, 7.5, 6), lag_s)
+    site.count_errors(60)
+    health = site.get_fusion().pole_health
+    assert not health.is_misaligned.any()
+    assert health.is_stale[2]
+    assert health.weights[2] > 0
+    assert site.measure_disagreement(2) < 0.6
