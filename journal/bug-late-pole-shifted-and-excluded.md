@@ -11,6 +11,10 @@
 **Cost.** Up to 38 comparisons of the scene per pole, and two of the history, at each such adoption. Their CPU time was not measured.
 A real shift along a street with only one-way traffic can be taken for a latency. In 12 scenes with a shift of 3.9 m, the outcomes did not change.
 
+**Regression.** The CI found that the first version excluded three healthy poles as late when a fourth sent scaled positions, in about 21 of 28 scenes. The healthy poles' matches with each other outweighed the faulty pole's.
+Only the matches between the late poles and the others now count, and the latency must explain the history at least as well as the plain survey. None of the 28 scenes excludes a healthy pole.
+`test_pole_with_scaled_positions_makes_no_healthy_pole_late` shows it.
+
 **Still open.** In 3 of the 34 scenes, the shift is adopted first and reported until oncoming cars appear. `before_oncoming_traffic` in `tests/known_issues/test_calibration.py` is expected to fail.
 
 The opposite error is older, and showed in 8 of those 12 scenes: the real shift is taken for a latency, mostly of each pole in turn. `along_the_street` in the same file is expected to fail.

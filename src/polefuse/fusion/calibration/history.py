@@ -452,12 +452,17 @@ def has_shifted_member(group: Record) -> bool:
 
 @kernel
 def _measure_agreement(
-    state: CalibrationState, group: Record, errors: Errors, sample_count: int
+    state: CalibrationState, group: Record, errors: Errors, mask: int, sample_count: int
 ) -> float:
-    """Count the matches of the newest sample_count samples, each weighted by its closeness."""
+    """Count the matches between the members in mask and the others, weighted by their closeness.
+
+    Only the newest sample_count samples count.
+    """
     agreement = 0.0
     for second in range(group.member_count):
         for first in range(second):
+            if mask >> first & 1 == mask >> second & 1:
+                continue
             transform = _compute_transform(group, errors, first, second)
             for step in range(max(group.sample_count - sample_count, 0), group.sample_count):
                 own = state.history[group.pole_rows[first], step % HISTORY_LENGTH]
@@ -488,19 +493,27 @@ def replace_shift_by_lag(state: CalibrationState, group: Record) -> bool:
     _append_samples(state, group)
     current, errors = group.current.errors, state.bridge[0].current.errors
     best_mask, best_lag_s, all_mask = 0, 0.0, (1 << group.member_count) - 1
-    best_agreement = _MIN_AGREEMENT_SHARE * _measure_agreement(state, group, current, 1)
+    best_agreement = 0.0
     for member in range(group.member_count):
         for mask in (1 << member, all_mask & ~(1 << member)):
+            min_agreement = _MIN_AGREEMENT_SHARE * _measure_agreement(
+                state, group, current, mask, 1
+            )
             for step in range(_MIN_LAG_STEPS, _MAX_LAG_STEPS + 1):
                 _set_surveyed_lag(group, errors, mask, step * _LAG_STEP_S)
-                agreement = _measure_agreement(state, group, errors, 1)
-                if agreement > best_agreement:
+                agreement = _measure_agreement(state, group, errors, mask, 1)
+                if agreement > max(min_agreement, best_agreement):
                     best_mask, best_lag_s, best_agreement = mask, step * _LAG_STEP_S, agreement
     if not best_mask:
         return False
+    # The latency must also explain the history at least as well as the plain survey does.
+    _set_surveyed_lag(group, errors, best_mask, 0.0)
+    min_agreement = max(
+        _measure_agreement(state, group, errors, best_mask, HISTORY_LENGTH),
+        _MIN_AGREEMENT_SHARE * _measure_agreement(state, group, current, best_mask, HISTORY_LENGTH),
+    )
     _set_surveyed_lag(group, errors, best_mask, best_lag_s)
-    min_agreement = _MIN_AGREEMENT_SHARE * _measure_agreement(state, group, current, HISTORY_LENGTH)
-    if _measure_agreement(state, group, errors, HISTORY_LENGTH) < min_agreement:
+    if _measure_agreement(state, group, errors, best_mask, HISTORY_LENGTH) < min_agreement:
         return False
     copy_errors(current, errors, -1)
     return True
