@@ -10,8 +10,6 @@
 
 **Cost.** One epoch lookup per published frame of a sector with subscribers, and per frame that is read.
 
-**Still open.** `SectorDriver.get_epoch` states no epoch for the frames before a replica's restart or before a gap in its stream, and an epoch older than the newest three has no settings.
-Such a replica serves the placeholders of those frames, and then ends the replay. The outcome alone cannot show a placeholder, which equals the abstain of an intersection
-that never had an upload. The next step is to expose the unverified epochs, which survive a restart. `tests/known_issues/test_placeholders.py` shows it.
+**Replaced.** That fix failed after a restart. See [the next one](bug-empty-sector-serves-abstains.md).
 
 **Tests.** The last three in `tests/client/test_removed_intersections.py`.

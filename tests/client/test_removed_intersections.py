@@ -61,8 +61,9 @@ def test_end_of_one_replicas_stream_is_not_final():
 @pytest.mark.parametrize("first_frame", [FIRST_FRAME, 105, 110])
 def test_replay_of_a_sectors_last_intersection_ends_at_its_removal(first_frame):
     async def replay():
-        async with open_site([110], is_removed=True) as ([replica], client):
+        async with open_site([104], is_removed=True) as ([replica], client):
             replica.driver.remove_intersection(105, remaining_ids=())
+            replica.driver.publish_frame(110)
             return await replay_until_removal(client, first_frame)
 
     assert asyncio.run(replay()) == list(range(first_frame, 105))
@@ -70,8 +71,9 @@ def test_replay_of_a_sectors_last_intersection_ends_at_its_removal(first_frame):
 
 def test_history_of_a_sectors_last_intersection_ends_at_its_removal():
     async def read_history():
-        async with open_site([110], is_removed=True) as ([replica], client):
+        async with open_site([104], is_removed=True) as ([replica], client):
             replica.driver.remove_intersection(105, remaining_ids=())
+            replica.driver.publish_frame(110)
             path = "/v1/intersections/1/history?first_frame=103&last_frame=110"
             return await client.connection.fetch_body(replica.url + path)
 

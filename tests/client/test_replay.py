@@ -20,7 +20,7 @@ from polefuse.results.packing import pack_abstain
 from polefuse.results.rendering import render_results
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_feed import LiveFeed
-from polefuse.server.sector.settings import build_sector_settings
+from polefuse.server.sector.settings import build_sector_settings, decode_settings
 from tests.client.test_shared_streams import ReplicaServer, build_outcome
 from tests.config.sites import build_test_site
 
@@ -39,6 +39,9 @@ class ScriptedDriver:
         self.publish_frame(newest_frame)
 
     def build_outcome(self, frame):
+        epoch = self.get_epoch(frame)
+        if epoch and (settings := decode_settings(epoch.configuration)).is_empty:
+            return settings.build_abstain("", AbstainReason.NO_EVIDENCE)
         ids = [0, 1] if frame in self.service_frames else [0]
         if frame in self.outage_frames:
             return pack_abstain("0" * 32, 0, np.array(ids), AbstainReason.OUTAGE)

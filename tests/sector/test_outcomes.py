@@ -1,13 +1,14 @@
-from types import SimpleNamespace
+import itertools
 
 import numpy as np
-from msgspec.structs import replace
+import pytest
+from msgspec.structs import asdict, replace
 
 from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.results.packing import pack_outcome
+from polefuse.results.rendering import render_results
 from polefuse.results.tables import HazardTable
 from polefuse.server.sector.outcomes import DecidedOutcomes
-from tests.config.sites import build_test_site
 from tests.results.outcomes import build_outcome
 from tests.sector.cluster import start_cluster
 
@@ -38,14 +39,45 @@ def test_totals_keep_the_outcomes_of_a_removed_intersection():
     assert (outcomes.result_count, outcomes.abstain_count) == (8, 5)
 
 
-def test_totals_omit_the_abstains_of_a_sector_without_intersections():
-    (sector,) = build_test_site(1, 1).sectors
-    empty = replace(sector, intersections=(), removed_intersection_ids=(0,), removed_pole_ids=(0,))
-    sectors = [sector, fill_empty_sector(empty), fill_empty_sector(empty)]
-    outcomes = DecidedOutcomes(lambda frame: SimpleNamespace(sector=sectors[frame]))
-    for frame in range(3):
-        outcome = build_outcome(0, 1, object_count=0, token_count=0)
-        outcome.abstain_reasons[:] = 1
-        outcomes.add_outcome(frame, pack_outcome(outcome), is_own=False)
-    outcomes.read_outcomes()
-    assert (outcomes.result_count, outcomes.abstain_count) == (1, 1)
+def start_empty_cluster():
+    cluster = start_cluster(spare_count=1)
+    sector = replace(
+        cluster.settings.sector,
+        intersections=(),
+        removed_intersection_ids=(0, 1),
+        removed_pole_ids=tuple(cluster.settings.pole_ids),
+    )
+    cluster.change_sector(**asdict(fill_empty_sector(sector)))
+    cluster.run_frames(40)
+    return cluster
+
+
+def test_totals_omit_the_frames_of_a_sector_without_intersections():
+    cluster = start_empty_cluster()
+    before = cluster.get_status()
+    cluster.run_frames(10)
+    after = cluster.get_status()
+    assert after.decided_frame_count > before.decided_frame_count
+    assert (after.result_count, after.abstain_count) == (before.result_count, before.abstain_count)
+
+
+@pytest.mark.parametrize("event", ["restart", "partition", "outage", "changes"])
+def test_frames_of_a_sector_without_intersections_reread_without_results(event):
+    cluster = start_empty_cluster()
+    first_frame = cluster.frame - 3
+    if event == "restart":
+        cluster.start_replica(0, disk=cluster.disks[0])
+    elif event == "changes":
+        for budget_mbit_s in (2, 3, 4):
+            cluster.change_sector(budget_mbit_s=budget_mbit_s)
+            cluster.run_frames(40)
+    else:
+        links = itertools.permutations(range(3), 2)
+        cluster.cut_links = {link for link in links if 0 in link or event == "outage"}
+    cluster.run_frames(30)
+    cluster.cut_links.clear()
+    frames = range(first_frame, cluster.frame)
+    cluster.change_sector(intersections=cluster.all_intersections[2:])
+    assert cluster.run_frames(100)[-1].intersection_ids.tolist() == [2]
+    answers = cluster.read_frames(frames)
+    assert [render_results(answer.outcomes[0], 0) for answer in answers] == [{}] * 3 * len(frames)

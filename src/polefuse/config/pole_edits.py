@@ -56,8 +56,8 @@ def remove_intersections(site: Site, intersection_ids: Container[int]) -> Site:
 def fill_empty_sector(sector: Sector) -> Sector:
     """Return sector as its replicas run it, which is never without an intersection.
 
-    History expires only as frames are saved, so an empty sector saves abstains for the intersection
-    that it lost last. The pole has no key, and so its position has no effect.
+    History expires only as frames are saved, so an empty sector keeps running. Its outcomes omit
+    the added intersection. The pole has no key, and so its position has no effect.
     """
     if sector.intersections:
         return sector

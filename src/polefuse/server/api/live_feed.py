@@ -32,8 +32,6 @@ class LiveFeed:
         self.newest_frame = -1
         self.is_closed = False
         self.skipped_event_count = 0
-        # Subscribers do not get the outcomes of the frames for which this returns True.
-        self.is_placeholder_frame: Callable[[int], bool] = lambda _: False
         # In the order of subscription, each with its keys in _protected_counts.
         self._protected: dict[LiveSubscriber, list[tuple[bool, int]]] = {}
         self._surplus: dict[LiveSubscriber, list[tuple[bool, int]]] = {}
@@ -104,7 +102,7 @@ class LiveFeed:
             self._wake_replays()
         if not (self._protected or self._surplus):
             return
-        messages = FrameMessages(frame, b"" if self.is_placeholder_frame(frame) else outcome)
+        messages = FrameMessages(frame, outcome)
         self.skipped_event_count += messages.send_messages(self._protected, has_more)
         if self._surplus:
             self.skipped_event_count += len(self._surplus) if self._surplus_messages else 0

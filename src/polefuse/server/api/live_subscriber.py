@@ -72,10 +72,7 @@ class LiveSubscriber:
 
 
 class FrameMessages:
-    """Renders the outcome of frame once in each format that a subscriber needs.
-
-    An empty outcome has no messages, and causes no gap.
-    """
+    """Renders the outcome of frame once in each format that a subscriber needs."""
 
     def __init__(self, frame: int, outcome: bytes) -> None:
         self.frame, self._outcome = frame, outcome
@@ -94,9 +91,6 @@ class FrameMessages:
             if subscriber.next_frame != frame:
                 subscriber.report_gap(frame)
             subscriber.next_frame = next_frame
-            if not self._outcome:
-                subscriber.send_content(b"", has_more)
-                continue
             if subscriber.is_packed:
                 subscriber.send_content(format_outcome_record(frame, self._outcome), has_more)
                 continue

@@ -26,18 +26,8 @@ _CACHED_EPOCH_COUNT: Final = 256
 
 
 @functools.lru_cache(_CACHED_EPOCH_COUNT)
-def _decode_removals(configuration: Configuration) -> tuple[frozenset[int], bool]:
-    """Return the removed intersection IDs, and whether the sector has no others."""
-    sector = decode_settings(configuration).sector
-    removed_ids = frozenset(sector.removed_intersection_ids)
-    return removed_ids, sector.intersections[0].id in removed_ids
-
-
-def _find_removals(driver: SectorDriver, frame: int) -> tuple[frozenset[int], bool]:
-    epoch = driver.get_epoch(min(frame, driver.feed.newest_frame))
-    if epoch is None or not epoch.configuration.payload:
-        return frozenset(), False
-    return _decode_removals(epoch.configuration)
+def _decode_removed_ids(configuration: Configuration) -> frozenset[int]:
+    return frozenset(decode_settings(configuration).sector.removed_intersection_ids)
 
 
 def is_after_removal(driver: SectorDriver, intersection: int, frame: int) -> bool:
@@ -45,12 +35,10 @@ def is_after_removal(driver: SectorDriver, intersection: int, frame: int) -> boo
 
     A frame that lacks intersection is no proof, because it may precede the addition.
     """
-    return intersection in _find_removals(driver, frame)[0]
-
-
-def is_placeholder_frame(driver: SectorDriver, frame: int) -> bool:
-    """Return whether frame is known to have only the abstain that fill_empty_sector causes."""
-    return _find_removals(driver, frame)[1]
+    epoch = driver.get_epoch(min(frame, driver.feed.newest_frame))
+    if epoch is None or not epoch.configuration.payload:
+        return False
+    return intersection in _decode_removed_ids(epoch.configuration)
 
 
 class Replay:
@@ -151,7 +139,7 @@ class Replay:
         if has_intersection == self._was_in_service:
             return False
         results, _ = decode_results_and_hazards(outcome)
-        if results["abstain_reason"][0] in _FILL_REASONS:
+        if len(results) and results["abstain_reason"][0] in _FILL_REASONS:
             return False
         self._was_in_service = has_intersection
         return not has_intersection

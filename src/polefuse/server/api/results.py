@@ -21,7 +21,7 @@ from polefuse.results.row_records import OUTCOME_STREAM_TYPE, ROW_STREAM_TYPE
 from polefuse.results.row_stream import format_outcome_record
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.live_subscriber import LiveSubscriber
-from polefuse.server.api.replay import Replay, is_after_removal, is_placeholder_frame
+from polefuse.server.api.replay import Replay, is_after_removal
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.sector.centres import find_centre_period
@@ -157,8 +157,7 @@ class ResultEndpoints:
                 raise _build_read_error(answer.status, frame, answer.stop_frame)
             outcome = answer.outcomes[0]
             await self.throttle.acquire_slice()
-        is_placeholder = is_placeholder_frame(driver, frame)
-        if is_placeholder or (result := render_result(outcome, frame, intersection)) is None:
+        if (result := render_result(outcome, frame, intersection)) is None:
             if route.is_removed or is_after_removal(driver, intersection, frame):
                 message = f"intersection {intersection} was removed, and frame {frame} lacks it"
                 raise ApiError(HTTPStatus.NOT_FOUND, message)
@@ -246,8 +245,6 @@ class ResultEndpoints:
                 await self.throttle.acquire_slice()
                 if is_binary:
                     await response.write(format_outcome_record(frame, outcome))
-                elif is_placeholder_frame(driver, frame):
-                    pass
                 elif intersection is None:
                     await response.write(
                         b"\n".join([*render_results(outcome, frame).values(), b""])
@@ -323,7 +320,6 @@ class ResultEndpoints:
         subscriber = LiveSubscriber(
             transport, ids, is_chunked, bool(media_type), media_type == OUTCOME_STREAM_TYPE
         )
-        driver.feed.is_placeholder_frame = functools.partial(is_placeholder_frame, driver)
         driver.feed.add_subscriber(subscriber, current_ids, self.throttle.acquire_slice)
         try:
             # The feed writes to the transport; aiohttp cancels this handler when that closes.

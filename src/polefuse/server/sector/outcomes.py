@@ -154,22 +154,14 @@ class DecidedOutcomes:
             results, hazards = decode_results_and_hazards(outcome)
             self._newest_results = results
             reasons, alarm_flags = results["abstain_reason"].tolist(), hazards["alarm_flag"]
-            if 0 in reasons or not self._is_sector_empty(frame):
-                self.result_count += len(reasons)
-                self.abstain_count += len(reasons) - reasons.count(0)
+            self.result_count += len(reasons)
+            self.abstain_count += len(reasons) - reasons.count(0)
             if any(reasons):
                 self.observe_abstains(frame, reasons)
                 self._abstain_counts.update(compress(results["intersection"].tolist(), reasons))
-            if not all(reasons) or results["evidence_age_ms"].max() != UNKNOWN_EVIDENCE_AGE_MS:
+            if not all(reasons) or (results["evidence_age_ms"] != UNKNOWN_EVIDENCE_AGE_MS).any():
                 self._evidence.append((frame, results))
             if 1 in alarm_flags.tobytes():
                 ids = results["intersection"].repeat(results["hazard_count"])
                 self._alarm_frames |= dict.fromkeys(ids[alarm_flags == 1].tolist(), frame)
         self._unread.clear()
-
-    def _is_sector_empty(self, frame: int) -> bool:
-        """Return whether frame has only the abstain that fill_empty_sector causes."""
-        if self._get_settings is None:
-            return False
-        sector = self._get_settings(frame).sector
-        return sector.intersections[0].id in sector.removed_intersection_ids

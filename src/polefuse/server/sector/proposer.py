@@ -269,6 +269,9 @@ class FrameProposer:
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
+        if self._pipeline_settings.is_empty:
+            # Without a model hash it differs from the outage outcome, and so counts as served.
+            outcome = self._pipeline_settings.build_abstain("", AbstainReason.NO_EVIDENCE)
         plan = plans.build_plan(
             frame,
             self.get_settings,

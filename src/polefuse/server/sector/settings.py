@@ -37,6 +37,11 @@ class SectorSettings:
         return build_layout(self.sector)
 
     @functools.cached_property
+    def is_empty(self) -> bool:
+        """Whether the sector has only the intersection that fill_empty_sector adds."""
+        return self.sector.intersections[0].id in self.sector.removed_intersection_ids
+
+    @functools.cached_property
     def members(self) -> tuple[int, ...]:
         return tuple(address.node for address in self.addresses)
 
@@ -117,17 +122,21 @@ class SectorSettings:
         sector = decode_settings(epochs[-1].configuration).sector
         return (epochs[0].first_frame, sector.id) == (self.site_first_frame, self.sector.id)
 
+    def build_abstain(self, model_hash: str, reason: AbstainReason) -> bytes:
+        """Return the outcome in which every intersection abstains. With is_empty it has no rows."""
+        ids = self.layout.intersection_ids
+        return pack_abstain(
+            model_hash, self.layout.phase_ns, ids[:0] if self.is_empty else ids, reason
+        )
+
     def build_configuration(self, model_hash: str) -> Configuration:
         """Return the configuration from whose payload decode_settings restores these settings."""
-        outage_outcome = pack_abstain(
-            model_hash, self.layout.phase_ns, self.layout.intersection_ids, AbstainReason.OUTAGE
-        )
         return Configuration(
             revision=self.revision,
             members=self.members,
             budget_bytes=self.sector.budget_bytes,
             retention_frames=self.retention_frames,
-            outage_outcome=outage_outcome,
+            outage_outcome=self.build_abstain(model_hash, AbstainReason.OUTAGE),
             payload=msgspec.msgpack.encode(self),
             destroyed_nodes=self.destroyed_nodes,
         )
