@@ -41,6 +41,7 @@ class _SectorJob:
     output_path: Path
     is_running: bool
     start_frame: int  # of the run, by this machine's clock
+    run_end_frame: int  # until which a stopped node ran; 0 if it has not recorded that
     copied_bytes: int = 0
     problem: str | None = None
     _copied_bounds: list[int] | None = None
@@ -81,6 +82,13 @@ class _SectorJob:
             return f"lacks {_describe_frames(absent)}; wait until `polefuse status` shows no lag"
         if self.is_running and self._required_stop_frame is None:
             return f"saves no results from frame {source.stop_frame} on; see `polefuse status`"
+        tail = FrameSet()
+        tail.add_range(max(stop_frame, first_frame), self.run_end_frame - MAX_UNSAVED_FRAMES)
+        if not self.is_running and (absent := tail.subtract(held)).bounds:
+            return (
+                f"lacks {_describe_frames(absent)}, because the node lagged or had no peer when it "
+                "stopped; back up the other servers, or start the node and let it catch up"
+            )
         return None
 
 
@@ -124,8 +132,8 @@ def _back_up_directory(
     # The directory of a replica that has left the node is of no use to a restore.
     if assignment:
         paths = [source.get_sector_path(sector.id) for sector in assignment.sectors]
-    start_frame = time.time_ns() // FRAME_PERIOD_NS
-    jobs = [_SectorJob(path, output.path / path.name, is_running, start_frame) for path in paths]
+    frames = time.time_ns() // FRAME_PERIOD_NS, source.read_run_end_frame()
+    jobs = [_SectorJob(path, output.path / path.name, is_running, *frames) for path in paths]
     for job in jobs:
         verify_continuation(job.source_path, job.output_path)
     for job in jobs:

@@ -27,6 +27,7 @@ class DataDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self._locked: OpenDirectory | None = None
+        self._lock_descriptor = -1
 
     def get_sector_path(self, sector: int) -> Path:
         """Return the directory of sector's replica."""
@@ -69,6 +70,17 @@ class DataDirectory:
             pass
         return False
 
+    def read_run_end_frame(self) -> int:
+        """Return the frame until which the latest node ran; 0 if it has recorded none."""
+        try:
+            return int((self.path / LOCK_FILE_NAME).read_bytes())
+        except (FileNotFoundError, ValueError):
+            return 0
+
+    def write_run_end_frame(self, frame: int) -> None:
+        """Store frame durably in the acquired lock file, in place, since the disk may be full."""
+        os.pwrite(self._lock_descriptor, b"%20d\n" % frame, 0)
+
     def verify_lock(self) -> None:
         """Raise InputError if path no longer leads to the directory that acquire_lock locked."""
         try:
@@ -83,15 +95,16 @@ class DataDirectory:
         """Create the directory and lock it until this process and its children have exited."""
         try:
             self._locked = OpenDirectory(self.path)
-            descriptor = os.open(
-                LOCK_FILE_NAME, os.O_RDWR | os.O_CREAT, 0o600, dir_fd=self._locked.descriptor
-            )
+            flags = os.O_RDWR | os.O_CREAT | os.O_DSYNC
+            descriptor = os.open(LOCK_FILE_NAME, flags, 0o600, dir_fd=self._locked.descriptor)
         except OSError as error:
             raise InputError(f"data directory {self.path}: {error.strerror}") from None
         deadline_s = time.monotonic() + _LOCK_TIMEOUT_S
         while time.monotonic() < deadline_s:
             try:
-                return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self._lock_descriptor = descriptor
+                return
             except BlockingIOError:
                 time.sleep(_LOCK_RETRY_INTERVAL_S)
         os.close(descriptor)

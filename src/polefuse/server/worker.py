@@ -44,6 +44,7 @@ from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_identities import PeerIdentities
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.pole_socket import PoleSocket
+from polefuse.server.run_record import start_run_recorder
 from polefuse.server.scheduler import CHECK_INTERVAL_NS, Scheduler
 from polefuse.server.sector_driver import SectorDriver
 from polefuse.server.sockets import WorkerListeners
@@ -58,6 +59,7 @@ _START_RETRY_INTERVAL_S: Final = 0.25
 _RESTART_DELAY_S: Final = 1.0  # of a replica that has failed
 # A change that a peer already uses normally arrives within this time, so the streams stay open.
 _MAX_OUTDATED_CHECKS: Final = 2 * SECOND_NS // CHECK_INTERVAL_NS
+_CHECKS_PER_CLOCK_UPDATE: Final = SECOND_NS // CHECK_INTERVAL_NS
 _CHECKS_PER_HEAP_TRIM: Final = 10 * SECOND_NS // CHECK_INTERVAL_NS
 
 
@@ -334,7 +336,15 @@ class _Worker:
         self._check_count += 1
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
             release_free_pages()
+        if self._check_count % _CHECKS_PER_CLOCK_UPDATE == 0:
+            self._publish_group_clock()
         self._reporter.refresh_status(self._check_count)
+
+    def _publish_group_clock(self) -> None:
+        if driver := next(iter(self._drivers.values()), None):
+            error_ns = driver.get_replication_status().clock_offset_ns
+            group_ns = driver.read_wall_ns() - error_ns
+            self._context.group_offset_ns.value = group_ns - time.monotonic_ns()
 
 
 def run_worker(
@@ -358,4 +368,6 @@ def run_worker(
     collapse_huge_pages()
     configure_logging(BackgroundHandler(), node=context.node.name, worker=index)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
+    if index == 0:
+        start_run_recorder(context)
     uvloop.run(serve())

@@ -1,0 +1,67 @@
+"""The backup of a stopped node exits 0 only if it lacks at most the last 3 s before the stop."""
+
+import os
+import signal
+import sys
+import time
+
+import pytest
+
+from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.server.data_directory import DataDirectory
+from polefuse.server.sector_backup import SavedReplica
+from tests.server.cluster import Cluster, wait_until
+
+pytestmark = pytest.mark.processes
+
+# `polefuse serve`, whose faults last while files with the name of its data directory exist.
+NODE_PROGRAM = """
+import os, runpy, sys, time
+from polefuse.server.environment import NodeEnvironment as Environment
+
+def has_fault(name):
+    return os.path.exists(sys.argv[sys.argv.index("--data") + 1] + "." + name)
+
+Environment.can_send_to_peer = lambda *_: not has_fault("isolated")
+Environment.can_receive_from_peer = Environment.can_send_to_peer
+Environment.read_wall_ns = lambda _: time.time_ns() + 60 * 10**9 * (
+    has_fault("clock_ahead") - has_fault("clock_behind")
+)
+runpy.run_module("polefuse", run_name="__main__")
+"""
+
+
+class FaultyCluster(Cluster):
+    node_command = (sys.executable, "-c", NODE_PROGRAM, "serve")
+
+
+@pytest.mark.parametrize(
+    ("faults", "stop_signal", "expected_status"),
+    [
+        (["isolated"], signal.SIGKILL, 1),
+        (["isolated", "clock_behind"], signal.SIGTERM, 1),
+        (["paused_worker"], signal.SIGTERM, 1),
+        (["clock_ahead"], signal.SIGKILL, 0),
+        ([], signal.SIGTERM, 0),
+    ],
+    ids=str,
+)
+def test_backup_reports_a_gap_only_if_the_node_stopped_while_behind(
+    tmp_path, faults, stop_signal, expected_status
+):
+    with FaultyCluster(tmp_path, 1, 1) as cluster:
+        url, data = cluster.site.get_node("n0").get_api_url(), DataDirectory(tmp_path / "n2")
+        wait_until(lambda: any(data.path.glob("sector-0/*.index")))
+        for fault in faults:
+            data.path.with_suffix(f".{fault}").touch()
+        if "paused_worker" in faults:
+            os.kill(cluster.fetch_status("n2")["workers"][0]["pid"], signal.SIGSTOP)
+        cluster.receive_results(url, 0, 50)
+        required_frame = time.time_ns() // FRAME_PERIOD_NS - 31  # 3 s before the node stopped
+        cluster.processes["n2"].send_signal(stop_signal)
+        wait_until(lambda: not data.is_locked())
+        cluster.receive_results(url, 0, 40)  # The frames after the stop are not required.
+        options = "--data", data.path, "--output", tmp_path / "backup"
+        completed = cluster.run_command("backup", *options, expected_status=expected_status)
+    has_gap = required_frame not in SavedReplica(tmp_path / "backup" / "sector-0").known
+    assert has_gap == bool(expected_status) == ("when it stopped" in completed.stderr)
