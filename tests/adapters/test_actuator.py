@@ -93,7 +93,17 @@ def test_short_occupancy_calls_although_datagrams_are_lost(loss):
     asyncio.run(asyncio.wait_for(pass_vehicle(), 8))
 
 
-def test_final_write_is_repeated():
+@pytest.mark.parametrize("is_python_3_11_2", [False, True])
+def test_final_write_is_repeated(monkeypatch, is_python_3_11_2):
+    async def enter_without_cancellation_count(timeout, enter=asyncio.Timeout.__aenter__):
+        """In a task that was cancelled before, the timeout then raises CancelledError."""
+        await enter(timeout)
+        timeout._cancelling = 0
+        return timeout
+
+    if is_python_3_11_2:
+        monkeypatch.setattr(asyncio.Timeout, "__aenter__", enter_without_cancellation_count)
+
     async def stop_adapter():
         controller = await start_controller()
         async with drive_controller(controller):

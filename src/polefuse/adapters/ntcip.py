@@ -1,7 +1,6 @@
 """Keeping one controller's detector calls equal to its intersection's results."""
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
@@ -105,9 +104,13 @@ class DetectorActuator:
             self._write, due_s = self._link.send_write(bits), math.inf
         if now_s - self._unanswered_since_s > self._get_answer_timeout_s():
             self._set_error(self._link.error or "no response")
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(min(max(due_s - now_s, 0.001), _POLL_INTERVAL_S)):
-                await self._changed.wait()
+        # Before Python 3.11.3, asyncio.timeout raises CancelledError once a task was cancelled.
+        delay_s = min(max(due_s - now_s, 0.001), _POLL_INTERVAL_S)
+        timer = asyncio.get_running_loop().call_later(delay_s, self._changed.set)
+        try:
+            await self._changed.wait()
+        finally:
+            timer.cancel()
 
     def _get_due_s(self, bits: GroupBits) -> float:
         if (write := self._write) is None:
