@@ -10,6 +10,6 @@
 
 **Cost.** On a congested link, a spare that has just been opened stays until another stream catches up with it.
 
-**Open.** Two paths that slow down alike need not open the spare at all, also before that fix; see `test_spare_covers_two_equally_slow_paths`.
+**Related.** Two paths that [slow down alike](bug-equally-slow-paths.md) did not always open the spare at all.
 
 **Test.** `test_spare_stays_while_it_is_the_only_timely_replica`.

@@ -50,3 +50,15 @@ def test_replica_that_a_new_route_demotes_is_followed_until_its_successor_is_hea
         lambda frame: "abc" if frame < 100 else "dab",
     )
     assert frames == list(range(100, 250))
+
+
+def test_spare_covers_two_equally_slow_paths():
+    def get_delivered_frame(replica, frame):
+        return frame if replica == "c" or frame < 100 else max(frame - 5, 99)
+
+    assert 300 in list_spare_frames(get_delivered_frame)
+
+
+def test_brief_delay_of_all_replicas_opens_no_spare():
+    for seed in range(40):
+        assert list_spare_frames(lambda _, frame: frame - 3 * (frame % 50 == 0), seed=seed) == []

@@ -73,7 +73,7 @@ class Subscription:
         self._result_after_gap: Result | None = None  # Newer frames must not displace it.
         self._last_outcome_s = time.monotonic()
         self._last_error = ""
-        self._is_removed = False
+        self._is_removed = self._is_late = False
         self._changed = asyncio.Event()
         self._streams: dict[str, asyncio.Task[None]] = {}
         self._replica_urls: list[str] = []  # in priority order
@@ -143,7 +143,7 @@ class Subscription:
         """Open and close streams. That of a replica which left the route stays until it ends."""
         urls = self._replica_urls
         selected = self._selector.select_replicas(
-            urls, streams.newest_frames, time.monotonic(), streams.is_congested
+            urls, streams.newest_frames, time.monotonic(), streams.is_congested, self._is_late
         )
         for url in urls:
             if url in selected and url not in self._streams:
@@ -208,7 +208,8 @@ class Subscription:
     def _add_outcome(self, frame: int, data: bytes) -> None:
         if frame in self._pending or frame < (self._next_frame or 0):
             return
-        self._pending[frame] = self._format.parse_result(data)
+        self._pending[frame] = result = self._format.parse_result(data)
+        self._is_late = time.time() - result.capture_time_ms / 1000 > _DEADLINE_S
         if len(self._pending) > _MAX_PENDING_COUNT:
             del self._pending[min(self._pending)]
         self._last_outcome_s, self._last_error = time.monotonic(), ""
