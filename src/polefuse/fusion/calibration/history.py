@@ -451,26 +451,50 @@ def has_shifted_member(group: Record) -> bool:
 
 
 @kernel
+def _measure_pair_agreement(
+    state: CalibrationState, group: Record, errors: Errors, pair: tuple[int, int], sample_count: int
+) -> float:
+    """Count the matches of the newest sample_count samples, each weighted by its closeness."""
+    first, second = pair
+    transform, agreement = _compute_transform(group, errors, first, second), 0.0
+    for step in range(max(group.sample_count - sample_count, 0), group.sample_count):
+        own = state.history[group.pole_rows[first], step % HISTORY_LENGTH]
+        other = state.history[group.pole_rows[second], step % HISTORY_LENGTH]
+        for index in range(own.row_count * (other.row_count > 0)):
+            _, residual_m = _find_nearest(transform, own, index, other)
+            agreement += max(0.0, 1 - (abs(residual_m) / _MIN_TOLERANCE_M) ** 4)
+    return agreement
+
+
+@internal_kernel
 def _measure_agreement(
     state: CalibrationState, group: Record, errors: Errors, mask: int, sample_count: int
 ) -> float:
-    """Count the matches between the members in mask and the others, weighted by their closeness.
-
-    Only the newest sample_count samples count.
-    """
+    """Sum the agreement of the members in mask with the others."""
     agreement = 0.0
     for second in range(group.member_count):
         for first in range(second):
-            if mask >> first & 1 == mask >> second & 1:
-                continue
-            transform = _compute_transform(group, errors, first, second)
-            for step in range(max(group.sample_count - sample_count, 0), group.sample_count):
-                own = state.history[group.pole_rows[first], step % HISTORY_LENGTH]
-                other = state.history[group.pole_rows[second], step % HISTORY_LENGTH]
-                for index in range(own.row_count * (other.row_count > 0)):
-                    _, residual_m = _find_nearest(transform, own, index, other)
-                    agreement += max(0.0, 1 - (abs(residual_m) / _MIN_TOLERANCE_M) ** 4)
+            if mask >> first & 1 != mask >> second & 1:
+                pair = first, second
+                agreement += _measure_pair_agreement(state, group, errors, pair, sample_count)
     return agreement
+
+
+@internal_kernel
+def _is_correction_needed(
+    state: CalibrationState, group: Record, errors: Errors, mask: int
+) -> bool:
+    """Return whether errors separates two members that are both in mask, or both outside it."""
+    current, is_needed = group.current.errors, False
+    for second in range(group.member_count):
+        for first in range(second):
+            if mask >> first & 1 == mask >> second & 1:
+                pair = first, second
+                before = _measure_pair_agreement(state, group, current, pair, HISTORY_LENGTH)
+                after = _measure_pair_agreement(state, group, errors, pair, HISTORY_LENGTH)
+                # One lost match can be a coincidence.
+                is_needed |= after + 1 < _MIN_AGREEMENT_SHARE * before
+    return is_needed
 
 
 @internal_kernel
@@ -514,6 +538,8 @@ def replace_shift_by_lag(state: CalibrationState, group: Record) -> bool:
     )
     _set_surveyed_lag(group, errors, best_mask, best_lag_s)
     if _measure_agreement(state, group, errors, best_mask, HISTORY_LENGTH) < min_agreement:
+        return False
+    if _is_correction_needed(state, group, errors, best_mask):
         return False
     copy_errors(current, errors, -1)
     return True
