@@ -27,7 +27,10 @@ class StaticSector:
         self.layout, self.bundle = build_sector_layout(scenario, 0), load_cached_bundle(bundle)
         fusion = SectorFusion(self.layout, self.bundle)
         self.fusion = SimpleNamespace(
-            slots=fusion.slots, pole_weights=fusion.pole_weights, newest_frame=FIRST_FRAME
+            slots=fusion.slots,
+            pole_weights=fusion.pole_weights,
+            newest_frame=FIRST_FRAME,
+            compute_centres_m=fusion.compute_centres_m,
         )
         policy = create_policy(policy, self.layout, self.bundle, fusion.slot_count)
         self.planner = SectorPlanner(self.layout, self.bundle, policy, self.fusion)

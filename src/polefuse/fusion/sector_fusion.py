@@ -59,6 +59,8 @@ class SectorFusion:
     ) -> None:
         self.newest_frame = -1
         self.origin_xy_m = np.asarray(layout.intersection_xy_m.mean(axis=0), np.float64)
+        centres_xy_m = layout.intersection_xy_m[layout.pole_intersection_rows] - self.origin_xy_m
+        self._pole_centres_m = centres_xy_m @ [1, 1j]
         sections = select_fusion_parameters(bundle)
         parameters = read_filter_parameters(sections.get("filter", {}))
         networks = decode_networks(sections.get("networks"))
@@ -92,6 +94,12 @@ class SectorFusion:
     def refused_birth_count(self) -> int:
         """The number of unexplained tokens so far that found every slot in use."""
         return int(self._counters["refused_birth_count"])
+
+    def compute_centres_m(self) -> NDArray[np.complex128]:
+        """Return [pole]: the intersection's centre in the coordinates of its estimated pose."""
+        poles = self._workspace.poles
+        offsets_m = self._pole_centres_m - (poles["x_m"] + 1j * poles["y_m"])
+        return np.asarray(offsets_m * (poles["cosine"] - 1j * poles["sine"]), np.complex128)
 
     def find_unconfirmed(self) -> NDArray[np.bool_]:
         """Return, per intersection, whether a slot with positive votes still has a low score."""

@@ -22,7 +22,8 @@ from polefuse.planner.baselines import (
     SectorTopKPolicy,
     list_tuned_settings,
 )
-from polefuse.planner.hints import get_hint_headers
+from polefuse.planner.centres import write_centres
+from polefuse.planner.hints import CENTRE_STEP_M, get_hint_headers
 from polefuse.planner.marginal import MarginalPolicy
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
@@ -31,7 +32,6 @@ from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.probes import add_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
-from polefuse.planner.ranges import encode_centres, write_centres
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.standing_grants import StandingGrants
 from polefuse.planner.summaries import Summaries, decode_summaries, mark_earlier_tokens
@@ -71,6 +71,7 @@ class FusionState(Protocol):
     def pole_weights(self) -> NDArray[np.float32]: ...
     @property
     def newest_frame(self) -> int: ...
+    def compute_centres_m(self) -> NDArray[np.complex128]: ...
 
 
 class _WindowPlan(NamedTuple):
@@ -105,7 +106,7 @@ class SectorPlanner:
         self._policy, self._fusion = policy, fusion
         self._intersection_rows = layout.pole_intersection_rows
         self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
-        self._bundle, self._centres = bundle, encode_centres(layout)
+        self._bundle, self._centres_m = bundle, fusion.compute_centres_m()
         self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
         self._standing_grants: StandingGrants | None = None
@@ -165,6 +166,12 @@ class SectorPlanner:
         is_reachable: NDArray[np.bool_],
         mode: PlanMode,
     ) -> Plan:
+        centres_m = self._fusion.compute_centres_m()
+        # The noise of the estimated poses would otherwise renew the standing grants continually.
+        if (np.abs(centres_m - self._centres_m) > CENTRE_STEP_M / 2).any():
+            self._centres_m = centres_m
+        if self._standing_grants:
+            self._standing_grants.set_centres(self._centres_m)
         if self._standing_grants and (
             standing_plan := self._standing_grants.update_plan(
                 frame, budget_bytes, link_bytes, is_reachable, self._get_pole_weights(), mode
@@ -261,7 +268,7 @@ class SectorPlanner:
         probabilities = compute_arrival_probabilities(radio.links, radio.sector_loss, is_reachable)
         request = self._build_request(frame, budget_bytes, probabilities)
         plan, expected_bytes = self._policy.draft_plan(request)
-        write_centres(plan, self._centres)
+        write_centres(plan, self._centres_m)
         order = get_hint_headers(plan.hints)["upload_priority"].argsort(kind="stable")
         # The windows that cover a frame come from five plans, whose send times must agree.
         phase = 0 if plan.is_repeatable.any() else frame

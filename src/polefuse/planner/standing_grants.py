@@ -9,6 +9,7 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import MAX_DATAGRAM_WIRE_BYTES, TOKENS_PER_POLE
 from polefuse.jit import kernel
+from polefuse.planner.centres import write_centres
 from polefuse.planner.hints import (
     HINT_HEADER,
     HINT_HEADER_BYTES,
@@ -22,7 +23,7 @@ from polefuse.planner.pacing import estimate_window_bytes, pace_uploads
 from polefuse.planner.parameters import GrantRules, SensorPrior, StandingRules, read_parameters
 from polefuse.planner.protection import add_repeats
 from polefuse.planner.radio import RadioEstimate
-from polefuse.planner.ranges import compute_ranges_m, encode_centres, extend_ranges, write_centres
+from polefuse.planner.ranges import compute_ranges_m, extend_ranges
 from polefuse.planner.summaries import MAX_SUMMARY_BYTES
 from polefuse.planner.thinning import compute_skip_masks
 from polefuse.planner.value import Records
@@ -135,6 +136,11 @@ class StandingGrants:
         self._copy_counts = np.zeros(layout.pole_count, np.int8)
         self._skip_masks = np.zeros(layout.pole_count, np.uint16)
         self._link_bytes = self._granted_bytes = 0
+        self._centres_m = self._planned_centres_m = np.zeros(layout.pole_count, np.complex128)
+
+    def set_centres(self, centres_m: NDArray[np.complex128]) -> None:
+        """Set the centres of the next plan. Another array than before renews the plan."""
+        self._centres_m = centres_m
 
     def update_plan(
         self,
@@ -155,6 +161,7 @@ class StandingGrants:
         health = radio.links, is_reachable, pole_weights
         masks = compute_skip_masks(*health, layout.intersection_count, terms.upload_fraction, frame)
         has_changed |= mode != self._mode or masks.tobytes() != self._skip_masks.tobytes()
+        has_changed |= self._centres_m is not self._planned_centres_m
         is_pacing_stale = abs(link_bytes - self._link_bytes) > _PACING_TOLERANCE * link_bytes
         if has_changed or is_pacing_stale or self._granted_bytes > budget_bytes:
             self._mode, self._skip_masks, self._link_bytes = mode, masks, link_bytes
@@ -171,7 +178,8 @@ class StandingGrants:
         plan.hints[poles, :HINT_HEADER_BYTES] = terms.hint
         plan.hint_lengths[poles] = HINT_HEADER_BYTES
         extend_ranges(plan, self._ranges_m)
-        write_centres(plan, encode_centres(self._layout))
+        write_centres(plan, self._centres_m)
+        self._planned_centres_m = self._centres_m
         get_hint_headers(plan.hints)["skip_mask"] = self._skip_masks
         expected_bytes = estimate_window_bytes(byte_limit, terms.rate, len(rows))
         # Half of the intersections get their early upload in even frames, and half in odd ones.

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.constants import GRANT_WINDOW_FRAMES
+from polefuse.planner.centres import remove_centres
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.thinning import exclude_skipping_poles
@@ -42,7 +43,8 @@ class _Draft:
     ) -> None:
         self.plan, self.settings, self.roster = plan, settings, roster
         self.served_count = served_count
-        self._granted_plan = exclude_shed_frames(plan, settings.layout.phase_ns, served_count)
+        served_plan = exclude_shed_frames(plan, settings.layout.phase_ns, served_count)
+        self._granted_plan = remove_centres(served_plan, roster.is_legacy)
         self._byte_limits: list[int] = plan.byte_limits.tolist()
         self._rows = {row for row in roster.boots if self._byte_limits[row] > 0}
         self._window_contents: dict[int, bytes] = {}  # by cohort
