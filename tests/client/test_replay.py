@@ -35,7 +35,7 @@ class ScriptedDriver:
     def __init__(self, newest_frame):
         self.feed, self.expiry_frame, self.read_delay_s = LiveFeed(), 0, 0
         self.service_frames, self.outage_frames = range(10**9), ()
-        self.epochs = []
+        self.epochs, self.stale_frames = [], ()
         self.publish_frame(newest_frame)
 
     def build_outcome(self, frame):
@@ -52,6 +52,9 @@ class ScriptedDriver:
 
     def get_epoch(self, frame):
         return next((item for item in self.epochs[::-1] if item.first_frame <= frame), None)
+
+    def is_frame_stale(self, frame):
+        return frame in self.stale_frames
 
     def remove_intersection(self, first_frame, remaining_ids=(0,)):
         """Add the epoch from whose first_frame on intersection 1 is removed."""
@@ -211,6 +214,19 @@ def test_replay_continues_after_frames_of_another_layout(is_removed):
             replica.driver.service_frames = service_frames
             # A sector that keeps the intersection may also serve frames without it.
             replica.driver.outage_frames = range(105, 180) if is_removed else ()
+            replica.driver.publish_frame(200)
+            return await replay_frames(client, FIRST_FRAME, 185)
+
+    assert asyncio.run(replay()) == service_frames
+
+
+def test_replay_of_a_removed_intersection_continues_after_a_forgotten_epoch():
+    service_frames = [*range(FIRST_FRAME, 105), *range(180, 186)]
+
+    async def replay():
+        async with open_site([101], is_removed=True) as ([replica], client):
+            replica.driver.service_frames = service_frames
+            replica.driver.stale_frames = range(105, 186)
             replica.driver.publish_frame(200)
             return await replay_frames(client, FIRST_FRAME, 185)
 

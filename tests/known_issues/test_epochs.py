@@ -6,17 +6,12 @@ from tests.replication.test_recovery import run_cluster
 from tests.replication.test_site_changes import build_cluster_that_forgets_an_epoch
 
 
-@mark_known_issue("two members that lack a decided epoch continue with the previous one")
+@mark_known_issue("a member that knows the forgotten epoch drops the plans of the other two")
 def test_replicas_deliver_one_plan_and_revision_after_a_forgotten_epoch():
     run_cluster(build_cluster_that_forgets_an_epoch())
 
 
-@mark_known_issue("the previous epoch's budget also plans frames of the decided one")
+@mark_known_issue("a member that knows the forgotten epoch drops the plans of the other two")
 def test_random_schedules_keep_plans_and_revisions_after_a_forgotten_epoch():
     for seed in (27100444, 27100213, 27100877):
         assert check_seed(seed)[0] == {}, f"seed {seed}"
-
-
-@mark_known_issue("two members plan with the old budget while the third is cut off")
-def test_plans_follow_an_epoch_that_is_learned_late_with_intact_disks():
-    assert check_seed(27102292)[0] == {}

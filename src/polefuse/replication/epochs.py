@@ -9,8 +9,10 @@ import msgspec
 from msgspec.structs import replace
 
 from polefuse.constants import PLAN_HORIZON_FRAMES
+from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.invariants import fail_invariant
-from polefuse.replication.values import NO_FRAME, NO_HISTORY, Epoch
+from polefuse.replication.storage_requests import EpochsRecord
+from polefuse.replication.values import NO_FRAME, NO_HISTORY, Epoch, Span
 
 # Older epochs drop their application payload, which only live frames need.
 _PAYLOAD_EPOCH_COUNT: Final = 3
@@ -29,6 +31,7 @@ class EpochList:
         checksum: 0 while items is empty.
         expiry_frame: The highest Epoch.expiry_frame.
         paused_frame: See Learner.learn_epochs.
+        stale_frames: The frames that a quorum may have decided without knowing their epoch.
     """
 
     def __init__(self) -> None:
@@ -37,6 +40,7 @@ class EpochList:
         self.history_id = NO_HISTORY
         self.expiry_frame = 0
         self.paused_frame = NO_FRAME
+        self.stale_frames = FrameSet()
         self._newest_first: list[Epoch] = []
         self._checksums = deque[int](maxlen=_CHECKSUM_COUNT)  # the latest values of checksum
 
@@ -47,10 +51,21 @@ class EpochList:
                 return epoch
         return None
 
+    def find_assumed_epoch(self, span: Span) -> Epoch | None:
+        """Return the epoch whose settings the proposer of span used."""
+        epoch, revision = self.get_epoch(span.start), span.value.revision
+        while epoch and revision not in (0, epoch.configuration.revision):
+            epoch = self.get_epoch(epoch.first_frame - 1)
+        return epoch or self.get_epoch(span.start)
+
+    def get_revision(self, frame: int) -> int:
+        """Return the revision of the epoch that contains frame; 0 if unknown."""
+        epoch = self.get_epoch(frame)
+        return epoch.configuration.revision if epoch else 0
+
     def get_plan_revision(self, frame: int) -> int:
         """Return the revision of the last frame that the value of frame plans; 0 if unknown."""
-        epoch = self.get_epoch(frame + PLAN_HORIZON_FRAMES)
-        return epoch.configuration.revision if epoch else 0
+        return self.get_revision(frame + PLAN_HORIZON_FRAMES)
 
     def get_members(self, frame: int) -> tuple[int, ...]:
         """Return the voters of frame in priority order; none before the first epoch."""
@@ -67,6 +82,18 @@ class EpochList:
         extended = EpochList()
         extended.merge_epochs([*self.items, next_epoch])
         return extended.checksum == checksum
+
+    def build_record(self) -> EpochsRecord:
+        """Return the record from which Learner.restore_epochs rebuilds this state."""
+        return EpochsRecord(self.items, self.paused_frame, self.stale_frames.bounds.copy())
+
+    def mark_missed_epochs(self, previous: list[Epoch], stop_frame: int) -> None:
+        """Add to stale_frames those before stop_frame in the epochs that previous lacks."""
+        first_frames = {epoch.first_frame for epoch in previous}
+        for epoch in self._newest_first if previous else ():
+            if epoch.first_frame not in first_frames:
+                self.stale_frames.add_range(epoch.first_frame, stop_frame)
+            stop_frame = min(stop_frame, epoch.first_frame)
 
     def clear_epochs(self) -> None:
         """Drop a founding epoch that has decided nothing."""

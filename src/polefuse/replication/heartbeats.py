@@ -80,6 +80,7 @@ class Heartbeats:
             self._losses.clear_repaired_losses()
             history_id = self._membership.epochs.history_id
             self._learner.restore_expiry(history_id, summary.host_expiry_frame)
+            self._learner.merge_stale_frames(summary.stale_bounds)
         if echo is not None and is_fresh:
             self._timeline.clock.add_sample(self._timeline.now, node, summary, echo)
             # The first decision takes three fenced votes, so all three disks hold the founding
@@ -122,4 +123,5 @@ class Heartbeats:
             lost_bounds=self._learner.lost.bounds,
             target_revision=self._membership.target.revision,
             target_retention_frames=self._membership.target.retention_frames,
+            stale_bounds=self._membership.epochs.stale_frames.bounds,
         )

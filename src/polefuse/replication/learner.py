@@ -95,6 +95,12 @@ class Learner:
         self.discard_founding_epoch()
         self._membership.epochs.merge_epochs(record.epochs)
         self._membership.epochs.paused_frame = record.paused_frame
+        self.merge_stale_frames(record.stale_bounds)
+
+    def merge_stale_frames(self, bounds: list[int]) -> None:
+        """Add the unexpired frames of bounds to EpochList.stale_frames."""
+        for start, stop in FrameSet(bounds).list_ranges():
+            self._membership.epochs.stale_frames.add_range(max(start, self.expiry_frame), stop)
 
     def discard_founding_epoch(self) -> None:
         """Forget the epochs, so that those of another founding can replace them."""
@@ -154,11 +160,12 @@ class Learner:
         if not known.items:
             self.joined_ns = self._timeline.now.monotonic_ns
         frames = frame - PLAN_HORIZON_FRAMES, frame  # They plan frame and the last granted one.
-        revisions = [*map(known.get_plan_revision, frames)]
+        revisions, previous = [*map(known.get_plan_revision, frames)], known.items
         if known.merge_epochs(epochs):
+            known.mark_missed_epochs(previous, max(self.known.bounds, default=0))
             if all(revisions) and revisions != [*map(known.get_plan_revision, frames)]:
                 known.paused_frame = frame + EPOCH_HORIZON_FRAMES
-            self._writer.write_record(EpochsRecord(known.items, known.paused_frame))
+            self._writer.write_record(known.build_record())
 
     def learn_span(self, span: Span) -> None:
         """Record a decided span."""
@@ -173,6 +180,11 @@ class Learner:
             if epoch.first_frame < span.start + EPOCH_LEAD_FRAMES:
                 fail_invariant(f"no seal of frame {span.start} covers frame {epoch.first_frame}")
             self.learn_epochs([epoch])
+        epochs = self._membership.epochs
+        assumed = epochs.find_assumed_epoch(span)
+        if assumed and assumed is not epochs.get_epoch(span.start):
+            previous = [item for item in epochs.items if item.first_frame <= assumed.first_frame]
+            epochs.mark_missed_epochs(previous, span.stop)
         self.cache[span.start] = span
         self.known.add_range(span.start, span.stop)
         if span.stop > self.newest_frame:
@@ -338,6 +350,7 @@ class Learner:
         self.expiry_frame = expiry_frame
         self.stored.add_range(0, expiry_frame)
         self.lost.remove_range(0, expiry_frame)
+        self._membership.epochs.stale_frames.remove_range(0, expiry_frame)
         self._adopt_stored_frames()
 
     def may_have_expired(self, frame: int) -> bool:
@@ -421,7 +434,9 @@ class Learner:
 
     def _build_decision(self, frame: int, value: Value) -> Decision:
         # An author that missed an epoch planned with the old budget.
-        is_current = value.plan_revision == self._membership.epochs.get_plan_revision(frame)
+        epochs = self._membership.epochs
+        is_current = value.plan_revision == epochs.get_plan_revision(frame)
+        is_current &= value.revision in (0, epochs.get_revision(frame))
         if not is_current and value.author is not None:
             self.verified_frame = frame + EPOCH_HORIZON_FRAMES
         plan = value.plan if is_current else b""

@@ -180,6 +180,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     lost_bounds: list[int]  # the known frames that it has stored with LOST_OUTCOME
     target_revision: int
     target_retention_frames: int
+    stale_bounds: list[int] = []  # of EpochList.stale_frames
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

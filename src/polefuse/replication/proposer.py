@@ -298,7 +298,7 @@ class Proposer:
                 if value is None:
                     is_waiting = True
                     continue
-            next_owner = None
+            next_owner, revision = None, 0
             is_single = value is None and round_.stop - round_.start == 1
             if is_single and self._witnesses.has_process_witness(start, round_.epoch):
                 value = self.proposals.get(start)
@@ -308,12 +308,13 @@ class Proposer:
                     return
                 # Naming an owner returns the sector to one-phase commits.
                 next_owner = self._membership.identity
+                revision = round_.epoch.configuration.revision
             if value is None:
                 outcome = self._witnesses.choose_outcome(start, stop, round_.epoch, round_.accepted)
                 if outcome is None:
                     is_waiting = True
                     continue
-                value = Value(outcome, next_owner=next_owner)
+                value = Value(outcome, next_owner=next_owner, revision=revision)
             self._continue_round(round_, Span(start, stop, value))
         if is_waiting:  # A new round asks the witnesses again.
             round_.expiry_ns = self._timeline.now.monotonic_ns + RETRANSMIT_INTERVAL_NS

@@ -287,8 +287,11 @@ class Replica:
         is_owner = self._ownership.claim_owner_ballot(frame)
         if frame not in self._learner.known:
             next_epoch = self._reconfigurer.get_next_epoch(frame)
-            plan_revision = self._membership.epochs.get_plan_revision(frame)
-            value = Value(outcome, plan, next_owner, self.identity, plan_revision, next_epoch)
+            epochs = self._membership.epochs
+            revision, plan_revision = epochs.get_revision(frame), epochs.get_plan_revision(frame)
+            value = Value(
+                outcome, plan, next_owner, self.identity, plan_revision, next_epoch, revision
+            )
             offset_ns = self._timeline.get_age_ns(frame)
             hedge_ns = now.monotonic_ns + self._timing.compute_hedge_delay_ns(offset_ns)
             self._proposer.submit_proposal(frame, value, is_owner, hedge_ns)
@@ -326,15 +329,25 @@ class Replica:
         return self._deadline_ns
 
     def get_epoch(self, frame: int) -> Epoch | None:
-        """Return the epoch of frame. Only the three newest epochs keep their payload."""
+        """Return the epoch of frame. Only the three newest epochs keep their payload.
+
+        An epoch that is learned late does not replace the one that a recent decision has used.
+        """
+        if span := self._learner.cache.get(frame):
+            return self._membership.epochs.find_assumed_epoch(span)
         return self._membership.epochs.get_epoch(frame)
 
     def get_verified_epoch(self, frame: int) -> Epoch | None:
         """Return the part of the epoch of frame whose results are known to use it."""
-        epoch, first_frame = self.get_epoch(frame), self._learner.verified_frame
+        epoch, stale_frames = self.get_epoch(frame), self._membership.epochs.stale_frames
+        first_frame = max([self._learner.verified_frame, *stale_frames.bounds])
         if epoch is None or frame < first_frame:
             return None
         return Epoch(max(epoch.first_frame, first_frame), epoch.configuration)
+
+    def is_frame_stale(self, frame: int) -> bool:
+        """Return whether frame may have been decided with the settings of an earlier epoch."""
+        return frame in self._membership.epochs.stale_frames
 
     @property
     def owner_node(self) -> int | None:

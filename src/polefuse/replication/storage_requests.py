@@ -46,6 +46,7 @@ class EpochsRecord(_Record, frozen=True, tag=4):
 
     epochs: list[Epoch]
     paused_frame: int = NO_FRAME  # of the EpochList
+    stale_bounds: list[int] = []  # of EpochList.stale_frames
 
 
 class ManifestRecord(_Record, frozen=True, tag=5):

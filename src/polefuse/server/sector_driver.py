@@ -216,6 +216,10 @@ class SectorDriver:
         """Return the epoch of frame."""
         return self._replica.get_epoch(frame)
 
+    def is_frame_stale(self, frame: int) -> bool:
+        """Return whether frame may have been decided with the settings of an earlier epoch."""
+        return self._replica.is_frame_stale(frame)
+
     def get_replication_status(self) -> ReplicaStatus:
         """Return the part of get_status that is cheap."""
         return self._replica.get_replication_status(self._read_clocks())

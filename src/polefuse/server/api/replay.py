@@ -136,7 +136,7 @@ class Replay:
 
     def _detect_removal(self, outcome: bytes, has_intersection: bool) -> bool:
         """Return whether outcome proves that no later frame has the intersection."""
-        if has_intersection == self._was_in_service:
+        if has_intersection == self._was_in_service or self._driver.is_frame_stale(self.frame):
             return False
         results, _ = decode_results_and_hazards(outcome)
         if len(results) and results["abstain_reason"][0] in _FILL_REASONS:

@@ -136,7 +136,7 @@ class FrameProposer:
             if earlier.frame >= min(self._is_takeover):
                 break
             # Fusion cannot go back, so a takeover of this frame would otherwise have to abstain.
-            if earlier.direct_logs and not earlier.is_closed:
+            if earlier.direct_logs and earlier.frame not in self._proposals:
                 self._is_takeover[earlier.frame] = True
         self._propose_shed_frames(now, time_ns)
         self.update_deadline(time_ns)
@@ -164,6 +164,9 @@ class FrameProposer:
 
     def _get_close_timer(self) -> CloseTimer:
         frame = min(self._is_takeover)
+        # The epoch of frame may have been learned since its timer was created.
+        if self.get_settings(frame).revision != self._pipeline_settings.revision:
+            self._close_timer = None
         if self._close_timer is None or self._close_timer.collection.frame != frame:
             collection = self._prepare_frame(frame)
             plan = self._plans.restore_plan(collection, self.pipeline.layout.pole_count)

@@ -243,6 +243,10 @@ class SectorReplica:
         """Return the part of the epoch of frame whose results are known to use its settings."""
         return self._replica.get_verified_epoch(frame)
 
+    def is_frame_stale(self, frame: int) -> bool:
+        """Return whether frame may have been decided with the settings of an earlier epoch."""
+        return self._replica.is_frame_stale(frame)
+
     def get_collection(self, frame: int) -> FrameCollection | None:
         """Return the plan and the uploads of a recent frame, if it has a plan."""
         return self._ingest.collections.get(frame)

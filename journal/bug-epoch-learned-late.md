@@ -1,0 +1,38 @@
+# An epoch that is learned late is applied to frames that did not use it
+
+**Found by** models: `learned_late` and `forgotten_epoch` in [random schedules](bug-crash-during-seal-blocks-two-nodes.md), and the short replay
+in a scripted test. The model that fixed them found the other three symptoms by running the same faults on whole sector replicas in virtual time.
+
+**Symptoms.** Two members serve past the start of an epoch that they lack, after a lost disk or in joint rounds. When they learn it:
+
+- A frame that was fused with the old settings is delivered under the new revision. Its plan has the old rows, and raised `IndexError` in the replica.
+- The replica states the new epoch, and so its centres, for results of the old one.
+- The replay of a removed intersection ends at the first frame without it, and omits the results that the two served later.
+- The owner proposes one frame in a busy loop until that is decided. In virtual time it never ends.
+
+**Cause.** A replica took the epoch that it knew now for the one that the frame had used. A value named only the revision of the last frame
+that it plans, which is the same in both views shortly before the next epoch. The loop tested whether the frame's collection was closed,
+but after a change of rows the owner closes a substitute.
+
+**Fix.**
+
+- A live value names the revision of its own frame. `Replica.get_epoch` follows it, and a plan is dropped if either revision is outdated.
+- `EpochList.stale_frames` holds the frames from a missed epoch's start to the last one decided without it. It is saved with the epochs, and merged
+  from heartbeats, so a rebuilt replica has it too. Those frames have no verified epoch, and end no replay.
+- The owner skips the frames that it has proposed, and prepares a frame again if its revision changes before the close.
+
+No rule for votes, seals or quorums changes. More plans are dropped, which the models' `grant_budget` allows.
+
+**Cost.** One integer in each value, and a list, usually empty, in each heartbeat and record of epochs. All have defaults, so older logs load.
+Frames that an earlier release served without their epoch are not marked.
+
+**Still open: `forgotten_epoch`.** Of 3,000 schedules from seed 27100000, 14 fail instead of 16. The first violation of each is a plan that one replica
+delivers and another, which knows the epoch, drops. None fails `check_plans`. The two members cannot always tell this state from one without a change, so they must serve,
+with the old settings. The third can then only grant by settings that it knows to be replaced, withhold a decided result, or drop the plan.
+
+**What failed.** Delivering every plan passes both expected-failure tests and 1,500 schedules. We dropped it: it removes the rule `plan_revision`,
+without which `spec/` expects a violation of `grant_budget`, since a takeover can adopt the value of an owner that missed the epoch.
+`decode_frame_plan` would also drop those plans one layer higher, so only the checker would have seen a difference.
+
+**Tests.** `tests/sector/test_forgotten_epochs.py`, `test_plans_follow_an_epoch_that_is_learned_late`, and
+`test_replay_of_a_removed_intersection_continues_after_a_forgotten_epoch`, whose scripted replica now states its stale frames.
