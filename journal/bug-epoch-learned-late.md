@@ -30,7 +30,11 @@ Frames that an earlier release served without their epoch are not marked.
 delivers and another, which knows the epoch, drops. None fails `check_plans`. The two members cannot always tell this state from one without a change, so they must serve,
 with the old settings. The third can then only grant by settings that it knows to be replaced, withhold a decided result, or drop the plan.
 
-**What failed.** Delivering every plan passes both expected-failure tests and 1,500 schedules. We dropped it: it removes the rule `plan_revision`,
+**Still open: `learned_late`.** Of 608 schedules with changes from seed 5550000, the same six fail with and without the fix. Seed 5550720 keeps all disks.
+There, too, replicas differ in a dropped plan, and the last old plans cover frames of the pause, which are saved as an outage of the new epoch.
+That outage lasts 4 s instead of 1.2 s, probably because a sealed frame lies within the pause.
+
+**What failed.** Delivering every plan passes both `forgotten_epoch` tests and 1,500 schedules. We dropped it: it removes the rule `plan_revision`,
 without which `spec/` expects a violation of `grant_budget`, since a takeover can adopt the value of an owner that missed the epoch.
 `decode_frame_plan` would also drop those plans one layer higher, so only the checker would have seen a difference.
 

@@ -15,3 +15,8 @@ def test_replicas_deliver_one_plan_and_revision_after_a_forgotten_epoch():
 def test_random_schedules_keep_plans_and_revisions_after_a_forgotten_epoch():
     for seed in (27100444, 27100213, 27100877):
         assert check_seed(seed)[0] == {}, f"seed {seed}"
+
+
+@mark_known_issue("the plans of joint rounds extend into the pause, and only some members use them")
+def test_replicas_deliver_one_plan_for_an_epoch_that_is_learned_late_with_intact_disks():
+    assert check_seed(5550720)[0] == {}
