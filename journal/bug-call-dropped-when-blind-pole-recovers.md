@@ -12,5 +12,4 @@ A new owner waits for all poles of an intersection whose result was incomplete.
 
 **Cost.** `is_incomplete` lasts 0.4 to 1.2 s longer, and up to 2.5 s after a takeover if a pole is silent.
 
-**Still open.** The flag of a pole with more objects than tokens ends at once. When a crowd of 90 shrank to 60, two complete results lacked 26 and 17 people:
-known issue `truncation_omitted`. No fix was tried. `Evidence.is_lacking` could include truncation, so that `Resumptions` awaits the pole.
+**Fixed later.** The flag of a pole with more objects than tokens [ended at once](bug-flag-ends-before-truncated-objects-return.md).

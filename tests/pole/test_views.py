@@ -198,6 +198,7 @@ def test_result_is_incomplete_while_a_pole_has_more_objects_than_tokens(replace_
     replace_first_views(cluster, replace_view)
     assert {tuple(item.is_incomplete) for item in cluster.run_frames(10)[2:]} == {(True, False)}
     replace_first_views(cluster, lambda view: view)
+    assert all(item.is_incomplete[0] for item in cluster.run_frames(10))  # objects are confirmed
     assert not cluster.run_frames(3)[-1].is_incomplete.any()
 
 

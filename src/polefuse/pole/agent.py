@@ -117,6 +117,7 @@ class PoleAgent:
         self._unspent_grants: dict[int, _UnspentGrant] = {}
         self._ungranted_views: dict[int, PoleView] = {}  # by frame
         self._partial_upload_count = 0  # consecutive uploads with a sensor that cannot see
+        self._truncated_sensors: set[int] = set()  # their newest uploaded image is truncated
         self._queue: list[tuple[int, int, int, bytes]] = []  # send time, expiry, node, datagram
         boot_frame = self._get_frame(self.clock.read_time_ns(now))
         self._hellos = HelloSchedule(self._pole, pole_file.hello_period, boot_frame)
@@ -325,6 +326,12 @@ class PoleAgent:
         bodies = builder.build_bodies(frame, view, grant, has_summary)
         if view is not None:
             retain_pending_tokens(images, view, builder.selector.is_pending)
+        for sensor, image in images.items():
+            if image.is_truncated:
+                self._truncated_sensors.add(sensor)
+            elif sensor in self._truncated_sensors:  # the first image with the omitted objects
+                self._truncated_sensors.remove(sensor)
+                builder.selector.record_omission(frame)
         can_see = view_code & ~TRUNCATED_FLAG <= ViewState.NO_NEW_IMAGE
         if can_see and builder.selector.has_omitted_objects(frame):
             view_code |= TRUNCATED_FLAG

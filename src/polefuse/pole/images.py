@@ -38,6 +38,11 @@ class Image:
     # [token index]: what is left to send after an upload that could not hold all likely objects.
     is_pending: NDArray[np.bool_] | None = None
 
+    @property
+    def is_truncated(self) -> bool:
+        """Whether the encoder or the agent has left out a likely object."""
+        return self.lacks_objects or self.encoded.is_truncated
+
     def get_state(self, frame_ns: int) -> ViewState:
         """Return what the image offers to the frame whose capture time is frame_ns."""
         if not self.is_readable:
@@ -132,7 +137,7 @@ def take_view(pole_view: PoleView, frame_ns: int) -> tuple[int, TrackedView | No
         if not isinstance(source, Image) or states[sensor] > ViewState.NO_NEW_IMAGE:
             is_truncated = True
             continue
-        is_truncated |= source.lacks_objects or source.encoded.is_truncated
+        is_truncated |= source.is_truncated
         if states[sensor] == ViewState.NEW_IMAGE:
             source.is_sent, view = True, view and _withhold_sent_tokens(view, sensor, source)
             age_codes[sensor] = encode_new_image(frame_ns - source.capture_ns, False)

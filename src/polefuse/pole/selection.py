@@ -134,6 +134,26 @@ def _is_likely(token: Record) -> bool:
     return bool(is_real and token["variance_m2"] < math.inf)
 
 
+@internal_kernel
+def _decode_centre(header: Record) -> complex:
+    """Return the intersection's centre in the pole's coordinates, or 0 if it is unknown."""
+    return CENTRE_STEP_M * complex(header["centre_x"], header["centre_y"])
+
+
+@internal_kernel
+def _has_object_beyond_range(header: Record, tokens: Records) -> bool:
+    """Return whether max_range_m excludes a likely candidate that belongs in the result."""
+    centre_m, max_range_m = _decode_centre(header), header["max_range_m"]
+    if centre_m == 0 or abs(centre_m) + SCORED_RADIUS_M <= max_range_m:
+        return False
+    for token in tokens:
+        is_excluded = token["source_row"] != NO_ROW and token["range_m"] > max_range_m
+        is_relevant = abs(token["position_m"] - centre_m) <= _RELEVANT_RADIUS_M
+        if is_excluded and is_relevant and _is_likely(token):
+            return True
+    return False
+
+
 @kernel
 def _raise_overdue_values(
     hint: NDArray[np.uint8],
@@ -149,7 +169,7 @@ def _raise_overdue_values(
     """
     header, levels = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], _read_levels(hint)
     has_levels, is_missing = levels.max() > NO_LEVEL, np.zeros(TOKENS_PER_POLE, np.bool_)
-    centre_m = CENTRE_STEP_M * complex(header["centre_x"], header["centre_y"])
+    centre_m = _decode_centre(header)
     for row, index in enumerate(indices):
         state = states[index]
         if centre_m != 0 and abs(state["current"]["position_m"] - centre_m) > _RELEVANT_RADIUS_M:
@@ -369,7 +389,8 @@ def _select_tokens(
     )
     for index in indices:
         is_pending[index] = False
-    return indices, rates, summary, bool((is_pending & is_missing).any())
+    omits_object = (is_pending & is_missing).any() or _has_object_beyond_range(header, tokens)
+    return indices, rates, summary, bool(omits_object)
 
 
 def _build_default_hint() -> NDArray[np.uint8]:
@@ -393,8 +414,12 @@ class TokenSelector:
         self._default_hint = _build_default_hint()
 
     def has_omitted_objects(self, frame: int) -> bool:
-        """Return whether the server may lack, in frame, a likely object that fitted no grant."""
+        """Return whether the server may lack, in frame, a likely object that was not sent."""
         return frame in self._omission_frames
+
+    def record_omission(self, frame: int) -> None:
+        """Count objects as missing from frame until fusion has had the time to confirm them."""
+        self._omission_frames = range(frame, frame + _OMISSION_FRAMES)
 
     def describe_view(
         self, frame: int, view: TrackedView, hint: NDArray[np.uint8]
@@ -421,5 +446,5 @@ class TokenSelector:
             self.has_omitted_objects(frame),
         )
         if has_omission:
-            self._omission_frames = range(frame, frame + _OMISSION_FRAMES)
+            self.record_omission(frame)
         return Selection(indices, rates, summary.tobytes())

@@ -1,0 +1,63 @@
+"""A result has is_incomplete while it lacks road users that a pole could not send."""
+
+import pytest
+
+from polefuse.simulation.scenario_file import parse_scenario
+from polefuse.simulation.world.sector_world import SectorWorld
+from tests.known_issues.marks import check_precondition
+from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
+from tests.pole.test_sensors import WAITING_USERS
+
+
+def list_missed_users(outcome, users):
+    positions_m = outcome.objects.position_xy_m[outcome.objects.scores >= 0.5] @ [1, 1j]
+    return [user for user in users if not any(abs(positions_m - user.position_m) < 2)]
+
+
+def run_with_distant_pole(distance_m, users, **options):
+    world = SectorWorld(parse_scenario({"site": {"intersections": 2}}), 0)
+    world.layout.pole_xy_m[0] = world.layout.intersection_xy_m[0] + [0, distance_m]
+    detectors = [[Detector(lambda _: users, **options)], *[[Detector(list_nothing)]] * 3]
+    return DetectorCluster(detectors, world=world).run_frames(50)
+
+
+@pytest.mark.parametrize("options", [{}, {"rate_hz": 2, "score": 0.55}])
+@pytest.mark.parametrize(
+    ("distance_m", "users"),
+    [(190, WAITING_USERS), (130, [RoadUser("car", -30j)]), (200, [RoadUser("car", -39j)])],
+)
+def test_road_users_that_only_a_pole_beyond_150_m_sees_are_published_or_flagged(
+    distance_m, users, options
+):
+    for outcome in run_with_distant_pole(distance_m, users, **options):
+        assert not outcome.abstain_reasons[0]
+        assert outcome.is_incomplete[0] or not list_missed_users(outcome, users)
+
+
+@pytest.mark.parametrize(("distance_m", "position_m"), [(130, 10j), (108, -44j), (190, 55)])
+def test_distant_pole_that_omits_nothing_of_the_result_sets_no_flag(distance_m, position_m):
+    outcomes = run_with_distant_pole(distance_m, [RoadUser("car", position_m)])
+    assert not any(outcome.is_incomplete[0] for outcome in outcomes)
+
+
+def replace_truncated_crowd(remaining_count):
+    """Return the people who stay, and the outcomes after the rest of a crowd of 90 has gone.
+
+    The people whom the truncated view omitted stay, and remaining_count of the others.
+    """
+    positions_m = [complex(index % 10, index // 10) * 4 - 18 - 16j for index in range(90)]
+    crowd = [RoadUser("pedestrian", position_m) for position_m in positions_m]
+    cluster = DetectorCluster([[Detector(lambda _: crowd)], *[[Detector(list_nothing)]] * 3])
+    last = cluster.run_frames(20)[-1]
+    check_precondition(last.is_incomplete[0], "the pole's view is truncated")
+    users = list_missed_users(last, crowd)
+    users += [user for user in crowd if user not in users][:remaining_count]
+    cluster.detectors[0][0] = Detector(lambda _: users)
+    return users, cluster.run_frames(50)
+
+
+def test_results_are_incomplete_until_the_objects_that_truncation_omitted_are_found():
+    users, outcomes = replace_truncated_crowd(remaining_count=34)
+    check_precondition(not list_missed_users(outcomes[-1], users), "all are found in the end")
+    for outcome in outcomes:
+        assert outcome.is_incomplete[0] or not list_missed_users(outcome, users)
