@@ -188,6 +188,12 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [adjacent-lane-vehicle-erased](bug-adjacent-lane-vehicle-erased.md),
 [detections-true-time-shifted-by-pole-clock](bug-detections-true-time-shifted-by-pole-clock.md),
 [grants-lost-before-second-hello](bug-grants-lost-before-second-hello.md),
+[flag-ends-before-truncated-objects-return](bug-flag-ends-before-truncated-objects-return.md),
+[distant-pole-omits-objects-unflagged](bug-distant-pole-omits-objects-unflagged.md),
+[pedestrian-within-a-metre-of-cyclist](bug-pedestrian-within-a-metre-of-cyclist.md),
+[failover-erases-car-beside-standing-truck](bug-failover-erases-car-beside-standing-truck.md),
+[low-score-second-box-hides-car](bug-low-score-second-box-hides-car.md),
+[low-score-clutter-published-as-confident](bug-low-score-clutter-published-as-confident.md),
 [detections-beyond-105-m-vanish](bug-detections-beyond-105-m-vanish.md),
 [excluded-sensor-reads-as-empty-road](bug-excluded-sensor-reads-as-empty-road.md),
 [fitted-bundle-uses-3-byte-code](bug-fitted-bundle-uses-3-byte-code.md),

@@ -12,6 +12,7 @@ from tests.fusion.test_detection_sweep import (
     CAMERA_AND_RADAR,
     DisagreeingSite,
     check_site,
+    create_column,
     create_standing_users,
 )
 
@@ -174,3 +175,81 @@ def count_objects_from_disjoint_views(class_index, spacing_m):
 @pytest.mark.parametrize("class_index", [TRUCK, BUS])
 def test_wide_vehicle_whose_opposite_sides_two_poles_report_is_published_once(class_index):
     assert count_objects_from_disjoint_views(class_index, 2.5) == 1
+
+
+def create_adjacent_pair_site(case, offset_m):
+    """Return a site whose first pole sees only a pedestrian, and the others only a cyclist."""
+
+    def hide_user(is_first, detections):
+        return detections[:1] if is_first else detections[1:]
+
+    users = [
+        RoadUser(PEDESTRIAN, 1, 0, create_path(-9 + 9j, 0)),
+        RoadUser(CYCLIST, 1, 0, create_path(-9 + 9j + offset_m, 0)),
+    ]
+    return DisagreeingSite(case, users, hide_user)
+
+
+def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_sees_both():
+    check_site(create_adjacent_pair_site(Case(duration_s=19), 0.8))
+
+
+@pytest.mark.parametrize(
+    ("case", "offset_m"),
+    [
+        (Case(1), 0.8j),
+        (Case(2, pole_count=2), -0.7),
+        (Case(3, rates_hz=(3,)), -0.9j),
+        (Case(4, pole_count=2, noise_m=0.3), 1.2),
+    ],
+)
+def test_adjacent_pedestrian_and_cyclist_stay_published_while_they_wait(case, offset_m):
+    for outcome in create_adjacent_pair_site(case, offset_m).run_frames(450)[40:]:
+        classes = outcome.objects.class_indices[outcome.objects.scores >= 0.5]
+        assert sorted(classes) == [CYCLIST, PEDESTRIAN]
+
+
+def create_street_with_standing_vehicles(fields):
+    """Return a site with a north-south street, on which cars pass vehicles that never move."""
+    standing = [(TRUCK, -2 + 25j), (CAR, -5.3 + 24j), (CAR, 4.8 - 26j), (CAR, 4.8 - 20j)]
+    users = [RoadUser(index, 1j, 0, create_path(position_m, 0)) for index, position_m in standing]
+    users += [RoadUser(CAR, 1j, step, create_path(2 - 60j, 12j)) for step in range(0, 300, 50)]
+    return DetectionSite(Case(duration_s=15, fields=fields), [users])
+
+
+@pytest.mark.parametrize("fields", [(), ("heading",)])
+def test_failover_keeps_a_car_beside_a_standing_truck(fields):
+    site = create_street_with_standing_vehicles(fields)
+    site.run_frames(60)
+    del site.replicas[site.owner_node]
+    counts = site.count_errors(site.case.duration_s)
+    assert counts["road_user"] > 300
+    assert counts["missed"] == 0
+
+
+@pytest.mark.parametrize(("pole_count", "label"), [(1, "car"), (1, "truck"), (4, "truck")])
+def test_second_box_with_a_low_score_neither_hides_nor_relabels_a_car(pole_count, label):
+    random = np.random.default_rng(0)
+
+    def add_boxes(_, detections):
+        return detections + [
+            item | {"class": label, "score": 0.35, "x_m": random.normal(item["x_m"], 0.2)}
+            for item in detections
+        ]
+
+    check_site(DisagreeingSite(Case(pole_count=pole_count), create_column(12), add_boxes))
+
+
+@pytest.mark.parametrize(("pole_count", "detection_count"), [(1, 3), (4, 3), (1, 40)])
+def test_clutter_with_low_scores_is_published_with_low_scores(pole_count, detection_count):
+    random = np.random.default_rng(0)
+
+    def draw_clutter(*_):
+        rows = random.uniform([0, -40, 0.2], [60, 40, 0.4], (detection_count, 3))
+        return [
+            {"x_m": x_m, "y_m": y_m, "score": score, "class": str(random.choice(CLASS_NAMES))}
+            for x_m, y_m, score in rows
+        ]
+
+    for outcome in DisagreeingSite(Case(pole_count=pole_count), [], draw_clutter).run_frames(300):
+        assert outcome.objects.scores.max(initial=0) < 0.5

@@ -4,12 +4,17 @@ import numpy as np
 import pytest
 
 from benchmarks.pole_calibration import record_health
-from polefuse.constants import BUS, CAR, CYCLIST, PEDESTRIAN
+from polefuse.constants import BUS, CAR, PEDESTRIAN
 from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.trajectories import TRAJECTORY_COLUMNS
 from tests.fusion.detection_site import Case, DetectionSite, draw_case
 from tests.fusion.signal_traffic import RoadUser
-from tests.fusion.test_ambiguous_detections import count_objects_from_disjoint_views, create_path
+from tests.fusion.test_ambiguous_detections import (
+    count_objects_from_disjoint_views,
+    create_adjacent_pair_site,
+    create_path,
+    create_street_with_standing_vehicles,
+)
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
 from tests.fusion.test_detection_sweep import ERROR_LIMITS, DisagreeingSite, check_site
 from tests.known_issues.marks import mark_known_issue
@@ -89,13 +94,14 @@ def test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects(case):
     check_site(DetectionSite(case))
 
 
-@mark_known_issue("they look like one road user that a pole has mislabelled")
-def test_pedestrian_within_a_metre_of_a_cyclist_is_published_although_no_pole_sees_both():
-    def hide_user(is_first, detections):
-        return detections[:1] if is_first else detections[1:]
+@mark_known_issue("calibration moves them together before their mean positions are known")
+def test_pedestrian_touching_a_cyclist_is_published_although_no_pole_sees_both():
+    check_site(create_adjacent_pair_site(Case(duration_s=19, noise_m=0.3), 0.6))
 
-    users = [RoadUser(PEDESTRIAN, 1, 0, [-9 + 9j] * 400), RoadUser(CYCLIST, 1, 0, [9j - 8.2] * 400)]
-    check_site(DisagreeingSite(Case(duration_s=19), users, hide_user))
+
+@mark_known_issue("the box of a vehicle with an unknown heading points east, across the lane")
+def test_cars_that_pass_parked_cars_without_headings_cause_no_alarm():
+    assert create_street_with_standing_vehicles(()).count_errors(15)["alarm"] == 0
 
 
 @mark_known_issue("its two ends look like two cars that hide each other")

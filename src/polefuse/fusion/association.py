@@ -99,7 +99,7 @@ def _link_token(table: SlotTable, token: Record) -> None:
     link.token_index, link.missed_frames = token.index, 0.0
     link.sensor_mask = link.sensor_mask * (link.frame == frame) | 1 << token.sensor_index
     slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
-    record_votes(link, slot, token, table.parameters[0])
+    record_votes(table, slot_index, link, token)
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     prefetch_rows(table.sensor_tracks, token.track_row, 1)
     prefetch_rows(table.sums, slot_index, 1)

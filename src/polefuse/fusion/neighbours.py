@@ -9,6 +9,7 @@ from polefuse.fusion.grid import SlotGrid, find_neighbours
 from polefuse.fusion.links import find_link, get_link
 from polefuse.fusion.motion import TRAILING_DISTANCE_M
 from polefuse.fusion.pair_features import get_motor_probability
+from polefuse.fusion.separation import update_separation
 from polefuse.fusion.slots import (
     ENTRY,
     NO_LINK,
@@ -111,7 +112,11 @@ def _weigh_single_view(table: SlotTable, index: int, primary_index: int) -> floa
     slot, primary, parameters = table.slots[index], table.slots[primary_index], table.parameters[0]
     offset_m2 = (slot.state[X] - primary.state[X]) ** 2 + (slot.state[Y] - primary.state[Y]) ** 2
     scale_m2 = parameters.duplicate_distance_m**2 + 4 * slot.bias_variance_m2
-    if has_other_label(primary, slot.estimate.class_probabilities[PEDESTRIAN] > 0.5, parameters):
+    is_pedestrian = slot.estimate.class_probabilities[PEDESTRIAN] > 0.5
+    if has_other_label(primary, is_pedestrian, parameters):
+        indices = (index, primary_index) if is_pedestrian else (primary_index, index)
+        if update_separation(table, *indices):
+            return -1.0
         # A slot that takes only mislabelled tokens has too few for a useful velocity.
         variance_m2 = 0.0
         for entry in (ENTRY[X, X], ENTRY[Y, Y]):

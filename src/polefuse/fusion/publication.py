@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from polefuse.constants import CYCLIST, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.geometry import rotate_covariance, rotate_vector
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
-from polefuse.fusion.unanimity import MIN_CONFIRMED_SCORE
+from polefuse.fusion.unanimity import MIN_CONFIRMED_SCORE, compute_score_ceiling
 from polefuse.jit import internal_kernel, kernel
 from polefuse.results.tables import HazardKind, HazardTable, ObjectTable
 from polefuse.simd.arrays import load_vector, store_vector
@@ -38,7 +38,8 @@ def select_objects(
         candidates[end], x_m[end], y_m[end] = index, slot.estimate.x_m, slot.estimate.y_m
         diagonal_m = math.sqrt(slot.estimate.length_m**2 + slot.estimate.width_m**2)
         radii_m[end] = max(PUBLISHED_RADIUS_M, SCORED_RADIUS_M + diagonal_m / 2)
-        candidate_count += slot.is_active & (slot.estimate.score >= MIN_OBJECT_SCORE)
+        is_listed = (slot.estimate.score >= MIN_OBJECT_SCORE) | (slot.is_confirmed != 0)
+        candidate_count += slot.is_active & is_listed
     store_vector(x_m, candidate_count, math.inf)
     store_vector(radii_m, candidate_count, 0.0)
     offsets = np.empty(result_count + 1, np.int64)
@@ -82,7 +83,7 @@ def _fill_objects(
             objects.object_ids[row] = slot.object_id
             score = _discount_score(estimate, parameters.published_score_distance_m)
             floor = slot.is_confirmed * (MIN_CONFIRMED_SCORE + _RANKING_SHARE * score)
-            objects.scores[row] = max(score, floor)
+            objects.scores[row] = min(max(score, floor), compute_score_ceiling(slot, parameters))
             objects.class_indices[row] = estimate.class_index
             objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[0, intersection_row]
             objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[1, intersection_row]

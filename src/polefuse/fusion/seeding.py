@@ -10,7 +10,12 @@ from polefuse.codec.measurements import XY
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_slot
-from polefuse.fusion.motion import TRAILING_DISTANCE_M, initialize_modes, project_variance
+from polefuse.fusion.motion import (
+    TRAILING_DISTANCE_M,
+    UNKNOWN_HEADING_VARIANCE,
+    initialize_modes,
+    project_variance,
+)
 from polefuse.fusion.sizes import seed_size
 from polefuse.fusion.slots import ENTRY, HEADING, MODE_COUNT, VX, VY, Record, SlotTable, X, Y
 from polefuse.fusion.unanimity import seed_votes
@@ -22,6 +27,9 @@ _VELOCITY_VARIANCE: Final = 0.02
 _SPEED_SCALES: Final = np.ones(MODE_COUNT)
 _VEHICLE_HEADING_VARIANCE: Final = 0.0008
 _PEDESTRIAN_HEADING_VARIANCE: Final = 0.1
+# A detection need not have a heading. Below this speed, the published one may therefore be a
+# placeholder, so it counts as unknown until a token measures it.
+_MIN_HEADING_SPEED_M_S: Final = 1.5
 _CLASS_EVIDENCE: Final = 16.0
 _CAMERA_WEIGHT: Final = 3.0
 _MAX_CORRELATION: Final = 0.95  # a stored one may be rounded to 1
@@ -83,6 +91,9 @@ def seed_objects(
             score = np.float64(objects.scores[row]).item()
             heading_rad = np.float64(objects.heading_rad[row]).item()
             _seed_evidence(slot, objects.class_indices[row], score, heading_rad)
+            is_slow = math.hypot(slot.state[VX], slot.state[VY]) < _MIN_HEADING_SPEED_M_S
+            if is_slow and table.parameters[0].reads_detections:
+                slot.heading_variance = UNKNOWN_HEADING_VARIANCE
             seed_votes(slot, objects.class_indices[row], score, table.parameters[0])
             seed_size(slot, objects.size_m[row, 0], objects.size_m[row, 1])
             _seed_estimate(slot)

@@ -11,6 +11,13 @@ from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.separation import (
+    LABEL_MEMORY_FRAMES,
+    VEHICLE_SPACING_M,
+    check_split,
+    is_split_off,
+    record_label,
+)
 from polefuse.fusion.slots import NO_LINK, Record, SlotTable, count_frames
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block
@@ -18,17 +25,17 @@ from polefuse.simd.vectors import Vector, select_lanes
 
 # The least published score of a confirmed slot. Consumers apply a threshold of 0.5.
 MIN_CONFIRMED_SCORE: Final = 0.52
+# The greatest published score of a slot whose detections are all more probably false than real.
+_MAX_DOUBTFUL_SCORE: Final = 0.48
 # A token that is more probably real than false votes with its log-odds, within this range.
 _POSITIVE_VOTE_RANGE: Final = (1.0, 3.0)
 _QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
 _MAX_NEGATIVE_VOTE: Final = 0.75
 # No sensor can outvote one with a positive balance, which is limited to this many tokens.
 _MAX_BALANCE: Final = 8
-# A pedestrian's report as another class lies within this distance, or within a squared distance of
-# this many times its sensor's scatter.
-_MAX_MISLABEL_DISTANCE_M: Final = 1.0
+# A pedestrian's report as another class lies within VEHICLE_SPACING_M, or within a squared distance
+# of this many times its sensor's scatter.
 _MISLABEL_SCATTER_FACTOR: Final = 8.0
-_LABEL_MEMORY_FRAMES: Final = 15
 _MAX_SURPLUS: Final = 3.0  # of votes, beyond those that confirm a slot or its class
 # These votes confirm a slot that several poles see, or that the network is this certain of.
 _CORROBORATED_VOTES: Final = 4.0
@@ -84,21 +91,30 @@ def _reports_other_label(slot: Record, token: Record, parameters: Record) -> boo
 
 
 @internal_kernel
-def record_votes(link: Record, slot: Record, token: Record, parameters: Record) -> None:
-    """Update the link's label_frame, and its sensor's balance of positive over negative tokens."""
+def record_votes(table: SlotTable, slot_index: int, link: Record, token: Record) -> None:
+    """Update the link's label, and its sensor's balance of positive over negative tokens."""
+    slot, parameters = table.slots[slot_index], table.parameters[0]
     is_positive = token.objectness + parameters.object_log_odds > -_QUANTIZATION_MARGIN
     balance = link.vote_balances[token.sensor_index]
     balance += 1 if is_positive else -int(parameters.negative_token_weight)
     link.vote_balances[token.sensor_index] = min(max(balance, -_MAX_BALANCE), _MAX_BALANCE)
+    if is_positive and parameters.reads_detections:
+        label_index = 0
+        for index in range(CLASS_COUNT):
+            if token.class_evidence[index] > token.class_evidence[label_index]:
+                label_index = index
+        record_label(link, slot, token, label_index)
     if not _reports_other_label(slot, token, parameters):
         link.label_frame = link.frame
+    elif is_positive:
+        check_split(table, slot_index, link)
 
 
 @internal_kernel
 def has_recent_label(table: SlotTable, slot_index: int, link_index: int) -> bool:
     """Return whether the link's pole has recently reported the slot with the slot's label."""
     label_frame = get_link(table.links, slot_index, link_index).label_frame
-    return bool(count_frames(label_frame, table.counters[0].frame) <= _LABEL_MEMORY_FRAMES)
+    return bool(count_frames(label_frame, table.counters[0].frame) <= LABEL_MEMORY_FRAMES)
 
 
 @internal_kernel
@@ -110,11 +126,13 @@ def contradicts_label(table: SlotTable, slot_index: int, token: Record) -> bool:
     slot, parameters = table.slots[slot_index], table.parameters[0]
     if not _reports_other_label(slot, token, parameters):
         return False
+    if is_split_off(table, slot_index, token.pole_row):
+        return True
     link_index = find_link(slot, token.pole_row)
     if link_index != NO_LINK and has_recent_label(table, slot_index, link_index):
         return False
     x_m, y_m = predict_position(slot, token)
-    limit_m2 = max(_MAX_MISLABEL_DISTANCE_M**2, _MISLABEL_SCATTER_FACTOR * token.scatter_m2)
+    limit_m2 = max(VEHICLE_SPACING_M**2, _MISLABEL_SCATTER_FACTOR * token.scatter_m2)
     return bool((token.x_m - x_m) ** 2 + (token.y_m - y_m) ** 2 > limit_m2)
 
 
@@ -139,6 +157,15 @@ def seed_votes(slot: Record, class_index: int, score: float, parameters: Record)
     """Keep a published object confirmed, and count its class as one vote."""
     slot.existence_votes = (score >= 0.5) * (parameters.confirmation_votes + 1)
     slot.label_index, slot.label_votes = class_index, score >= 0.5
+
+
+@internal_kernel
+def compute_score_ceiling(slot: Record, parameters: Record) -> float:
+    """Return the greatest published score, which is below 0.5 until a detection votes for slot."""
+    has_vote = slot.existence_votes > 0 or slot.seed_score >= 0.5
+    for index in range(CLASS_COUNT):
+        has_vote |= slot.class_votes[index] > 0
+    return 1.0 if has_vote or not parameters.reads_detections else _MAX_DOUBTFUL_SCORE
 
 
 @internal_kernel
