@@ -132,3 +132,12 @@ def test_spare_stays_while_it_is_the_only_timely_replica():
     for frame in range(10, 300, 5):
         frames = {"a": frame - 5, "b": frame - 5, "c": frame}
         assert selector.select_replicas(URLS, frames, frame / 10, is_congested=frame < 110) == URLS
+
+
+def test_timely_spare_stays_when_a_reopened_stream_briefly_catches_up():
+    selector = ReplicaSelector(Random(0))
+    for _ in range(3):
+        selector.select_replicas(URLS, {"a": 0, "b": 0}, 0)
+    for frame in range(10, 300, 5):
+        frames = {"a": frame - 5, "b": frame - frame % 20 // 3, "c": frame}
+        assert selector.select_replicas(URLS, frames, frame / 10, is_congested=True) == URLS

@@ -2,13 +2,13 @@
 
 import functools
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
-from polefuse.client.connection import Connection
+from polefuse.client.connection import Connection, RequestError, ServiceUnavailableError
 from polefuse.client.event_stream import BINARY_FORMAT, EVENT_FORMAT, load_packed_format
 from polefuse.client.replay import Replay
 from polefuse.client.shared_streams import SharedStreams
@@ -49,9 +49,20 @@ class Client:
         await self.connection.close()
 
     async def get_topology(self) -> Topology:
-        """Return the site's nodes, sectors, intersections and poles."""
-        body = await self.connection.fetch_hedged(self.connection.known_urls, "/v1/site")
-        return msgspec.json.decode(body, type=Topology)
+        """Return the site's nodes, sectors, intersections and poles.
+
+        It is the newer answer of two nodes, if two answer, since one may be cut off from its peers.
+        """
+        urls = self.connection.known_urls
+        first_url, body = await self.connection.fetch_first_answer(urls, "/v1/site")
+        answers = [msgspec.json.decode(body, type=Topology)]
+        node_urls = (node.urls for node in answers[0].nodes if first_url in node.urls)
+        first_urls = next(node_urls, [first_url])
+        if other_urls := [url for url in urls if url not in first_urls]:
+            with suppress(RequestError, ServiceUnavailableError):
+                body = await self.connection.fetch_hedged(other_urls, "/v1/site")
+                answers.append(msgspec.json.decode(body, type=Topology))
+        return max(answers, key=lambda topology: topology.revision)
 
     async def get_result_json(self, intersection: int, frame: int) -> bytes:
         """Return a saved result as the bytes that were delivered."""

@@ -123,7 +123,11 @@ class Connection:
             return await content.read()
 
     async def fetch_hedged(self, base_urls: Sequence[str], path: str) -> bytes:
-        """Return the first answer for path, asking the next URL when one fails or is slow.
+        """Return the first answer for path, asking the next URL when one fails or is slow."""
+        return (await self.fetch_first_answer(base_urls, path))[1]
+
+    async def fetch_first_answer(self, base_urls: Sequence[str], path: str) -> tuple[str, bytes]:
+        """Return the base URL that answers a hedged request first, and its answer.
 
         A refusal is final only if no URL succeeds: a restarted node may have an old configuration.
         """
@@ -141,7 +145,7 @@ class Connection:
                 for request in finished:
                     url = requests.pop(request)
                     try:
-                        return request.result()
+                        return url, request.result()
                     except RequestError as error:
                         refusals.append(error)
                     except TRANSIENT_ERRORS as error:
@@ -151,7 +155,8 @@ class Connection:
                 request.cancel()
             await asyncio.gather(*requests, return_exceptions=True)
         if refusals:
-            raise refusals[0]
+            names = [error.intersection_names for error in refusals]
+            raise max(refusals, key=lambda error: names.count(error.intersection_names))
         raise ServiceUnavailableError(
             f"the service is unavailable: none of {len(failures)} addresses answered; "
             f"{failures[-1]}"
@@ -162,9 +167,12 @@ class Connection:
         async with self._route_slots:
             body = await self.fetch_hedged(self.known_urls, f"/v1/intersections/{intersection}")
         route = msgspec.json.decode(body, type=SectorRoute)
-        urls = [replica.url for replica in route.replicas]
-        self.known_urls = list(dict.fromkeys(urls + self.known_urls))
+        self.prefer_urls([replica.url for replica in route.replicas])
         return route
+
+    def prefer_urls(self, urls: list[str]) -> None:
+        """Move urls to the front of known_urls."""
+        self.known_urls = list(dict.fromkeys(urls + self.known_urls))
 
     async def find_replicas(self, intersection: int) -> list[str]:
         """Return the base URLs of the replicas that now serve intersection."""

@@ -71,6 +71,10 @@ class _SpareProbe:
         self._remaining_check_count = 0
         self._is_clock_suspect = False
 
+    def is_slow(self, frame: int, now_s: float) -> bool:
+        """Return whether a stream whose newest frame is frame lags behind the lowest delay."""
+        return _compute_delay_s(frame, now_s) > self._min_delay_s + _SLOW_DELAY_S
+
     def defer_start(self, now_s: float) -> None:
         """Record that the spare is followed at now_s."""
         self._retry_s = max(self._retry_s, now_s + _PROBE_INTERVAL_S)
@@ -83,7 +87,7 @@ class _SpareProbe:
             return
         newest_frame = max(frame, spare_frame or 0)
         self._min_delay_s = min(self._min_delay_s, _compute_delay_s(newest_frame, now_s))
-        is_slow = _compute_delay_s(frame, now_s) > self._min_delay_s + _SLOW_DELAY_S
+        is_slow = self.is_slow(frame, now_s)
         if is_slow or (is_late and not self._is_clock_suspect):
             if now_s > self._needed_s + _PROBE_RESET_S:
                 self._interval_s = _PROBE_INTERVAL_S
@@ -149,8 +153,10 @@ class ReplicaSelector(Generic[Replica]):
         has_spare = set(self._selected).issuperset(replicas[_REQUIRED_STREAM_COUNT:])
         self.is_degraded = has_spare and len(healthy) < _REQUIRED_STREAM_COUNT
         advance_s = min(self._advance_times_s.get(replica, -math.inf) for replica in preferred)
-        # A spare that is ahead of both others shows that their paths cause the delays.
-        if healthy and healthy.isdisjoint(preferred):
+        spare_frame = max((frames[item] for item in advanced.difference(preferred)), default=None)
+        is_spare_timely = spare_frame is not None and not self._probe.is_slow(spare_frame, now_s)
+        # A spare that is timely or ahead of both others shows that their paths cause the delays.
+        if is_spare_timely or (healthy and healthy.isdisjoint(preferred)):
             is_congested = False
         if is_congested and now_s < advance_s + _CONGESTED_SILENCE_TIMEOUT_S:
             self._spare_start_s, self._spare_end_s = math.inf, -math.inf
@@ -165,7 +171,6 @@ class ReplicaSelector(Generic[Replica]):
         if now_s < self._spare_end_s:
             self._probe.defer_start(now_s)
         preferred_frame = max(frames[item] for item in preferred)
-        spare_frame = max((frames[item] for item in advanced.difference(preferred)), default=None)
         self._probe.update_state(preferred_frame, spare_frame, now_s, is_late)
         end_s = max(self._spare_end_s, self._probe.end_s)
         self._selected = replicas if now_s < end_s else preferred

@@ -77,6 +77,7 @@ class Subscription:
         self._changed = asyncio.Event()
         self._streams: dict[str, asyncio.Task[None]] = {}
         self._replica_urls: list[str] = []  # in priority order
+        self._removal_urls: list[str] = []  # of a replica that has reported the removal
         self._selector: ReplicaSelector[str]
         self._supervisor = asyncio.create_task(self._maintain_streams())
         self._supervisor.add_done_callback(lambda _: self._changed.set())
@@ -152,6 +153,8 @@ class Subscription:
                 self._streams.pop(url).cancel()
 
     async def _refresh_route(self) -> None:
+        if self._removal_urls:
+            self._connection.prefer_urls(self._removal_urls)
         try:
             route = await self._connection.find_route(self._intersection)
         except RequestError:
@@ -197,6 +200,8 @@ class Subscription:
                 await streams.follow_stream(base_url, self._intersection, opened.set)
             except (RequestError, *TRANSIENT_ERRORS) as error:
                 self._last_error = f"{base_url}: {error}"
+                if isinstance(error, RequestError) and error.http_status == HTTPStatus.GONE:
+                    self._removal_urls = [base_url]  # A node that is cut off has the old route.
                 if isinstance(error, RequestError | ServiceUnavailableError):
                     return
             if opened.is_set():
