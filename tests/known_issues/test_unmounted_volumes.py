@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from tests.known_issues.marks import mark_known_issue
-from tests.server.cluster import Cluster
+from tests.server.cluster import Cluster, find_free_port
 from tests.server.test_key_accidents import add_token, fetch_token_statuses
 from tests.server.test_lost_changes import unmount_volumes
 
@@ -24,3 +24,17 @@ def test_revocation_from_an_early_directory_survives_a_mount(tmp_path):
             cluster.run_command("keys", "revoke-token", "cabinet")
             is_revoked = True
         assert not is_revoked or fetch_token_statuses(cluster, "n0", token) == {401}
+
+
+@pytest.mark.processes
+@mark_known_issue("the cache directories remember only the last change")
+def test_two_nodes_added_during_an_unmount_block_no_revocation(tmp_path):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        with unmount_volumes(cluster):
+            for name in ("n3", "n4"):
+                cluster.run_command("site", "add-node", name, f"127.0.0.1:{find_free_port()}")
+        with contextlib.suppress(AssertionError):
+            cluster.run_command("site", "pull")
+        cluster.run_command("keys", "revoke-pole", "id:1")

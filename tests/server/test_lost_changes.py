@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from polefuse.config.access import compute_key_id
 from polefuse.config.configuration import Configuration
 from polefuse.config.site_directory import write_site_directory
+from polefuse.config.site_edits import add_node
+from polefuse.server.admin.cluster_client import ClusterClient
 from polefuse.server.admin.histories import HistoryOperator
 from polefuse.server.admin.lost_changes import describe_missing_input
 from tests.config.sites import build_nodes, build_test_site
@@ -148,11 +150,12 @@ def test_no_command_sends_the_revisions_that_a_restore_gave_up(cluster):
 
 
 @pytest.mark.processes
-def test_pulled_directory_restores_a_later_bundle(cluster):
+@pytest.mark.parametrize("command", [("pull",), ("set-budget", 0, 5)], ids=lambda item: item[0])
+def test_pulled_directory_restores_a_later_bundle(cluster, command):
     create_copies(cluster)
     cluster.run_command("site", "set-bundle", "dense")
     replace_directory(cluster, "site", "site-copy")
-    cluster.run_command("site", "pull")
+    cluster.run_command("site", *command)
     install_copies(cluster, NAMES)
     cluster.run_command("site", "restore", "--yes")
     assert len(cluster.receive_results(cluster.get_urls()[0], 0, 10)) == 10
@@ -176,6 +179,51 @@ def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster):
     assert cluster.site == expected
     assert cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]["revision"] == 3
     assert not cluster.directory.get_pole_path(0).exists()
+
+
+@pytest.mark.processes
+def test_later_site_file_allows_only_revocations_before_the_restore(cluster):
+    token = add_token(cluster, "cabinet")
+    create_copies(cluster)
+    cluster.run_command("site", "remove-poles", "id:0")
+    cluster.run_command("keys", "add-pole", "id:1")
+    install_copies(cluster, NAMES)
+    for arguments in (
+        ("site", "pull"),
+        ("site", "apply", "--yes"),
+        ("keys", "rotate-poles"),
+        ("keys", "rotate-root"),
+        ("keys", "renew-certificates"),
+        ("keys", "add-pole", "id:0"),
+    ):
+        assert "has revision 2" in cluster.run_command(*arguments, expected_status=2).stderr
+        statuses = ClusterClient(cluster.directory, "admin").fetch_statuses(cluster.site.nodes)
+        assert {(item.site_revision, item.access_revision) for item in statuses.values()} == {
+            (1, 2)
+        }
+    cluster.run_command("keys", "revoke-token", "cabinet")
+    cluster.run_command("keys", "revoke-pole", "id:1")
+    cluster.run_command("site", "restore", "--yes")
+    assert fetch_token_statuses(cluster, "n0", token) == {401}
+    cluster.run_command("keys", "rotate-root")
+
+
+@pytest.mark.processes
+def test_added_node_carries_no_other_change_below_the_mount_points(cluster):
+    with unmount_volumes(cluster):
+        target = add_node(cluster.site, "n3", "127.0.0.1", find_free_port(), 1, "")
+        cluster.directory.save_site(replace(target, retention_days=target.retention_days + 1))
+        refusal = cluster.run_command("site", "apply", expected_status=1).stderr
+        assert "nothing was changed; mount the data volumes" in refusal
+
+
+@pytest.mark.processes
+def test_pull_below_the_mount_points_blocks_no_later_revocation(cluster):
+    with unmount_volumes(cluster):
+        cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}")
+        cluster.run_command("site", "pull")
+    cluster.run_command("site", "pull")
+    cluster.run_command("keys", "revoke-pole", "id:1")
 
 
 @pytest.mark.processes

@@ -208,6 +208,7 @@ def apply_site_file(
 ) -> None:
     """Move the running site to the state that an edited site.toml describes."""
     with connect_administrator(site) as administrator:
+        administrator.require_no_later_revision()
         target, running = administrator.local_site, administrator.site
         if target.revision < running.revision:
             problem = (

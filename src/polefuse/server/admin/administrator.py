@@ -23,6 +23,7 @@ from polefuse.config.revisions import (
 )
 from polefuse.config.site import Node, Site
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.site_file import SiteHeader
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
 from polefuse.server.admin.cluster_view import ClusterView, check_move, list_pending_work
@@ -71,6 +72,20 @@ def _report_as_applied() -> Iterator[None]:
         ) from None
 
 
+def _changes_keys(current: AccessList, target: AccessList) -> bool:
+    """Return whether target does more than change tokens and revoke poles."""
+    revoked_poles = current.revoked_poles | target.revoked_poles
+    expected = replace(current, tokens=target.tokens, revoked_poles=revoked_poles)
+    return target != seal_revision(expected, current)
+
+
+def _omit_placement(site: Site) -> Site:
+    """Return the part of site that no addition, removal or replacement of a node changes."""
+    sectors = tuple(replace(sector, replicas=(), retiring=()) for sector in site.sectors)
+    site = replace(site, nodes=(), removed_node_ids=(), destroyed_node_ids=(), zone_links=())
+    return replace(site, sectors=sectors, revision=1, lineage=())
+
+
 class Administrator:
     """Keeps directory and the running nodes at the same configuration. report prints progress."""
 
@@ -78,11 +93,14 @@ class Administrator:
         self.directory = directory
         self._report = report
         self._client = ClusterClient(directory, "admin")
-        view = ClusterView(self._client.fetch_statuses(directory.load_header().nodes))
+        # It is read before the nodes answer, so no concurrent command makes it later than they are.
+        self._initial_header = directory.load_header()
+        view = ClusterView(self._client.fetch_statuses(self._initial_header.nodes))
         if not view.statuses:
             raise ClusterError(f"no node answered: {next(iter(view.failures.values())).message}")
         running = self._fetch_newest_configuration(view)
         self.site, self.access = running.site, running.access
+        self._initial_access = running.access
         self._client.destroyed_ids = self.site.destroyed_node_ids
         self.down_ids = {node.id for node in view.failures}
         self._adopt_local_access()
@@ -157,7 +175,7 @@ class Administrator:
 
     def require_no_local_edits(self) -> None:
         """Raise InputError if rewriting the site file would discard an edit."""
-        self._require_no_later_revision()
+        self.require_no_later_revision()
         local, running = self.local_site, self.site
         if local.revision >= running.revision and compute_checksum(local) != compute_checksum(
             running
@@ -173,6 +191,8 @@ class Administrator:
         """Make access the next revision. report_decision is called before any file is written."""
         access, view = seal_revision(access, self.access), self.fetch_view()
         self._require_data_volume(view)
+        if _changes_keys(self.access, access):  # Keys are issued by the lists of poles and nodes.
+            self._require_known_revision(self._initial_header)
         self._commit_configuration(Configuration(self.site, access), view)
         report_decision()
         with _report_as_applied(), self._lock_directory():
@@ -187,7 +207,8 @@ class Administrator:
         # An unfinished move is part of the running site, and not of the state to reach.
         target = replace(target, sectors=tuple(replace(s, retiring=()) for s in target.sectors))
         validate_change(self.site, target)
-        if target.nodes == self.site.nodes:  # A restore may first need a dead node replaced.
+        # A restore may first need a dead node replaced.
+        if target.nodes == self.site.nodes or _omit_placement(target) != _omit_placement(self.site):
             self._require_data_volume(self.fetch_view())
         self._validate_bundles(target)
         self._require_stopped(set(target.destroyed_node_ids) - set(self.site.destroyed_node_ids))
@@ -203,13 +224,16 @@ class Administrator:
                 f"command stopped after it: {error}"
             ) from None
         with _report_as_applied(), self._lock_directory():
-            save_configuration(self.directory, self.site, self.access)
+            self._save_directory()
+
+    def _lacks_data_volume(self, view: ClusterView) -> bool:
+        statuses = view.statuses.values()
+        is_empty = bool(statuses) and not any(map(has_history, statuses))
+        return is_empty and is_bootstrapped(self.directory, self.site)
 
     def _require_data_volume(self, view: ClusterView) -> None:
         """Raise ClusterError if mounting the nodes' volumes could hide every copy of a change."""
-        statuses = view.statuses.values()
-        is_empty = bool(statuses) and not any(map(has_history, statuses))
-        if is_empty and is_bootstrapped(self.directory, self.site):
+        if self._lacks_data_volume(view):
             raise ClusterError(
                 "the data directories of all nodes that answered are empty, so nothing was "
                 "changed; mount the data volumes and restart the nodes or, if the data is lost "
@@ -377,7 +401,7 @@ class Administrator:
                 # The revisions that no copy has would cost each node its vote.
                 if self._settle_interrupted_change(accepts_loss=True):
                     with _report_as_applied(), self._lock_directory():
-                        save_configuration(self.directory, self.site, self.access)
+                        self._save_directory()
                     continue
             if recalled == previous:
                 break
@@ -385,7 +409,7 @@ class Administrator:
             step = Configuration(seal_revision(recalled, previous), self.access)
             self._commit_configuration(step, self.fetch_view())
             with _report_as_applied(), self._lock_directory():
-                save_configuration(self.directory, self.site, self.access)
+                self._save_directory()
         operator.restore_sectors(allows_empty)
         # A sector resumes in the epoch of its copies, which may still have removed poles.
         sector_ids = [sector.id for sector in self.site.sectors if not sector.retiring]
@@ -395,12 +419,20 @@ class Administrator:
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
-        self._settle_interrupted_change()
-        self._require_no_later_revision()
+        # A vote below the mount points would replace the one that the nodes need after the mount.
+        if not self._lacks_data_volume(self.fetch_view()):
+            if self._is_later_revision(self._initial_header):
+                self.access = self._initial_access  # A refused pull sends none of its files.
+                self._settle_interrupted_change()
+                self.require_no_later_revision()
+                self._adopt_local_access()
+            self._settle_interrupted_change()
+        else:
+            self._report("The nodes' data directories are empty, so they may lack later changes")
+        self.require_no_later_revision()
         view = self.fetch_view()
         with self._lock_directory():
-            self._save_missing_bundles(view)
-            save_configuration(self.directory, self.site, self.access)
+            self._save_directory()
         remove_initial_markers(self.directory, view.statuses.values())
         if sectors := list_interrupted_sectors(self.directory, self.site):
             try:
@@ -417,17 +449,18 @@ class Administrator:
                 return self._client.fetch_bundle(node, bundle_hash)
         return None
 
-    def _save_missing_bundles(self, view: ClusterView) -> None:
-        """Copy the sectors' bundles to the directory, since the nodes' backups may predate them."""
+    def _save_directory(self) -> None:
+        """Write the configuration with its bundles, since the nodes' backups may predate them."""
         for bundle_hash in {item for sector in self.site.sectors for item in sector.bundle_hashes}:
             if read_bundle_archive(self.directory.path, bundle_hash):
                 continue
-            if archive := self._fetch_bundle(view, bundle_hash):
+            if archive := self._fetch_bundle(self.fetch_view(), bundle_hash):
                 save_bundle_archive(self.directory, bundle_hash, archive)
             else:
                 self._report(f"Neither this directory nor a running node has bundle {bundle_hash}")
+        save_configuration(self.directory, self.site, self.access)
 
-    def _require_no_later_revision(self) -> None:
+    def require_no_later_revision(self) -> None:
         """Raise InputError if the site file may be the only record of a decided revision.
 
         Only a restore may send such a file, because an earlier restore may have given it up.
@@ -435,11 +468,18 @@ class Administrator:
         header = self.directory.load_header()
         if header.revision > self.site.revision:  # A concurrent command may have saved it.
             self._refresh_state()
+        self._require_known_revision(header)
+
+    def _is_later_revision(self, header: SiteHeader) -> bool:
         running = self.site
         # Version 0.1.0 wrote no lineage.
         is_released = not (running.id or header.lineage or running.lineage[1:])
         is_unknown = bool(set(header.lineage[-1:]) - set(running.lineage))
-        if header.revision > running.revision and (is_released or is_unknown):
+        return header.revision > running.revision and (is_released or is_unknown)
+
+    def _require_known_revision(self, header: SiteHeader) -> None:
+        if self._is_later_revision(header):
+            running = self.site
             self._require_data_volume(self.fetch_view())
             raise InputError(
                 f"{self.directory.site_path} has revision {header.revision}, which the nodes at "
