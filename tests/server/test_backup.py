@@ -32,8 +32,12 @@ from polefuse.server import sector_backup
 from polefuse.server.backup import back_up_node
 from polefuse.server.bundle_store import BundleStore
 from polefuse.server.data_directory import DataDirectory
+from polefuse.server.departed_replicas import delete_expired_files
 from polefuse.server.node_assignment import read_assignment
 from tests.replication.test_replica_directory import (
+    HISTORY_ID,
+    LOCATION,
+    OTHER_OWNERS,
     SEGMENT,
     build_checkpoint,
     execute_requests,
@@ -164,6 +168,40 @@ def test_empty_or_rebuilt_directory_does_not_overwrite_a_backup(paths):
         back_up_node(data, backup)
     time.sleep(0.02)  # File times advance once per kernel tick.
     write_replica(data / "sector-1")
+    with pytest.raises(InputError, match="choose a new --output"):
+        back_up_node(data, backup)
+    assert read_files(backup) == expected
+
+
+def remove_expired_replica(data):
+    delete_expired_files(data / "sector-1", HISTORY_ID, OUTAGE.stop)
+    assert not (data / "sector-1").exists()
+    time.sleep(0.02)  # File times advance once per kernel tick.
+
+
+@pytest.mark.parametrize("expiry_frame", [OUTAGE.stop, SEGMENT_FRAMES, 3 * SEGMENT_FRAMES + 7])
+def test_backup_continues_when_a_replica_returns_after_its_directory_expired(paths, expiry_frame):
+    data, backup = paths
+    remove_expired_replica(data)
+    entries = build_entries(expiry_frame, expiry_frame + 20)
+    entries.append(HistoryEntry(expiry_frame + 20, expiry_frame + 900, b"outage"))
+    for batch in (entries[:10], entries[10:]):
+        save_entries(data, batch, expiry_frame=expiry_frame)
+        assert back_up_node(data, backup).problems == []
+    assert read_listed_entries(backup) == entries
+    assert any(backup.glob(f"*/{SEGMENT}.*")) == (expiry_frame < SEGMENT_FRAMES)
+
+
+@pytest.mark.parametrize("difference", ["unexpired frame", *OTHER_OWNERS])
+def test_new_directory_replaces_only_an_expired_backup_of_the_same_replica(paths, difference):
+    data, backup = paths
+    expected = read_files(backup)
+    remove_expired_replica(data)
+    location, history_id = OTHER_OWNERS.get(difference, (LOCATION, HISTORY_ID))
+    expiry_frame = OUTAGE.stop - (difference == "unexpired frame")
+    manifest = ManifestRecord([0, LATER_ENTRIES[-1].stop], expiry_frame)
+    checkpoint = WriteVotes([*build_checkpoint(history_id).records, manifest], is_checkpoint=True)
+    execute_requests(data / "sector-1", checkpoint, WriteHistory(LATER_ENTRIES), location=location)
     with pytest.raises(InputError, match="choose a new --output"):
         back_up_node(data, backup)
     assert read_files(backup) == expected

@@ -39,9 +39,8 @@ def delete_expired_files(path: Path, history_id: int, expiry_frame: int) -> int:
     if not replica.epochs or replica.directory.history_id != history_id:
         return next_frame
     replica.history.delete_segments(expiry_frame)
-    stop_frame = max([replica.stop_frame, *(vote.span.stop for vote in replica.votes)])
-    if expiry_frame < stop_frame:
-        return min(next_frame, stop_frame)
+    if expiry_frame < replica.voted_stop_frame:
+        return min(next_frame, replica.voted_stop_frame)
     replica.history.delete_staged_files()
     names = filter(find_file_frames, replica.directory.list_files(""))
     for name in (*names, *VOTE_FILE_NAMES, IDENTITY_FILE_NAME):

@@ -81,6 +81,11 @@ class SavedReplica:
         """The frame after the newest known one."""
         return max(self.known.bounds, default=0)
 
+    @property
+    def voted_stop_frame(self) -> int:
+        """The frame after the newest one that is known or has a vote."""
+        return max([self.stop_frame, *(vote.span.stop for vote in self.votes)])
+
     def iterate_entries(self, frames: FrameSet) -> Iterator[HistoryEntry]:
         """Yield the entries of frames that are intact, in frame order."""
         for frame, stop in frames.list_ranges():
@@ -104,12 +109,15 @@ def verify_continuation(source_path: Path, output_path: Path) -> None:
     source_file_path = output_path / _SOURCE_FILE_NAME
     if not (
         source_file_path.exists()
-        and source_file_path.read_bytes() == _identify_source(source_path)
         # A node that starts on a backup deletes this marker.
         and (output_path / RESTORED_MARKER_NAME).exists()
         and not (source_path / RESTORED_MARKER_NAME).exists()
         and not source_path.with_name(RESTORED_MARKER_NAME).exists()
-        and _continues_history(source_path, output_path)
+        and (
+            _continues_history(source_path, output_path)
+            if source_file_path.read_bytes() == _identify_source(source_path)
+            else _is_backup_expired(source_path, output_path)
+        )
     ):
         raise InputError(
             f"{output_path} is not an unused backup of {source_path}, which may have been "
@@ -120,6 +128,19 @@ def verify_continuation(source_path: Path, output_path: Path) -> None:
 def _identify_source(source_path: Path) -> bytes:
     path = source_path / IDENTITY_FILE_NAME
     return b"%d %b" % (path.stat().st_ctime_ns, path.read_bytes()) if path.exists() else b""
+
+
+def _is_backup_expired(source_path: Path, output_path: Path) -> bool:
+    """Return whether source_path is of the backup's replica, and has expired all of its frames."""
+    if not (source_path / IDENTITY_FILE_NAME).exists():
+        return False
+    source, backup = SavedReplica(source_path), SavedReplica(output_path)
+    return (
+        bool(backup.epochs)
+        and backup.location == source.location
+        and backup.directory.history_id == source.directory.history_id
+        and backup.voted_stop_frame <= source.manifest.expiry_frame
+    )
 
 
 def _continues_history(source_path: Path, output_path: Path) -> bool:
