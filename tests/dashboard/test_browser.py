@@ -388,6 +388,60 @@ def test_unknown_intersection_is_reported_and_failed_read_is_retried(page, clust
     expect(page.locator("#scan-range")).to_contain_text("since")
 
 
+# Answers history requests as a replica with lost frames does. Playwright cannot truncate a body.
+LOST_FRAMES_SCRIPT = """async ({ lostRanges, discardedLineCount }) => {
+  const directory = document.querySelector("script[type=module]").src;
+  const { ApiClient } = await import(new URL("api.js", directory));
+  const { IntersectionFeed } = await import(new URL("intersection_feed.js", directory));
+  const { renderHazards } = await import(new URL("hazard_list.js", directory));
+  const findLoss = (frame) => lostRanges.find(([first, stop]) => frame >= first && frame < stop);
+  window.fetch = async (url) => {
+    const [first, last] = [...new URL(url).searchParams.values()].map(Number);
+    const loss = findLoss(first);
+    if (loss) return Response.json({ error: "lost", next_frame: loss[1] }, { status: 410 });
+    const lines = [];
+    for (let frame = first; frame <= last && !findLoss(frame); frame++) {
+      lines.push(JSON.stringify({ frame, objects: [], hazards: [], tokens: [] }) + "\\n");
+    }
+    const isComplete = lines.length > last - first;
+    if (!isComplete) lines.length = Math.max(0, lines.length - discardedLineCount);
+    const pull = (controller) => {
+      if (lines.length) controller.enqueue(new TextEncoder().encode(lines.shift()));
+      else if (isComplete) controller.close();
+      else controller.error(new TypeError("network error"));
+    };
+    return new Response(new ReadableStream({ pull }));
+  };
+  IntersectionFeed.prototype.updateSubscription = () => {};
+  const intersection = { id: 0, sector: { replicas: Array(3).fill({ url: location.origin }) } };
+  const feed = new IntersectionFeed(new ApiClient(""), intersection, 0, () => {});
+  feed.firstScannedFrame = 2400;
+  for (let scanIndex = 0; scanIndex < 3 && feed.canScanEarlier; scanIndex++) {
+    feed.scanEarlierFrames();
+    while (feed.isScanning && !feed.scanError) await new Promise((resolve) => setTimeout(resolve));
+  }
+  feed.close();
+  renderHazards(feed, 0);
+  return [...feed.summaries.keys()];
+}"""
+
+
+@pytest.mark.parametrize("discarded_line_count", [0, 7, 600])
+@pytest.mark.parametrize(
+    "lost_ranges", [[[2000, 2110]], [[1100, 1850], [1851, 1852], [2399, 2500]]]
+)
+def test_hazard_scan_reads_every_frame_around_lost_frames(
+    page, cluster, lost_ranges, discarded_line_count
+):
+    page.goto(cluster.urls[0])
+    arguments = {"lostRanges": lost_ranges, "discardedLineCount": discarded_line_count}
+    frames = page.evaluate(LOST_FRAMES_SCRIPT, arguments)
+    expected = set(range(600, 2400)).difference(*(range(*bounds) for bounds in lost_ranges))
+    assert set(frames) == expected
+    assert page.text_content("#scan-range").endswith(f", {1800 - len(expected)} frames lost")
+    assert page.is_enabled("#scan-earlier")
+
+
 @pytest.mark.parametrize("width", [320, 430])
 def test_names_fit_a_narrow_window(page, cluster, width):
     page.set_viewport_size({"width": width, "height": 800})

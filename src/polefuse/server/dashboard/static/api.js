@@ -6,10 +6,28 @@ const HEDGE_DELAY_MS = 300;
 const SLOW_REPLICA_HOLD_MS = 10_000;
 
 export class HttpError extends Error {
-  constructor(status, message) {
+  /** nextFrame is the first frame after the loss, if the requested frame is lost. */
+  constructor(status, message, nextFrame) {
     super(message);
-    this.status = status;
+    Object.assign(this, { status, nextFrame });
   }
+}
+
+/** A response with status 200 whose body ended early. values has the lines that were read. */
+export class TruncatedResponseError extends Error {
+  constructor(values) {
+    super("the response is incomplete");
+    this.values = values;
+  }
+}
+
+/** Return the one of the replicas' errors that tells most about the requested frames. */
+function selectReadError(errors) {
+  const truncations = errors.filter((error) => error instanceof TruncatedResponseError);
+  return truncations.sort((first, second) => second.values.length - first.values.length)[0]
+    ?? errors.find((error) => error.nextFrame)
+    ?? errors.find((error) => error instanceof HttpError)
+    ?? new Error("no replica is reachable");
 }
 
 export const sleepFor = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -37,8 +55,11 @@ export class ApiClient {
         signal: signal ? AbortSignal.any([signal, timeout.signal]) : timeout.signal,
         cache: "no-store",
       });
-      handleHeaders?.();
-      if (!response.ok) throw new HttpError(response.status, (await response.json()).error);
+      handleHeaders?.(response);
+      if (!response.ok) {
+        const body = await response.json();
+        throw new HttpError(response.status, body.error, body.next_frame);
+      }
       const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
       let partialLine = "";
       for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
@@ -59,7 +80,15 @@ export class ApiClient {
   /** Return the values of a JSON Lines body. A JSON body of the API is a single line. */
   async fetchValues(url, signal, handleHeaders) {
     const values = [];
-    await this.readLines(url, (line) => values.push(JSON.parse(line)), signal, handleHeaders);
+    let hasSuccessStatus = false;
+    try {
+      await this.readLines(url, (line) => values.push(JSON.parse(line)), signal, (response) => {
+        hasSuccessStatus = response.ok;
+        handleHeaders?.();
+      });
+    } catch (error) {
+      throw hasSuccessStatus ? new TruncatedResponseError(values) : error;
+    }
     return values;
   }
 
@@ -84,7 +113,7 @@ export class ApiClient {
       return await Promise.any(reads);
     } catch ({ errors }) {
       signal.throwIfAborted();
-      throw errors.find((error) => error instanceof HttpError) ?? new Error("no replica is reachable");
+      throw selectReadError(errors);
     } finally {
       completion.abort();
     }

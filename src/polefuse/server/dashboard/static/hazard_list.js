@@ -3,10 +3,11 @@
 import { fillStatusRow, getElement, setText, updateRows } from "./dom.js";
 import { formatFrameTime, formatIdentifier } from "./format.js";
 
-function describeScan({ isScanning, scanError, firstScannedFrame }) {
+function describeScan({ isScanning, scanError, firstScannedFrame, lostFrameCount }) {
   if (scanError) return `retrying a read: ${scanError.message}`;
   if (isScanning) return "reading saved frames…";
-  return firstScannedFrame === null ? "" : `since ${formatFrameTime(firstScannedFrame)}`;
+  const loss = lostFrameCount ? `, ${lostFrameCount} ${lostFrameCount === 1 ? "frame" : "frames"} lost` : "";
+  return firstScannedFrame === null ? "" : `since ${formatFrameTime(firstScannedFrame)}${loss}`;
 }
 
 export function renderHazards(feed, displayedFrame) {

@@ -1,6 +1,6 @@
 // What the page knows about the selected intersection, from its live stream and saved frames.
 
-import { sleepFor } from "./api.js";
+import { sleepFor, TruncatedResponseError } from "./api.js";
 import { FRAME_PERIOD_MS } from "./constants.js";
 import { HazardLog } from "./hazard_log.js";
 import { subscribeToResults } from "./live_stream.js";
@@ -21,6 +21,7 @@ export class IntersectionFeed {
   firstScannedFrame = null;
   scanError = null;
   #scanCount = 0;
+  #lostFrames = new Set();
   /** The sector's newest decided frame when performance.now() was 0, extrapolated from its status. */
   #frameOffset = -Infinity;
   #reportedFrame = null;
@@ -52,6 +53,11 @@ export class IntersectionFeed {
 
   get isScanning() {
     return this.#scanCount > 0;
+  }
+
+  /** The number of frames since firstScannedFrame that the replicas report as lost. */
+  get lostFrameCount() {
+    return [...this.#lostFrames].filter((frame) => frame >= this.firstScannedFrame).length;
   }
 
   get canScanEarlier() {
@@ -108,13 +114,37 @@ export class IntersectionFeed {
 
   async #scanFrames(firstFrame, lastFrame) {
     this.#scanCount += 1;
-    while (!this.#lifetime.signal.aborted) {
-      this.scanError = await this.fetchSavedResults(firstFrame, lastFrame).then(() => null, (error) => error);
-      if (!this.scanError) break;
-      await sleepFor(RETRY_INTERVAL_MS);
+    for (let frame = firstFrame; frame <= lastFrame && !this.#lifetime.signal.aborted;) {
+      try {
+        frame = await this.#scanPrefix(Math.max(frame, this.firstRetainedFrame), lastFrame);
+        this.scanError = null;
+      } catch (error) {
+        this.scanError = error;
+        await sleepFor(RETRY_INTERVAL_MS);
+      }
     }
     this.#scanCount -= 1;
     this.handleChange();
+  }
+
+  /** Record at least firstFrame as read or as lost, and return the first frame that remains. */
+  async #scanPrefix(firstFrame, lastFrame) {
+    try {
+      await this.fetchSavedResults(firstFrame, lastFrame);
+      return lastFrame + 1;
+    } catch (error) {
+      if (error.nextFrame > firstFrame) {
+        const stopFrame = Math.min(error.nextFrame, lastFrame + 1);
+        for (let frame = firstFrame; frame < stopFrame; frame++) this.#lostFrames.add(frame);
+        return stopFrame;
+      }
+      if (!(error instanceof TruncatedResponseError)) throw error;
+      for (const result of error.values) this.#recordResult(result, null);
+      if (error.values.length) return error.values.at(-1).frame + 1;
+      if (firstFrame === lastFrame) throw error;
+      // A browser discards the buffered lines of a truncated body, so request a shorter range.
+      return this.#scanPrefix(firstFrame, Math.floor((firstFrame + lastFrame) / 2));
+    }
   }
 
   #addLiveResult(result) {
