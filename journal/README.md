@@ -100,6 +100,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 
 **Clients and adapters:**
 [dashboard-faults](bug-dashboard-faults.md),
+[dashboard-hazards-stuck-on-lost-frames](bug-dashboard-hazards-stuck-on-lost-frames.md),
 [export-overwrites-file](bug-export-overwrites-file.md),
 [mqtt-incomplete-reads-empty](bug-mqtt-incomplete-reads-empty.md),
 [mqtt-moved-centre](bug-mqtt-moved-centre.md),
@@ -245,8 +246,10 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),
 [rollout-grants-dead-poles](bug-rollout-grants-dead-poles.md),
 [second-command-breaks-move](bug-second-command-breaks-move.md),
+[sector-id-refused](bug-sector-id-refused.md),
 [serve-without-home](bug-serve-without-home.md),
 [survey-half-applied-node-down](bug-survey-half-applied-node-down.md),
+[survey-updates-namesake-pole](bug-survey-updates-namesake-pole.md),
 [test-workers-share-ports](bug-test-workers-share-ports.md),
 [third-bundle-check-skipped](bug-third-bundle-check-skipped.md),
 [unfinished-drain-exits-0](bug-unfinished-drain-exits-0.md),

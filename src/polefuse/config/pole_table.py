@@ -47,6 +47,7 @@ _ALIASES: Final = {
 }
 _CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _WHOLE_NUMBER: Final = re.compile(r"([0-9]+)([.,]0{1,2})?")
+_EXPLICIT_ID: Final = re.compile(r"id:([0-9]+)")
 _MAX_FILE_BYTES: Final = 64 << 20
 # Limits within which poles count as standing around their mean.
 _MAX_ASYMMETRY_M: Final = 5.0
@@ -95,6 +96,7 @@ def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
     """Return sectors with the poses in the CSV file at path, whose intersections must exist.
 
     A row with a new pole name adds a pole. Poles that the file omits are kept, and so is a centre.
+    A cell "id:N" selects a pole or an intersection by its ID.
     """
     required = [column for column in _REQUIRED_COLUMNS if column != "sector"]
     table = read_csv_table(
@@ -105,9 +107,10 @@ def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
     by_id = {item.id: item for item in existing}
     indices_by_name = _group_rows([item.name for item in existing])
     free_ids = itertools.count(_find_free_pole_id(sectors))
+    surveyed_ids: set[int] = set()
     for key, rows in _group_rows(_read_names(table, "intersection")).items():
         ids = [existing[index].id for index in indices_by_name.get(key, ())]
-        if not ids and (number := _parse_id(key)) is not None and number in by_id:
+        if not ids and (number := _parse_id(key.removeprefix("id:"))) in by_id:
             ids = [number]
         if len(ids) != 1:
             problem = "expected the ID or the unique name of an intersection of the site"
@@ -118,17 +121,38 @@ def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
             item = replace(item, latitude=latitude, longitude=longitude)
         surveyed = tuple(poles[row] for row in rows)
         _validate_poles(table, rows, replace(item, poles=surveyed))
-        pole_ids = {_normalize_name(pole.name): pole.id for pole in item.poles}
         merged = {pole.id: pole for pole in item.poles}
-        for pole in surveyed:
-            name = _normalize_name(pole.name)
-            pole_id = pole_ids[name] if name in pole_ids else next(free_ids)
-            merged[pole_id] = replace(pole, id=pole_id)
+        for row, pole in zip(rows, surveyed, strict=True):
+            updated = _match_pole(table, row, pole, item) or replace(pole, id=next(free_ids))
+            if updated.id in surveyed_ids:
+                raise table.build_error(row, "name", f"appears twice in intersection {item.name!r}")
+            surveyed_ids.add(updated.id)
+            merged[updated.id] = updated
         by_id[item.id] = replace(item, poles=tuple(merged.values()))
     return tuple(
         replace(sector, intersections=tuple(by_id[item.id] for item in sector.intersections))
         for sector in sectors
     )
+
+
+def _match_pole(
+    table: CsvTable, row: int, surveyed: Pole, intersection: Intersection
+) -> Pole | None:
+    """Return surveyed with the ID of the one pole that it names, or None if the name is new."""
+    name = _normalize_name(surveyed.name)
+    if explicit_id := _EXPLICIT_ID.fullmatch(name):
+        for pole in intersection.poles:
+            if pole.id == int(explicit_id[1]):
+                return replace(surveyed, id=pole.id, name=pole.name)
+    ids = [pole.id for pole in intersection.poles if _normalize_name(pole.name) == name]
+    if len(ids) > 1:
+        choices = " or ".join(f"id:{pole_id}" for pole_id in ids)
+        problem = f"matches {len(ids)} poles of intersection {intersection.name!r}; write {choices}"
+        raise table.build_error(row, "name", problem)
+    if explicit_id and not ids:
+        problem = f"intersection {intersection.name!r} has no pole with this ID"
+        raise table.build_error(row, "name", problem)
+    return replace(surveyed, id=ids[0]) if ids else None
 
 
 def _validate_distance(

@@ -238,9 +238,9 @@ class Site(Record, frozen=True):
         return int.from_bytes(hashlib.sha256(f"{self.first_frame} {self.id}".encode()).digest()[:8])
 
     def get_node(self, name_or_id: str | int) -> Node:
-        """Return the node with that name or, if there is none, with that ID."""
+        """Return the node with that name or, if there is none, with that ID or "id:N"."""
         for node in self.nodes:
-            if name_or_id in (node.name, node.id):
+            if name_or_id in (node.name, node.id, f"id:{node.id}"):
                 return node
         for node in self.nodes:
             if name_or_id == str(node.id):
@@ -249,14 +249,14 @@ class Site(Record, frozen=True):
         raise InputError(f"unknown node {name_or_id!r}; the site has {names}")
 
     def get_sector(self, name_or_id: str | int) -> Sector:
-        """Return the sector with that name or, if there is none, with that ID."""
+        """Return the one sector with that name or, if there is none, with that ID or "id:N"."""
         matches = [sector for sector in self.sectors if sector.name == name_or_id] or [
-            sector for sector in self.sectors if str(sector.id) == str(name_or_id)
+            item for item in self.sectors if str(name_or_id) in (str(item.id), f"id:{item.id}")
         ]
         if not matches:
             names = textwrap.shorten(", ".join(sector.name for sector in self.sectors), 200)
             raise InputError(f"unknown sector {name_or_id!r}; the site has {names}")
-        return matches[0]
+        return find_by_name_or_id("sector", matches, str(name_or_id))
 
     def get_pole(self, name_or_id: str) -> Pole:
         """Return the one pole that has that name or that ID; "id:N" matches the ID only."""
@@ -277,7 +277,7 @@ class Site(Record, frozen=True):
             yield from sector.intersections
 
 
-_Named = TypeVar("_Named", Pole, Intersection)
+_Named = TypeVar("_Named", Pole, Intersection, Sector)
 
 
 def find_by_name_or_id(kind: str, items: Iterable[_Named], name_or_id: str) -> _Named:
