@@ -206,6 +206,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [mislabelled-road-user-is-duplicated](bug-mislabelled-road-user-is-duplicated.md),
 [mixed-sensor-ages](bug-mixed-sensor-ages.md),
 [overlapping-cameras](bug-overlapping-cameras.md),
+[parallel-streets-shift-correct-poles](bug-parallel-streets-shift-correct-poles.md),
 [pole-package-cannot-start](bug-pole-package-cannot-start.md),
 [poles-on-adjacent-lanes-recalibrated](bug-poles-on-adjacent-lanes-recalibrated.md),
 [queued-cars-get-false-speeds](bug-queued-cars-get-false-speeds.md),

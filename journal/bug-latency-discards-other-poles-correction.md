@@ -10,4 +10,4 @@
 
 **Cost.** Two more comparisons of the history per pair of poles, when a latency is about to replace a shift.
 
-**Test.** `test_intersection_with_four_wrong_surveys_stays_ambiguous[6]` fails without the fix.
+**Tests.** `test_late_pole_does_not_discard_the_correction_of_another_pole` and `test_intersection_with_four_wrong_surveys_stays_ambiguous[6]` fail without the fix.

@@ -18,9 +18,9 @@ from tests.fusion.test_shared_road_users import (
 class LateSite(StreetSite):
     """The images of pole 2 are lag_s older than it reports."""
 
-    def __init__(self, seed, users, is_visible, lag_s):
+    def __init__(self, seed, users, is_visible, lag_s, starts_s=(0, math.inf, 0)):
         self.lag_s = lag_s
-        super().__init__(seed, users, is_visible, (0, math.inf, 0))
+        super().__init__(seed, users, is_visible, starts_s)
 
     def _detect_users(self, sensor, name, users, time_s):
         lag_s = self.lag_s * (sensor is self.sensors[2])
@@ -57,6 +57,6 @@ def test_late_pole_on_a_two_way_street_ends_with_its_latency_and_its_survey(seed
     site.count_errors(60)
     health = site.get_fusion().pole_health
     assert not health.is_misaligned.any()
-    assert health.is_stale[2]
+    assert health.is_stale.tolist() == [False, False, True]
     assert health.weights[2] > 0
     assert site.measure_disagreement(2) < 0.6

@@ -2,6 +2,11 @@
 
 from tests.fusion.signal_traffic import STEP_S
 from tests.fusion.test_invented_corrections import TwoLaneSite
+from tests.fusion.test_parallel_streets import (
+    LATE_STARTS_S,
+    check_correction_beside_late_pole,
+    create_parallel_site,
+)
 from tests.fusion.test_shared_road_users import DURATION_S, create_occluded_site, generate_street
 from tests.fusion.test_surveyed_street import create_site
 from tests.known_issues.marks import mark_known_issue
@@ -40,3 +45,14 @@ def test_survey_error_along_the_street_is_reconciled():
     site.move_pole(2, 3.9, 0)
     site.count_errors(60)
     assert site.measure_disagreement(2) < 0.6
+
+
+@mark_known_issue("a common heading error and an anchor also move poles that share no road users")
+def test_wrong_survey_beside_a_parallel_street_changes_no_pole_of_that_street():
+    check_correction_beside_late_pole(5)
+
+
+@mark_known_issue("pavements that touch lie in both poles' views, and their pedestrians match")
+def test_poles_keep_their_survey_beside_a_parallel_street_whose_pavement_touches_theirs():
+    site = create_parallel_site(5, distance_m=18, lag_s=0.3, starts_s=LATE_STARTS_S)
+    assert not site.count_errors(32)["faulty_pole"]

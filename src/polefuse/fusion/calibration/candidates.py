@@ -8,9 +8,9 @@ objects, and resolve a contradiction: objects that one pole lacks where it is kn
 import math
 from typing import Final
 
+from polefuse.fusion.calibration.history import has_agreed_witness
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
-    get_category,
     get_sighting,
     match_sightings,
     measure_novelty,
@@ -104,7 +104,7 @@ def evaluate_candidate(
             lead = gain * (novelty + initial_weight * is_new)
             group.candidate_lead += lead
             group.candidate_motion_lead += gain * novelty
-            if group.overlap_mask >> get_category(scene, row) & 1:
+            if has_agreed_witness(scene, group, row):
                 group.candidate_overlap_lead += gain * novelty
             group.candidate_support += max(lead, 0.0)
             group.candidate_resolved_support += max(lead, 0.0) * scene.is_resolved[row]

@@ -89,6 +89,15 @@ def _count_matched_rows(
 
 
 @internal_kernel
+def _is_contradicted(scene: Record, member: int) -> bool:
+    """Return whether most of member's sightings are unmatched, although in another pole's view."""
+    count = 0
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        count += scene.witness_masks[row] == 0 and scene.dissent_masks[row] != 0
+    return bool(2 * count > scene.starts[member + 1] - scene.starts[member])
+
+
+@internal_kernel
 def _count_misses(
     scene: Record,
     group: Record,
@@ -110,6 +119,7 @@ def _count_misses(
         witness_mask = ~(1 << member)
     match_count = miss_count = excess = 0.0
     is_empty = scene.starts[member] == scene.starts[member + 1]
+    is_contradicted = _is_contradicted(scene, member)
     for row in range(scene.starts[group.member_count]):
         offset_m = (get_position(scene, row) - origin_m) * rotation
         witnesses = scene.witness_masks[row] & witness_mask
@@ -130,10 +140,11 @@ def _count_misses(
             continue
         index = find_bearing_bin(offset_m.real, offset_m.imag)
         is_expected = compute_visibility(monitor, index) > 0.6
+        is_in_range = is_in_view(monitor, offset_m, get_category(scene, row))
         if is_empty and abs(get_position(scene, row) - group.centre_m) < _CENTRE_RADIUS_M:
             ahead_m = (offset_m * monitor.axis.conjugate()).real
             is_expected |= ahead_m > _FACING_COSINE * abs(offset_m)
-            is_expected |= is_in_view(monitor, offset_m, get_category(scene, row))
+            is_expected, is_in_range = is_expected or is_in_range, True
         if is_expected:
             miss_count += 1 - match
             # A latency displaces only the fast objects.
@@ -143,6 +154,8 @@ def _count_misses(
                 sector.detection_rate += _RATE_GAIN * (match - sector.detection_rate)
             # A miss means little where all poles miss much, as at night or at a small budget.
             surprise = max(0.0, 2.5 * sector.detection_rate - 0.5) * (1 - match)
+            # Beyond its range, a pole may face another street. A contradicted range may be wrong.
+            surprise *= is_in_range or is_contradicted
             evidence = monitor.miss_evidence[index] + _MISS_RATE * elapsed_s * surprise
             monitor.miss_evidence[index] = min(evidence, 1.0)
         add_miss(monitor, index, 10 * elapsed_s * (1 - match) * (trusted_mask >> member & 1))

@@ -1,4 +1,4 @@
-"""Tests corrections on past traffic, unless they rest on road users that the poles have agreed on.
+"""Tests corrections on past traffic, unless they rest on two poles that have agreed.
 
 Other poles may have a wrong survey, or watch different lanes or pavements whose traffic moves alike
 for a while. The correction of a wrong survey also matches the road users from before it was
@@ -25,7 +25,6 @@ from polefuse.fusion.calibration.state import (
     CATEGORY_COUNT,
     HEADING,
     HISTORY_LENGTH,
-    HISTORY_SIGHTING_COUNT,
     LATENCY,
     MAX_MEMBERS,
     PEDESTRIAN_CATEGORY,
@@ -50,7 +49,9 @@ _MIN_VEHICLE_SPEED_M_S: Final = 0.8
 _MIN_PEDESTRIAN_SPEED_M_S: Final = 0.35
 # Of the moving sightings in other poles' views: the matches from which the views overlap.
 _MIN_OVERLAP_COUNT: Final = 6
-_MIN_OVERLAP_SHARE: Final = 0.25
+_MIN_OVERLAP_SHARE: Final = 0.6
+# Adjacent pavements reach this share by chance, so past traffic must confirm it.
+_MIN_CONFIRMED_OVERLAP_SHARE: Final = 0.25
 _MIN_OVERLAP_RATIO: Final = 6.0  # distant vehicles in adjacent lanes reach about 2
 _OVERLAP_RETENTION: Final = 0.998  # per sighting
 # A candidate with this lead from categories on which the poles have agreed needs no history.
@@ -121,8 +122,7 @@ def _write_sample(state: CalibrationState, group: Record, member: int) -> None:
     start, end = scene.starts[member], scene.starts[member + 1]
     is_recent = scene.frame - monitor.covered_frame <= _MAX_UPLOAD_AGE_FRAMES
     sample.is_complete = is_recent and not monitor.is_frozen
-    sample.is_complete &= end - start <= HISTORY_SIGHTING_COUNT
-    sample.row_count = min(end - start, HISTORY_SIGHTING_COUNT)
+    sample.row_count = end - start
     origin_m = get_origin(group, errors, member)
     rotation = cmath.rect(1.0, -errors[member, HEADING])
     for index in range(sample.row_count):
@@ -156,11 +156,57 @@ def _count_sighting(overlap: Record, is_matched: bool) -> None:
 
 
 @internal_kernel
-def _update_overlap(overlap: Record) -> int:
-    """Set overlap.is_proven if its counts suffice, and return it."""
-    min_count = max(_MIN_OVERLAP_COUNT - 0.5, _MIN_OVERLAP_SHARE * overlap.shared_count)
+def _update_overlap(overlap: Record) -> None:
+    """Set overlap.is_proven if its counts suffice."""
+    share = _MIN_CONFIRMED_OVERLAP_SHARE if overlap.verdict == _ACCEPTED else _MIN_OVERLAP_SHARE
+    min_count = max(_MIN_OVERLAP_COUNT - 0.5, share * overlap.shared_count)
     overlap.is_proven |= overlap.matched_count >= min_count
-    return int(overlap.is_proven)
+
+
+@internal_kernel
+def _find_agreed_categories(group: Record, first: int, second: int) -> int:
+    category_mask = 0
+    for category in range(CATEGORY_COUNT):
+        category_mask |= _get_pair_overlap(group, first, second, category).is_proven << category
+    return category_mask
+
+
+@internal_kernel
+def has_agreement(group: Record, first: int, second: int, category: int) -> bool:
+    """Return whether two members have shown that they see the same road users of category."""
+    category_mask = _find_agreed_categories(group, first, second)
+    return category_mask >> category & 1 == 1 or category_mask & _AGREEMENT_MASK == _AGREEMENT_MASK
+
+
+@internal_kernel
+def _is_pair_changed(group: Record, member_mask: int, first: int, second: int) -> bool:
+    """Return whether a change of the members in member_mask shows between first and second.
+
+    Part of a group is shifted or delayed as one, so the matches within that part prove nothing.
+    """
+    is_whole_group = member_mask == (1 << group.member_count) - 1
+    return bool(is_whole_group or member_mask >> first & 1 != member_mask >> second & 1)
+
+
+@internal_kernel
+def has_agreed_witness(scene: Record, group: Record, row: int) -> bool:
+    """Return whether the candidate changes a match of row between two poles that have agreed.
+
+    The scene must hold the candidate's ratio_sums, and the witness_masks of group.current.
+    """
+    member, category = int(scene.members[row]), get_category(scene, row)
+    for other in range(group.member_count):
+        has_match = scene.ratio_sums[row, other] > 0 or scene.witness_masks[row] >> other & 1 == 1
+        is_changed = has_match and _is_pair_changed(group, group.candidate_mask, member, other)
+        if is_changed and has_agreement(group, member, other, category):
+            return True
+    return False
+
+
+@internal_kernel
+def has_overlap_lead(group: Record) -> bool:
+    """Return whether the candidate rests on matches between poles that have agreed."""
+    return bool(group.candidate_overlap_lead >= _MIN_OVERLAP_LEAD)
 
 
 @kernel
@@ -174,17 +220,13 @@ def record_history(state: CalibrationState, group: Record) -> None:
         if not _is_moving(scene, row):
             continue
         moving_count, category = moving_count + 1, get_category(scene, row)
-        shared_mask, has_match = scene.witness_masks[row] | scene.dissent_masks[row], False
+        shared_mask = scene.witness_masks[row] | scene.dissent_masks[row]
         for other in range(group.member_count):
             if shared_mask >> other & 1:
                 is_matched = scene.ratio_sums[row, other] > _MIN_OVERLAP_RATIO
-                has_match |= is_matched
                 overlap = _get_pair_overlap(group, scene.members[row], other, category)
                 _count_sighting(overlap, is_matched)
-        if shared_mask:
-            _count_sighting(group.overlaps[category], has_match)
     for category in range(CATEGORY_COUNT):
-        group.overlap_mask |= _update_overlap(group.overlaps[category]) << category
         for second in range(group.member_count):
             for first in range(second):
                 _update_overlap(_get_pair_overlap(group, first, second, category))
@@ -389,7 +431,7 @@ def _check_history(
     total_support, is_refuted, is_supported, is_partial = 0, False, False, False
     for second in range(group.member_count):
         for first in range(second):
-            if not (member_mask >> first | member_mask >> second) & 1:
+            if not _is_pair_changed(group, member_mask, first, second):
                 continue
             mask = _ALL_CATEGORIES_MASK
             forward = _replay_history(state, group, errors, (first, second), mask, gate_m)
@@ -411,10 +453,7 @@ def _check_history(
 def check_candidate_history(state: CalibrationState, group: Record) -> bool:
     """Return whether past traffic allows the group's candidate. Reject it if it is refuted."""
     errors, mask = group.candidate.errors, group.candidate_mask
-    if not find_corrected_members(group, errors) & mask:
-        return True
-    is_agreed = group.overlap_mask & _AGREEMENT_MASK == _AGREEMENT_MASK
-    if is_agreed or group.candidate_overlap_lead >= _MIN_OVERLAP_LEAD:
+    if not find_corrected_members(group, errors) & mask or has_overlap_lead(group):
         return True
     verdict = _check_history(state, group, errors, mask, _FIT_GATE_M)
     if verdict == _REFUTED:
@@ -426,10 +465,12 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
 @internal_kernel
 def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: float) -> bool:
     """Return whether past traffic allows delaying the members in mask. Overwrites the bridge."""
-    is_agreed = group.overlap_mask & _AGREEMENT_MASK == _AGREEMENT_MASK
-    age_frames = state.scene[0].frame - group.lag_support_frame
-    if is_agreed or (group.overlap_mask and age_frames <= _MAX_LAG_SUPPORT_AGE_FRAMES):
-        return True
+    min_frame = max(state.scene[0].frame - _MAX_LAG_SUPPORT_AGE_FRAMES, 1)
+    for second in range(group.member_count):
+        for first in range(second):
+            is_supported = group.lag_support_frames[first, second] >= min_frame
+            if is_supported and _is_pair_changed(group, mask, first, second):
+                return True
     errors = state.bridge[0].current.errors
     copy_errors(errors, group.current.errors, -1)
     for member in range(group.member_count):
@@ -438,6 +479,61 @@ def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: 
     if verdict == _REFUTED:
         group.lag_evidence[:] = 0.0
     return verdict == _ACCEPTED
+
+
+@internal_kernel
+def _may_share_users(state: CalibrationState, group: Record, first: int, second: int) -> bool:
+    """Return whether two members have agreed, or past traffic allows it under group.current."""
+    if _find_agreed_categories(group, first, second):
+        return True
+    errors = group.current.errors
+    forward = _replay_history(state, group, errors, (first, second), _ALL_CATEGORIES_MASK, 0.0)
+    backward = _replay_history(state, group, errors, (second, first), _ALL_CATEGORIES_MASK, 0.0)
+    has_match = forward.support + backward.support > 0
+    is_refuted = _check_pair(forward, backward) == _REFUTED
+    return _is_partial(forward, backward) or (has_match and not is_refuted)
+
+
+@internal_kernel
+def _find_component(state: CalibrationState, group: Record, member: int) -> int:
+    """Return the mask of the members that a chain of shared road users connects with member."""
+    component_mask, visited_mask = 1 << member, 0
+    while visited_mask != component_mask:
+        for first in range(group.member_count):
+            if (component_mask & ~visited_mask) >> first & 1:
+                visited_mask |= 1 << first
+                for second in range(group.member_count):
+                    if not component_mask >> second & 1:
+                        component_mask |= _may_share_users(state, group, first, second) << second
+    return component_mask
+
+
+@internal_kernel
+def _find_min_latency(group: Record, errors: Errors, member_mask: int) -> float:
+    """Return the lowest latency beyond the priors among the members in member_mask."""
+    min_s = math.inf
+    for member in range(group.member_count):
+        if member_mask >> member & 1:
+            min_s = min(min_s, errors[member, LATENCY] - group.priors[member, LATENCY])
+    return min_s
+
+
+@kernel
+def restrict_latency_change(state: CalibrationState, group: Record, previous: Errors) -> None:
+    """Undo each delay since the errors previous that all members of a component have in common.
+
+    A latency shows only between poles that share road users, so nothing supports such a delay.
+    """
+    errors, visited_mask = group.current.errors, 0
+    for start in range(group.member_count):
+        if visited_mask >> start & 1:
+            continue
+        mask = _find_component(state, group, start)
+        visited_mask |= mask
+        previous_s = max(_find_min_latency(group, previous, mask), 0.0)
+        excess_s = max(_find_min_latency(group, errors, mask) - previous_s, 0.0)
+        for member in range(group.member_count):
+            errors[member, LATENCY] -= excess_s * (mask >> member & 1)
 
 
 @internal_kernel

@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 
 from polefuse.fusion.calibration.health import is_confirmed
+from polefuse.fusion.calibration.history import has_agreement
 from polefuse.fusion.calibration.matching import (
     compute_ratio,
     compute_residual,
@@ -120,8 +121,9 @@ def _compare_members(
             own_gains += novelty * (earlier - baseline)
             other_gains += novelty * (later - baseline)
             is_explained = pack_mask(max(earlier, later) > baseline + _MIN_SUPPORT_GAIN) != 0
-            if is_explained and group.overlap_mask >> get_category(scene, row) & 1:
-                group.lag_support_frame = scene.frame
+            if is_explained and has_agreement(group, member, other, get_category(scene, row)):
+                group.lag_support_frames[member, other] = scene.frame
+                group.lag_support_frames[other, member] = scene.frame
     store_vector(scene.lag_gains, _get_gain_offset(member, other), own_gains)
     store_vector(scene.lag_gains, _get_gain_offset(other, member), other_gains)
 

@@ -26,9 +26,11 @@ from polefuse.fusion.calibration.history import (
     check_candidate_history,
     check_lag_history,
     discard_refuted_pairs,
+    has_overlap_lead,
     has_shifted_member,
     record_history,
     replace_shift_by_lag,
+    restrict_latency_change,
 )
 from polefuse.fusion.calibration.latency import adopt_lag, detect_lag
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
@@ -42,7 +44,7 @@ from polefuse.fusion.calibration.matching import (
 from polefuse.fusion.calibration.noise import update_noise
 from polefuse.fusion.calibration.pooling import compute_heading_log_odds, pool_errors
 from polefuse.fusion.calibration.priors import find_corrected_members
-from polefuse.fusion.calibration.search import search_errors, search_survey
+from polefuse.fusion.calibration.search import copy_errors, search_errors, search_survey
 from polefuse.fusion.calibration.sightings import (
     add_sightings,
     get_survey_rotation,
@@ -191,7 +193,9 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
     if late_mask and not check_lag_history(state, group, late_mask, lag_s):
         late_mask = 0
     # Once poles have agreed, a new latency needs no history, and is found before a shift.
-    may_be_lag = not group.overlap_mask or has_shifted_member(group)
+    may_be_lag = not has_overlap_lead(group) or has_shifted_member(group)
+    previous_errors = state.search[0].errors  # scratch space between searches
+    copy_errors(previous_errors, current.errors, -1)
     if is_adopted:
         sector.pose_fault_count += 1
         for member in range(group.member_count):
@@ -211,6 +215,8 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
         group.updated_frame = frame
     if group.updated_frame == frame:
         anchor_group(state, group, frame, interval_s)
+    if is_adopted or late_mask:
+        restrict_latency_change(state, group, previous_errors)
 
 
 @internal_kernel

@@ -25,7 +25,7 @@ MAX_PAIRS: Final = 8192
 MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
 HISTORY_LENGTH: Final = 64
-HISTORY_SIGHTING_COUNT: Final = 32
+HISTORY_SIGHTING_COUNT: Final = TOKENS_PER_POLE
 # Poles detect the categories of road users up to different ranges, which ascend in this order.
 CATEGORY_COUNT: Final = 3
 PEDESTRIAN_CATEGORY, CYCLIST_CATEGORY, VEHICLE_CATEGORY = range(CATEGORY_COUNT)
@@ -135,16 +135,15 @@ GROUP_DTYPE: Final = np.dtype(
         ("candidate_lead", np.float64),  # its log-odds against current
         ("candidate_gain", np.float64),  # its log-likelihood ratio on the newest sightings alone
         ("candidate_weight", np.float64),  # how much the objects in view may still count
-        # The part of the lead that moving objects gave, and those of overlap_mask's categories.
+        # The part of the lead that moving objects gave, and those of poles that have agreed.
         *((name, np.float64) for name in ("candidate_motion_lead", "candidate_overlap_lead")),
         # All that matches have added to the lead, and the part that resolves a contradiction.
         *((name, np.float64) for name in ("candidate_support", "candidate_resolved_support")),
-        # See history.py. overlap_mask has the categories on which any two members have agreed.
-        *((name, np.int64) for name in ("overlap_mask", "sample_count", "sample_frame")),
-        ("overlaps", OVERLAP_DTYPE, CATEGORY_COUNT),
+        # See history.py.
+        *((name, np.int64) for name in ("sample_count", "sample_frame")),
         ("pair_overlaps", OVERLAP_DTYPE, MAX_MEMBERS**2 * CATEGORY_COUNT),
-        # The newest frame in which a lag explained an object of a category in overlap_mask.
-        ("lag_support_frame", np.int64),
+        # By pair: the newest frame in which a lag explained an object of an agreed category.
+        ("lag_support_frames", np.int64, (MAX_MEMBERS, MAX_MEMBERS)),
         ("movement_log_odds", np.float64, MAX_MEMBERS),  # each monitor's movement_evidence
         # The members, followed by neighbour_count nearby poles of other groups. See anchoring.py.
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),

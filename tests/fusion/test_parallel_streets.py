@@ -1,0 +1,67 @@
+"""The agreement of two poles proves nothing about a pole that sees other road users."""
+
+import math
+
+import numpy as np
+import pytest
+
+from polefuse.constants import CAR
+from tests.fusion.test_shared_road_users import generate_lane, generate_street
+from tests.fusion.test_surveyed_street import LateSite
+
+LATE_STARTS_S = (0, 0, 32, 0)
+
+
+def create_split_site(seed, northern_users, southern_users, lag_s=0.0, starts_s=(0, 0, 0, 0)):
+    """Poles 0 and 1 see only northern_users, and poles 2 and 3 only southern_users."""
+
+    def is_visible(pole, index, _):
+        return (pole < 2) == (index < len(northern_users))
+
+    return LateSite(seed, northern_users + southern_users, is_visible, lag_s, starts_s)
+
+
+def create_parallel_site(seed, distance_m=22, **options):
+    northern_users = [
+        user._replace(positions_m=[item + 1j * distance_m for item in user.positions_m])
+        for user in generate_street(seed, 7.5, 6)
+    ]
+    return create_split_site(seed, northern_users, generate_street(seed + 100, 7.5, 6), **options)
+
+
+@pytest.mark.parametrize("starts_s", [(0, 0, 0, 0), (0, 0, math.inf, 0)])
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_poles_that_watch_parallel_streets_keep_their_survey(seed, starts_s):
+    assert not create_parallel_site(seed, starts_s=starts_s).count_errors(50)["faulty_pole"]
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+def test_adjacent_lanes_with_two_poles_each_keep_their_survey(seed):
+    random = np.random.default_rng(seed)
+    lanes = [generate_lane(random, CAR, 1, y_m, 12) for y_m in (-2, -5.3)]
+    assert not create_split_site(seed, *lanes).count_errors(70)["faulty_pole"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_late_pole_makes_no_pole_of_a_parallel_street_late(seed):
+    site = create_parallel_site(seed, lag_s=0.3, starts_s=LATE_STARTS_S)
+    assert not site.count_errors(32)["faulty_pole"]
+    site.count_errors(45)
+    health = site.get_fusion().pole_health
+    assert health.is_stale.tolist() == [False, False, True, False]
+    assert health.weights.all() and not health.is_misaligned.any()
+
+
+def check_correction_beside_late_pole(seed):
+    site = create_parallel_site(seed, lag_s=0.3, starts_s=LATE_STARTS_S)
+    site.move_pole(0, 4j, 0)
+    site.count_errors(31)
+    for time_s in range(32, 50):
+        site.count_errors(time_s)
+        assert site.measure_disagreement(1) < 0.6, time_s
+    assert site.get_fusion().pole_health.is_stale.tolist() == [False, False, True, False]
+
+
+@pytest.mark.parametrize("seed", [3, 4, 7])
+def test_late_pole_does_not_discard_the_correction_of_another_pole(seed):
+    check_correction_beside_late_pole(seed)
