@@ -242,6 +242,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [pull-erases-newer-site](bug-pull-erases-newer-site.md),
 [repeated-remove-node-refused](bug-repeated-remove-node-refused.md),
 [restore-awaits-deleted-copy](bug-restore-awaits-deleted-copy.md),
+[restore-lower-revision-strands-poles](bug-restore-lower-revision-strands-poles.md),
+[restore-omits-added-intersection](bug-restore-omits-added-intersection.md),
+[restore-serves-replaced-survey](bug-restore-serves-replaced-survey.md),
 [restore-revives-lost-change](bug-restore-revives-lost-change.md),
 [revocation-lost-at-mount](bug-revocation-lost-at-mount.md),
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),
@@ -251,6 +254,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [serve-without-home](bug-serve-without-home.md),
 [survey-half-applied-node-down](bug-survey-half-applied-node-down.md),
 [survey-updates-namesake-pole](bug-survey-updates-namesake-pole.md),
+[survey-shifts-other-poles-objects](bug-survey-shifts-other-poles-objects.md),
 [test-workers-share-ports](bug-test-workers-share-ports.md),
 [third-bundle-check-skipped](bug-third-bundle-check-skipped.md),
 [unfinished-drain-exits-0](bug-unfinished-drain-exits-0.md),

@@ -9,7 +9,14 @@ from msgspec.structs import replace
 from polefuse.config.geography import LocalProjection
 from polefuse.constants import POLE_PROTOCOL_VERSION
 from polefuse.server.sector.centres import find_centre_period
-from tests.pole.detectors import Detector, DetectorCluster, build_cars, list_pedestrians
+from tests.pole.detectors import (
+    Detector,
+    DetectorCluster,
+    RoadUser,
+    build_cars,
+    list_nothing,
+    list_pedestrians,
+)
 from tests.sector.cluster import list_fused_poles, start_cluster
 from tests.sector.test_ownership import assert_fresh_results
 
@@ -110,6 +117,50 @@ def test_centre_moves_in_the_frame_that_replicas_announce(is_standby_down):
         counts = cluster.count_errors(list_shifted, 1)
         assert counts["road_users"] and not counts["missed"] + counts["false"]
     assert (shifts_m[0], shifts_m[-1]) == (0, 8j)
+
+
+def list_waiting_users(time_s):
+    return [RoadUser("car", -12 - 2j), RoadUser("pedestrian", -9 - 14j)]
+
+
+def count_errors_of_a_survey(cluster, scene, rows, distance_m, turn_deg, kills_owner=False):
+    """Return the errors from the frame in which a survey corrects the poles in rows."""
+    first, second = cluster.all_intersections
+    first = replace(first, poles=first.poles[: len(cluster.agents)])
+    poles = list(first.poles)
+    for row in rows:
+        heading_deg = (poles[row].heading_deg + turn_deg) % 360
+        poles[row] = replace(shift_north(poles[row], distance_m), heading_deg=heading_deg)
+    cluster.change_sector(intersections=(replace(first, poles=tuple(poles)), second))
+    cluster.run_frames(70)
+    cluster.change_sector(intersections=(first, second))
+    cluster.run_frames(15)
+    epoch = cluster.replicas[0].get_epoch(cluster.frame + 100)
+    assert epoch.configuration.revision == cluster.site.revision
+    while max(cluster.outcomes) < epoch.first_frame - 1:
+        cluster.run_frames(0.5)
+    if kills_owner:
+        del cluster.replicas[cluster.owner_node]
+    return cluster.count_errors(scene, 20)
+
+
+@pytest.mark.parametrize(("pole_count", "rows"), [(2, [1]), (3, [1, 2]), (4, [1])])
+@pytest.mark.parametrize(("distance_m", "turn_deg"), [(-6, 0), (3, 0), (0, 25)])
+def test_survey_moves_only_the_objects_of_its_poles(pole_count, rows, distance_m, turn_deg):
+    scenes = [list_pedestrians, list_waiting_users, list_nothing, list_nothing][:pole_count]
+    cluster = DetectorCluster([[Detector(scene)] for scene in scenes])
+
+    def list_all_users(time_s):
+        return [user for scene in scenes for user in scene(time_s)]
+
+    counts = count_errors_of_a_survey(cluster, list_all_users, rows, distance_m, turn_deg)
+    assert counts["road_users"] and not counts["missed"] + counts["false"]
+
+
+def test_failover_at_a_survey_of_one_pole_does_not_move_the_objects_of_the_other():
+    cluster = DetectorCluster([[Detector(list_waiting_users)], [Detector(list_nothing)]])
+    counts = count_errors_of_a_survey(cluster, list_waiting_users, [1], 6, 0, kills_owner=True)
+    assert counts["road_users"] > counts["missed"] and not counts["false"]
 
 
 def test_pole_that_leaves_its_intersection_while_a_node_is_down_is_no_evidence_for_it():

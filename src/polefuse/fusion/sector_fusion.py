@@ -101,6 +101,12 @@ class SectorFusion:
         offsets_m = self._pole_centres_m - (poles["x_m"] + 1j * poles["y_m"])
         return np.asarray(offsets_m * (poles["cosine"] - 1j * poles["sine"]), np.complex128)
 
+    def compute_pole_poses(self) -> tuple[NDArray[np.complex128], NDArray[np.float64]]:
+        """Return each pole's calibrated position in the layout, in metres, and its heading_rad."""
+        poles = self._workspace.poles
+        positions_m = (poles["x_m"] + 1j * poles["y_m"]).astype(np.complex128)
+        return positions_m + complex(*self.origin_xy_m), poles["heading_rad"].astype(np.float64)
+
     def find_unconfirmed(self) -> NDArray[np.bool_]:
         """Return, per intersection, whether a slot with positive votes still has a low score."""
         slots = self.table.slots[: self._counters["slot_limit"]]

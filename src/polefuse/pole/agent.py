@@ -19,6 +19,7 @@ from polefuse.pole.clock import ClockReading, PoleClock
 from polefuse.pole.encoder import EncoderOutput
 from polefuse.pole.hello_schedule import HelloSchedule, SentHello
 from polefuse.pole.images import PoleView, retain_pending_tokens, take_view
+from polefuse.pole.site_revision import RevisionFilter
 from polefuse.pole.upload_builder import Body, UploadBuilder
 from polefuse.pole.views import EncoderFailure, ViewMonitor
 from polefuse.wire.body import EMPTY_BODY
@@ -111,7 +112,7 @@ class PoleAgent:
         self._phase_ns = pole_file.phase_ms * MILLISECOND_NS
         self._builders: dict[int, UploadBuilder] = {}  # by bundle tag
         self._preferred_hashes: tuple[str, ...] = ()
-        self._site_revision = 0
+        self._revisions = RevisionFilter()
         self._long_tag_end_frame = 0
         self._granted_mask = 0  # bit i: newest_granted_frame - i has been granted
         self._unspent_grants: dict[int, _UnspentGrant] = {}
@@ -266,12 +267,12 @@ class PoleAgent:
 
     def _accept_hello_reply(self, now: ClockReading, reply: HelloReply) -> int | None:
         self._long_tag_end_frame = max(self._long_tag_end_frame, reply.long_tag_end_frame)
-        if reply.revision > self._site_revision:
-            self._site_revision, self.replicas = reply.revision, reply.replicas
-        if reply.revision == self._site_revision:
-            self._preferred_hashes = reply.bundle_hashes
         frame = reply.hello_frame
         sent = None if frame is None else self._hellos.take_hello(frame)
+        if self._revisions.accept_reply(now[0], reply, sent):
+            self.replicas, self._preferred_hashes = reply.replicas, reply.bundle_hashes
+        elif self._revisions.is_in_doubt:
+            self._hellos.request_hello()
         self._select_bundle()
         if sent is None:
             return None  # a copy or an announcement, whose time may be of any age

@@ -124,9 +124,11 @@ class HistorySources:
 
     def _record_service(self, entries: list[HistoryEntry]) -> None:
         """Count the recovered entries as served, since the manifest lacks that fact too."""
+        epochs = self._membership.epochs
+        # See Membership.get_outage_outcome.
+        unserved = {LOST_OUTCOME, *(item.configuration.outage_outcome for item in epochs.items)}
         for entry in entries:
-            epoch = self._membership.epochs.get_epoch(entry.start)
-            if epoch and entry.outcome not in (LOST_OUTCOME, epoch.configuration.outage_outcome):
+            if epochs.get_epoch(entry.start) and entry.outcome not in unserved:
                 self._learner.service.frames.add_range(entry.start, entry.stop)
 
     def receive_request(self, node: int, message: HistoryRequest) -> None:

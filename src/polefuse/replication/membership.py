@@ -47,6 +47,8 @@ class Membership:
         self.node = identity.node
         self.target = target
         self.configuration_checksum = 0  # of target
+        # The target with which a restore resumed service. Its epoch may be among the lost data.
+        self.restored_target: Configuration | None = None
         self.epochs = EpochList()
         self.had_history = False  # The host record shows that this sector was started before.
         self.peers: Mapping[int, Peer] = {}
@@ -59,6 +61,11 @@ class Membership:
         """Whether no decided epoch has the target's revision yet."""
         epochs = self.epochs.items
         return not epochs or epochs[-1].configuration.revision < self.target.revision
+
+    def get_outage_outcome(self, epoch: Epoch) -> bytes:
+        """Return the outage outcome of epoch, or that of restored_target if it is later."""
+        own, restored = epoch.configuration, self.restored_target
+        return (restored if restored and restored.revision > own.revision else own).outage_outcome
 
     @property
     def destroyed_nodes(self) -> tuple[int, ...]:

@@ -57,6 +57,6 @@ class OverloadRecord:
     def choose_abstain(self, start: int, stop: int, epoch: Epoch) -> bytes:
         """Return the outcome of the unproposed frames [start, stop) in epoch."""
         self.update_state()
-        outcome = epoch.configuration.outage_outcome
+        outcome = self._membership.get_outage_outcome(epoch)
         is_overload = self._connected_frame < start and stop - 1 <= self._busy_frame
         return self._convert_outage(outcome) if is_overload else outcome

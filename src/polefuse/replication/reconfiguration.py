@@ -77,6 +77,8 @@ class Reconfigurer:
 
     def _accept_losses(self, permit: Permit) -> None:
         losses, learner = self._losses, self._learner
+        if learner.stream_frame == NO_FRAME:
+            self._membership.restored_target = self._membership.target
         if permit.current_frame is not None and losses.discard_future_confirmations(
             permit.current_frame, self._fence.highest_frame
         ):

@@ -350,6 +350,11 @@ class Replica:
         return frame in self._membership.epochs.stale_frames
 
     @property
+    def restored_target(self) -> Configuration | None:
+        """The target with which a restore resumed service in this run, if one did."""
+        return self._membership.restored_target
+
+    @property
     def owner_node(self) -> int | None:
         """The owner that the newest decision names."""
         return self._ownership.owner_node

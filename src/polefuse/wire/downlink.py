@@ -55,7 +55,7 @@ class HelloReply(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     arrival_ns: int  # of the hello, on the group clock
     departure_ns: int  # of this reply
     bundle_hashes: tuple[str, ...]  # those that the replica accepts, the preferred one first
-    revision: int  # of the site; a pole ignores replicas from a lower revision than it has seen
+    revision: int  # of the site; see polefuse.pole.site_revision
     replicas: tuple[ReplicaAddress, ...]
     long_tag_end_frame: int = 0  # the uploads of earlier frames need LONG_UPLOAD_TAG_BYTES
 

@@ -1,17 +1,27 @@
 """Carries settings, plans and objects across a change of a sector's poles or intersections."""
 
+import cmath
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from typing import Final, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from polefuse.config.geography import LocalProjection
+from polefuse.config.layout import SectorLayout
 from polefuse.config.site import Intersection
+from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.results.tables import ObjectTable
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.plan import Plan, allocate_plan
+
+# By object ID, for each pole that has seen it: how the pole's new pose moves the object relative to
+# its centre, as east + i * north in metres, and the angle in radians by which it turns it.
+ObjectMotions: TypeAlias = Mapping[int, Sequence[tuple[complex, float]]]
+# Two poles whose displacements differ by less than this have moved together.
+_SHIFT_TOLERANCE_M: Final = 1.0
 
 
 def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> SectorSettings:
@@ -55,36 +65,99 @@ def transfer_plan(plan: Plan, old_pole_ids: list[int], new_pole_ids: list[int]) 
     return transferred
 
 
-def _compute_shift_m(old: Intersection, new: Intersection) -> NDArray[np.float64]:
-    """Return how far a point that the poles see moves, relative to the centre.
+def compute_object_motions(
+    old: SectorLayout, old_fusion: SectorFusion, new: SectorLayout, new_fusion: SectorFusion
+) -> ObjectMotions:
+    """Return the motions that keep the objects of old_fusion where their poles measure them."""
+    old_positions_m, old_headings_rad = (item.tolist() for item in old_fusion.compute_pole_poses())
+    positions_m, headings_rad = (item.tolist() for item in new_fusion.compute_pole_poses())
+    _, old_rows, new_rows = np.intersect1d(old.pole_ids, new.pole_ids, return_indices=True)
+    transforms = {}  # by old pole row
+    for old_row, row in zip(old_rows.tolist(), new_rows.tolist(), strict=True):
+        rotation = cmath.rect(1, headings_rad[row] - old_headings_rad[old_row])
+        transforms[old_row] = rotation, positions_m[row] - rotation * old_positions_m[old_row]
+    old_ids, old_centres_m = (
+        old.intersection_ids.tolist(),
+        (old.intersection_xy_m @ [1, 1j]).tolist(),
+    )
+    centres_m = dict(
+        zip(new.intersection_ids.tolist(), (new.intersection_xy_m @ [1, 1j]).tolist(), strict=True)
+    )
+    slots = old_fusion.table.slots[old_fusion.table.slots["is_active"]]
+    motions = {}
+    for object_id, row, position_m, pole_rows, link_count in zip(
+        slots["object_id"].tolist(),
+        slots["intersection_row"].tolist(),
+        (slots["estimate"]["x_m"] + 1j * slots["estimate"]["y_m"]).tolist(),
+        slots["link_pole_rows"].tolist(),
+        slots["link_count"].tolist(),
+        strict=True,
+    ):
+        if old_ids[row] in centres_m:
+            position_m += complex(*old_fusion.origin_xy_m)
+            unmoved_m = position_m - old_centres_m[row] + centres_m[old_ids[row]]
+            motions[object_id] = [
+                (rotation * position_m + offset_m - unmoved_m, cmath.phase(rotation))
+                for rotation, offset_m in filter(None, map(transforms.get, pole_rows[:link_count]))
+            ]
+    return motions
 
-    It does not move if the poles and the centre are surveyed at another place together.
+
+def _compute_shift_m(old: Intersection, new: Intersection) -> complex:
+    """Return how far a point moves relative to the centre, if it is unknown which poles see it.
+
+    It follows a majority of the poles that move together, or else the pole that moves least.
     """
     project_old, project_new = (
         LocalProjection(item.latitude, item.longitude).project_position for item in (old, new)
     )
     offsets_m = {pole.id: project_old(pole.latitude, pole.longitude) for pole in old.poles}
     shifts_m = [
-        np.subtract(project_new(pole.latitude, pole.longitude), offsets_m[pole.id])
+        complex(*project_new(pole.latitude, pole.longitude)) - complex(*offsets_m[pole.id])
         for pole in new.poles
         if pole.id in offsets_m
     ]
-    return np.asarray(np.median(shifts_m or [project_new(old.latitude, old.longitude)], axis=0))
+    majority_shifts_m = [
+        shift_m
+        for shift_m in shifts_m
+        if 2 * sum(abs(item - shift_m) < _SHIFT_TOLERANCE_M for item in shifts_m) > len(shifts_m)
+    ]
+    ground_m = complex(*project_new(old.latitude, old.longitude))
+    return min(majority_shifts_m or shifts_m or [ground_m], key=lambda item: abs(item - ground_m))
+
+
+def _move_objects(
+    objects: ObjectTable, rows: slice, shift_m: complex, motions: ObjectMotions
+) -> None:
+    """Apply to each of rows the one of its motions that is nearest to shift_m, or else shift_m."""
+    chosen = [
+        min(motions.get(key) or [(shift_m, 0.0)], key=lambda motion: abs(motion[0] - shift_m))
+        for key in objects.object_ids[rows].tolist()
+    ]
+    shifts_m, turns_rad = (np.array([motion[index] for motion in chosen]) for index in range(2))
+    velocities_m_s = objects.velocity_xy_m_s[rows] @ [1, 1j] * np.exp(1j * turns_rad)
+    objects.position_xy_m[rows] += np.column_stack([shifts_m.real, shifts_m.imag])
+    objects.velocity_xy_m_s[rows] = np.column_stack([velocities_m_s.real, velocities_m_s.imag])
+    objects.heading_rad[rows] = np.angle(np.exp(1j * (objects.heading_rad[rows] + turns_rad)))
 
 
 def transfer_objects(
-    objects: ObjectTable, old: Sequence[Intersection], new: Sequence[Intersection]
+    objects: ObjectTable,
+    old: Sequence[Intersection],
+    new: Sequence[Intersection],
+    motions: ObjectMotions,
 ) -> ObjectTable:
-    """Return objects, which belong to old, for the intersections and the centres of new."""
+    """Return objects, which belong to old, for the intersections, centres and poses of new."""
     old_indices = {item.id: index for index, item in enumerate(old)}
     rows: list[int] = []
-    offsets, xy_m = [0], objects.position_xy_m.copy()
+    offsets, objects = [0], ObjectTable._make(column.copy() for column in objects)
     for item in new:
         if (index := old_indices.get(item.id)) is not None:
             start, stop = objects.offsets[index : index + 2]
             if item != old[index]:
-                xy_m[start:stop] += _compute_shift_m(old[index], item)
+                shift_m = _compute_shift_m(old[index], item)
+                _move_objects(objects, slice(start, stop), shift_m, motions)
             rows += range(start, stop)
         offsets.append(len(rows))
-    columns = (column[rows] for column in objects._replace(position_xy_m=xy_m)[1:])
+    columns = (column[rows] for column in objects[1:])
     return ObjectTable._make((np.array(offsets, objects.offsets.dtype), *columns))

@@ -26,7 +26,7 @@ from polefuse.results.tables import (
     HazardTable,
     ObjectTable,
 )
-from polefuse.server.sector.layout_changes import transfer_objects
+from polefuse.server.sector.layout_changes import ObjectMotions, transfer_objects
 from polefuse.server.sector.recent_objects import complete_objects
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.server.sector.status import IntersectionStatus
@@ -98,7 +98,9 @@ class DecidedOutcomes:
         keys = intersection_ids.tolist()
         return np.array([ages_ms.get(key, UNKNOWN_EVIDENCE_AGE_MS) for key in keys], np.int64)
 
-    def extract_objects(self, frame: int) -> ObjectTable | None:
+    def extract_objects(
+        self, frame: int, motions: ObjectMotions | None = None
+    ) -> ObjectTable | None:
         """Return the objects of result_frame in the layout of frame, if their own is known.
 
         An intersection that abstains in result_frame contributes its last recent result.
@@ -114,7 +116,9 @@ class DecidedOutcomes:
         )
         if outcome.intersection_ids.tolist() != [item.id for item in old]:
             return None
-        return outcome.objects if old == new else transfer_objects(outcome.objects, old, new)
+        if old == new:
+            return outcome.objects
+        return transfer_objects(outcome.objects, old, new, motions or {})
 
     def extract_hazards(self, intersection_ids: NDArray[np.int64]) -> HazardTable | None:
         """Return the hazards of result_frame, if its intersections are intersection_ids."""

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
-from polefuse.constants import FRAMES_PER_SECOND
+from polefuse.constants import FRAMES_PER_SECOND, PLAN_LEAD_FRAMES
 from polefuse.fusion.interface import FusedFrame
 from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
@@ -26,6 +26,7 @@ from polefuse.results.tables import (
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.evidence import ViewReports
+from polefuse.server.sector.layout_changes import ObjectMotions, compute_object_motions
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.resumption import Resumptions
 from polefuse.server.sector.status import SectorCounters
@@ -76,6 +77,8 @@ class SectorPipeline:
         # Such a pole belongs to another intersection by now, so its uploads are ignored.
         self.is_departed = np.zeros(layout.pole_count, np.bool_)
         self.fusion = SectorFusion(layout, bundle)
+        # The layout and the fusion that this pipeline replaces, until its first frame is fused.
+        self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
         self._resumptions = Resumptions(layout)
         self._is_uncovered = find_uncovered_intersections(layout)
@@ -196,15 +199,25 @@ class SectorPipeline:
             self.views.inherit_flags()
             was_incomplete = outcomes.find_incomplete_results(self.layout.intersection_ids)
             self._resumptions.inherit_flags(was_incomplete)
-            objects = outcomes.extract_objects(frame)
+            objects = outcomes.extract_objects(frame, self._compute_object_motions())
             if objects is not None:
                 hazards = outcomes.extract_hazards(self.layout.intersection_ids)
                 self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
                 has_result = outcomes.find_results(self.layout.intersection_ids)
                 self._resumptions.record_results(outcomes.result_frame, has_result)
+        self.predecessor = None
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
             self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)
             self._closed.clear()
+
+    def _compute_object_motions(self) -> ObjectMotions:
+        """Return the motions from predecessor, if that has fused the newest result."""
+        if self.predecessor is None or self._outcomes.is_result_foreign:
+            return {}
+        layout, fusion = self.predecessor
+        if not 0 <= fusion.newest_frame - self._outcomes.result_frame <= PLAN_LEAD_FRAMES:
+            return {}
+        return compute_object_motions(layout, fusion, self.layout, self.fusion)
 
     def _take_uploads(self, collection: FrameCollection, plan: Plan) -> UploadBatch:
         uploads = collection.take_batch(plan)

@@ -256,7 +256,10 @@ class FrameProposer:
         is_overload = is_skipping or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
         self._counters.economy_frame_count += mode != PlanMode.NORMAL
-        if grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
+        restore_abstain = self._find_restore_abstain()
+        if restore_abstain:
+            outcome = restore_abstain
+        elif grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
             is_failover = is_takeover and not collection.has_arrivals
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
             if is_skipping:
@@ -272,7 +275,7 @@ class FrameProposer:
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
-        if self._pipeline_settings.is_empty:
+        if self._pipeline_settings.is_empty and not restore_abstain:
             # Without a model hash it differs from the outage outcome, and so counts as served.
             outcome = self._pipeline_settings.build_abstain("", AbstainReason.NO_EVIDENCE)
         plan = plans.build_plan(
@@ -284,6 +287,18 @@ class FrameProposer:
             partial(self._replica.compute_latest_close_offset_ns, next_owner.node),
         )
         return outcome, encode_frame_plan(plan), next_owner
+
+    def _find_restore_abstain(self) -> bytes | None:
+        """Return an outage abstain while the pipeline has a layout that only a restore has revived.
+
+        The epoch that replaced it is lost, and the outage lasts until one starts again.
+        """
+        settings, restored = self._pipeline_settings, self._replica.restored_target
+        if restored is None or restored.revision <= settings.revision:
+            return None
+        target = decode_settings(restored)
+        is_same = target.sector.intersections == settings.sector.intersections
+        return None if is_same and target.is_empty == settings.is_empty else restored.outage_outcome
 
     def _record_foreign_repeats(self, collection: FrameCollection) -> None:
         """Count the token-less uploads that this replica received for another owner's frames."""
@@ -313,7 +328,8 @@ class FrameProposer:
                 if not self.calibration_snapshot:
                     self.calibration_snapshot = self.pipeline.fusion.calibration.pack_snapshot()
                 self._earlier_refused_birth_count = self.refused_birth_count
-                self.pipeline = self._create_pipeline(settings)
+                fusion, self.pipeline = self.pipeline.fusion, self._create_pipeline(settings)
+                self.pipeline.predecessor = previous.layout, fusion
             self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
         if self.calibration_snapshot:
             self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)

@@ -1,0 +1,108 @@
+"""A restore whose copies have another revision than the site file or the poles."""
+
+import pytest
+from msgspec.structs import replace
+
+from polefuse.config.site import Replica
+from polefuse.replication.interface import Permit, ReadStatus
+from polefuse.results.packing import unpack_outcome
+from tests.pole.detectors import Detector, DetectorCluster, list_pedestrians
+from tests.sector.cluster import list_fused_poles, start_cluster
+from tests.sector.test_maintenance import shift_north
+
+
+def back_up_nodes(cluster):
+    return {node: disk.take_snapshot() for node, disk in cluster.disks.items()}
+
+
+def back_up_before_a_survey(cluster, centre_shift_m):
+    """Return copies in which the heading of pole 0 is wrong, and then correct it."""
+    first, second = cluster.all_intersections
+    turned = replace(first.poles[0], heading_deg=(first.poles[0].heading_deg + 90) % 360)
+    wrong = replace(shift_north(first, centre_shift_m), poles=(turned, *first.poles[1:]))
+    cluster.change_sector(intersections=(wrong, second))
+    cluster.run_frames(50)
+    copies = back_up_nodes(cluster)
+    cluster.change_sector(intersections=(first, second))
+    cluster.run_frames(50)
+    return copies
+
+
+def start_from_copies(cluster, copies):
+    cluster.replicas.clear()
+    cluster.run_frames(30)
+    for node, copy in copies.items():
+        cluster.disks[node].restore_snapshot(copy)
+        cluster.start_replica(node, disk=cluster.disks[node])
+    assert not cluster.run_frames(50)
+
+
+def send_permits(cluster):
+    for replica in cluster.replicas.values():
+        replica.apply_permit(cluster.read_clocks(), Permit(accepts_loss=True))
+
+
+@pytest.mark.parametrize("killed_node", [None, 0, 2])
+@pytest.mark.parametrize("centre_shift_m", [0, 0.2])
+def test_restore_publishes_no_result_with_a_replaced_survey(centre_shift_m, killed_node):
+    cluster = DetectorCluster([[Detector(list_pedestrians)]])
+    start_from_copies(cluster, back_up_before_a_survey(cluster, centre_shift_m))
+    send_permits(cluster)
+    counts = cluster.count_errors(list_pedestrians, 20)
+    cluster.replicas.pop(killed_node, None)
+    counts += cluster.count_errors(list_pedestrians, 80)
+    assert not counts["false"]
+    counts = cluster.count_errors(list_pedestrians, 10)
+    assert counts["road_users"] and not counts["missed"]
+
+
+def test_restore_leaves_no_frame_of_an_added_intersection_without_an_outcome():
+    cluster = start_cluster(spare_count=1)
+    copies = back_up_nodes(cluster)
+    cluster.change_sector(intersections=cluster.all_intersections[1:])
+    cluster.run_frames(50)
+    first_frame = cluster.frame
+    start_from_copies(cluster, copies)
+    send_permits(cluster)
+    assert list_fused_poles(cluster.run_frames(100)[-30:-20])
+    answers = cluster.read_frames(range(first_frame, cluster.frame - 3))
+    assert {answer.status for answer in answers} == {ReadStatus.LOST, ReadStatus.FOUND}
+    outcomes = [unpack_outcome(item) for answer in answers for item in answer.outcomes]
+    assert {tuple(outcome.intersection_ids) for outcome in outcomes} == {(1, 2)}
+
+
+def test_restore_with_the_same_layout_does_not_wait_for_an_epoch():
+    cluster = start_cluster()
+    copies = back_up_nodes(cluster)
+    cluster.change_sector(budget_mbit_s=2.0)
+    start_from_copies(cluster, copies)
+    send_permits(cluster)
+    assert list_fused_poles(cluster.run_frames(60)[:19])
+
+
+def test_permit_during_a_change_of_a_serving_sector_costs_no_result():
+    cluster = start_cluster()
+    cluster.change_sector(intersections=cluster.all_intersections[1:])
+    send_permits(cluster)
+    assert not any(outcome.abstain_reasons.any() for outcome in cluster.run_frames(50))
+
+
+@pytest.mark.parametrize("served_frame_count", [45, 200])
+def test_poles_follow_a_move_after_a_restore_has_lowered_the_revision(served_frame_count):
+    cluster = start_cluster()
+    copies, site, settings = back_up_nodes(cluster), cluster.site, cluster.settings
+    for budget_mbit_s in range(2, 8):
+        cluster.change_sector(budget_mbit_s=float(budget_mbit_s))
+    cluster.run_frames(served_frame_count)
+    old_downlink = cluster.downlink.copy()
+    cluster.site, cluster.settings = site, settings
+    start_from_copies(cluster, copies)
+    send_permits(cluster)
+    cluster.run_frames(100)
+    cluster.change_sector(replicas=tuple(Replica(node, 0) for node in (0, 1, 3)))
+    cluster.start_replica(3)
+    cluster.run_frames(100)
+    assert {agent.replicas for agent in cluster.agents.values()} == {cluster.settings.addresses}
+    for item in old_downlink:
+        cluster.deliver_downlink(item.pole, item.datagram)
+    assert {agent.replicas for agent in cluster.agents.values()} == {cluster.settings.addresses}
