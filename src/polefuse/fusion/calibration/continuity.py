@@ -52,15 +52,18 @@ _HOLD_SCORE_PER_LOG_ODDS: Final = 0.12  # after other faults in the sector, more
 _MIN_DEFICIT: Final = 3.5  # below that level in total, from which a motion is fitted
 # A pole's first uploads may show different objects, so landmarks count only after this total score.
 _MIN_LANDMARK_SCORE: Final = 8.0
+_MIN_JUMP_DEFICIT: Final = 10.0  # of one upload; five sightings without a landmark cause it
 
 
 @internal_kernel
-def _copy_recent_sightings(monitor: Record, source: RecordArray, target: RecordArray) -> int:
-    """Copy the sightings from after monitor.landmark_frame, and return their number."""
+def _copy_recent_sightings(
+    monitor: Record, source: RecordArray, target: RecordArray, after_frame: int
+) -> int:
+    """Copy the sightings that are newer than after_frame, and return their number."""
     count = 0
     for sighting in source[: monitor.sighting_count]:
         target[count] = sighting
-        count += sighting.frame > monitor.landmark_frame
+        count += sighting.frame > after_frame
     return count
 
 
@@ -143,19 +146,33 @@ def expire_landmarks(monitor: Record, frame: int) -> None:
 
 
 @kernel
+def _score_sightings(state: CalibrationState, row: int, after_frame: int) -> tuple[int, float]:
+    """Load the sightings that are newer than after_frame. Return their count and unmoved score."""
+    scene, bridge, monitor = state.scene[0], state.bridge[0], state.monitors[row]
+    count = _copy_recent_sightings(monitor, state.sightings[row], state.landmarks[-1], after_frame)
+    load_landmarks(scene, bridge, state.landmarks, row, (count, monitor.landmark_count))
+    return count, score_motion(scene, bridge, state.landmarks, 0j, 0.0).score
+
+
+@kernel
 def track_motion(state: CalibrationState, group: Record, member: int, frame: int) -> bool:
     """Compare the member's recent sightings with its landmarks. Return whether it was corrected.
 
     Overwrites the scene and the bridge.
     """
     row, landmarks = group.pole_rows[member], state.landmarks
-    scene, bridge, monitor = state.scene[0], state.bridge[0], state.monitors[row]
+    scene, monitor = state.scene[0], state.monitors[row]
     if frame - monitor.landmark_frame < _MIN_PERIOD_FRAMES:
         return False
     scene.frame, sightings = frame, state.sightings[row]
-    count = _copy_recent_sightings(monitor, sightings, landmarks[-1])
-    load_landmarks(scene, bridge, landmarks, row, (count, monitor.landmark_count))
-    score = score_motion(scene, bridge, landmarks, 0j, 0.0).score
+    newest_count, newest_score = _score_sightings(state, row, frame - 1)
+    count, score = _score_sightings(state, row, monitor.landmark_frame)
+    # A motion gives the tokens new slots, so the sightings from before it stay and still match.
+    is_jump = _HOLD_SCORE * newest_count - newest_score > _MIN_JUMP_DEFICIT
+    is_jump &= score - newest_score > _HOLD_SCORE * (count - newest_count)
+    if is_jump and monitor.landmark_score >= _MIN_LANDMARK_SCORE:
+        monitor.landmark_frame = frame - 1
+        count, score = _score_sightings(state, row, monitor.landmark_frame)
     fault_log_odds = compute_fault_log_odds(state.sector[0].pose_fault_count)
     deficit = (_HOLD_SCORE + _HOLD_SCORE_PER_LOG_ODDS * fault_log_odds) * count - score
     is_corrected = False
@@ -164,7 +181,9 @@ def track_motion(state: CalibrationState, group: Record, member: int, frame: int
     elif deficit > 0:
         is_corrected = deficit > _MIN_DEFICIT and _correct_motion(state, group, member, score)
         if is_corrected:
-            monitor.sighting_count = _copy_recent_sightings(monitor, sightings, sightings)
+            monitor.sighting_count = _copy_recent_sightings(
+                monitor, sightings, sightings, monitor.landmark_frame
+            )
             monitor.landmark_count = 0
         monitor.hold_count += 1
         if not is_corrected and monitor.hold_count < _MAX_HOLD_COUNT:

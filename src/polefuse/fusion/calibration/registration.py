@@ -33,6 +33,10 @@ _STEP_SCALES: Final = (1.0, 1.0, 0.5, 0.5, 0.25)
 _MIN_STEP_GAIN: Final = 0.3
 _MATCH_RATIO: Final = 2.0
 _CARRIAGEWAY_WIDTH_M: Final = 15.0  # four lanes, and the errors of their sightings
+# Traffic keeps its lanes. A motion that matches this share of the sightings is a turn of the pole
+# if their displacements across the carriageway differ by more than this.
+_MIN_TURNED_SHARE: Final = 0.7
+_MAX_LATERAL_SPREAD_M: Final = 2.5
 
 
 class Motion(NamedTuple):
@@ -120,8 +124,15 @@ def may_be_traffic(scene: Record, group: Record, landmarks: RecordArray, motion:
         if scene.ratio_sums[row, _EARLIER] > _MATCH_RATIO:
             travel_m += get_position(scene, row) - sighting.range_m * sighting.direction
     rotation, left_m, right_m = cmath.rect(1.0, -cmath.phase(travel_m)), -math.inf, math.inf
-    for row in range(scene.starts[1]):
+    match_count, min_lateral_m, max_lateral_m = 0, math.inf, -math.inf
+    for row, sighting in enumerate(landmarks[-1, : scene.starts[1]]):
         if scene.ratio_sums[row, _EARLIER] > _MATCH_RATIO:
             across_m = (get_position(scene, row) * rotation).imag
             left_m, right_m = max(left_m, across_m), min(right_m, across_m)
-    return travel_m != 0 and left_m - right_m < _CARRIAGEWAY_WIDTH_M
+            lateral_m = across_m - (sighting.range_m * sighting.direction * rotation).imag
+            min_lateral_m = min(min_lateral_m, lateral_m)
+            max_lateral_m = max(max_lateral_m, lateral_m)
+            match_count += 1
+    is_turn = max_lateral_m - min_lateral_m > _MAX_LATERAL_SPREAD_M
+    is_turn &= match_count >= _MIN_TURNED_SHARE * scene.starts[1]
+    return travel_m != 0 and not is_turn and left_m - right_m < _CARRIAGEWAY_WIDTH_M
