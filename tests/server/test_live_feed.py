@@ -1,8 +1,14 @@
 import asyncio
+import contextlib
+import ctypes
+import random
+import socket
+import struct
 import time
 
 import numpy as np
 import pytest
+import uvloop
 
 from polefuse.constants import SECOND_NS
 from polefuse.results.packing import pack_abstain
@@ -24,6 +30,9 @@ class RecordingTransport:
 
     def get_write_buffer_size(self):
         return self.unsent_bytes
+
+    def get_extra_info(self, name):
+        return None
 
     def write(self, data):
         self.content += data
@@ -121,6 +130,84 @@ def test_surplus_subscribers_get_only_spare_time_and_replace_those_that_leave():
         assert second.list_events() == [10, build_gap_event(11, 11), 12]
         assert not any(item.content for item in others)
         assert feed.skipped_event_count == 994 + 995
+
+    asyncio.run(publish_frames())
+
+
+@contextlib.contextmanager
+def drop_received_packets(connection):
+    attach_option, detach_option = 26, 27  # SO_ATTACH_FILTER and SO_DETACH_FILTER
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))  # BPF "ret #0"
+    descriptor = struct.pack("HP", 1, ctypes.addressof(program))
+    connection.setsockopt(socket.SOL_SOCKET, attach_option, descriptor)
+    yield
+    connection.setsockopt(socket.SOL_SOCKET, detach_option, 0)
+
+
+def test_stream_yields_its_protection_only_while_its_host_is_unreachable():
+    feed = LiveFeed()
+
+    async def publish_until(condition, frame_count):
+        for _ in range(frame_count):
+            feed.publish_outcome(feed.newest_frame + 1, OUTCOME)
+            if condition():
+                return True
+            await asyncio.sleep(0.05)
+        return False
+
+    async def publish_frames(listener, client):
+        transport, _ = await asyncio.get_running_loop().connect_accepted_socket(
+            asyncio.Protocol, listener.accept()[0]
+        )
+        first = LiveSubscriber(transport, [4], False, False)
+        acquire_slice = asyncio.Event().wait  # There is no time for surplus subscribers.
+        feed.add_subscriber(first, [4], acquire_slice)
+        for _ in range(PROTECTED_SUBSCRIBER_COUNT):
+            last = subscribe(feed, acquire_slice=acquire_slice).subscriber
+
+        def list_recipients():
+            return [item for item in (first, last) if item.next_frame == feed.newest_frame + 1]
+
+        try:
+            with drop_received_packets(client):
+                assert await publish_until(lambda: list_recipients() == [last], 60)
+            assert await publish_until(lambda: list_recipients() == [first], 200)
+            transport.write(bytes(16 << 20))  # The client does not read, but its host answers.
+            assert not await publish_until(lambda: last in list_recipients(), 80)
+            assert not transport.is_closing()
+        finally:
+            transport.abort()
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as client,
+    ):
+        uvloop.run(publish_frames(listener, client))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_oldest_reachable_streams_are_protected_after_any_outages(monkeypatch, seed):
+    generator, subscribers, unreachable = random.Random(seed), [], set()
+    monkeypatch.setattr(LiveSubscriber, "is_unreachable", lambda self: self in unreachable)
+
+    async def publish_frames():
+        feed, acquire_slice = LiveFeed(), asyncio.Event().wait
+        for _ in range(300):
+            if len(subscribers) < generator.randrange(1, 60):
+                ids = generator.choice([(4,), (5,), (4, 5)])
+                subscribers.append(subscribe(feed, ids, acquire_slice=acquire_slice).subscriber)
+            elif generator.random() < 0.3:
+                feed.remove_subscriber(subscribers.pop(generator.randrange(len(subscribers))))
+            else:
+                unreachable.symmetric_difference_update(generator.choices(subscribers, k=5))
+            for _ in range(30):
+                feed.publish_outcome(feed.newest_frame + 1, OUTCOME)
+            for ids in [(4,), (5,), (4, 5)]:
+                reachable = [
+                    s for s in subscribers if s.intersections == ids and s not in unreachable
+                ]
+                served = [item for item in reachable if item.next_frame == feed.newest_frame + 1]
+                assert served == reachable[:PROTECTED_SUBSCRIBER_COUNT]
 
     asyncio.run(publish_frames())
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Collection
@@ -15,6 +16,8 @@ from polefuse.server.api.live_subscriber import FrameMessages, LiveSubscriber
 # An intersection's first subscribers get every frame at once, whatever the load. Streams of one
 # intersection and streams of several each have this quota, so that neither displaces the other.
 PROTECTED_SUBSCRIBER_COUNT: Final = 4
+# The connections whose TCP state is read before one frame is sent.
+_MAX_CHECKS_PER_FRAME: Final = 16
 # Rereads of these frames need neither the replica nor a disk thread. They take 2.5 MB.
 _RECENT_FRAME_COUNT: Final = 300
 # Replays that have caught up share the JSON of these frames.
@@ -38,6 +41,11 @@ class LiveFeed:
         self._protected_counts = Counter[tuple[bool, int]]()
         # The surplus subscribers with each of those keys, oldest first.
         self._queues = defaultdict[tuple[bool, int], OrderedDict[LiveSubscriber, None]](OrderedDict)
+        # Formerly protected subscribers with their keys. They are surplus, but in no queue.
+        self._unreachable: dict[LiveSubscriber, list[tuple[bool, int]]] = {}
+        self._unchecked: list[LiveSubscriber] = []
+        self._sequence_numbers: dict[LiveSubscriber, int] = {}  # in the order of subscription
+        self._sequence_counter = itertools.count()
         self._acquire_slice: Callable[[], Awaitable[None]]
         self._surplus_task: asyncio.Task[None] | None = None
         self._surplus_messages: FrameMessages | None = None  # that _surplus_task has yet to start
@@ -63,6 +71,7 @@ class LiveFeed:
         acquire_slice paces the writes to surplus subscribers.
         """
         self._acquire_slice = acquire_slice
+        self._sequence_numbers[subscriber] = next(self._sequence_counter)
         keys = self._surplus[subscriber] = [(len(intersections) == 1, key) for key in intersections]
         for key in keys:
             self._queues[key][subscriber] = None
@@ -70,7 +79,12 @@ class LiveFeed:
 
     def remove_subscriber(self, subscriber: LiveSubscriber) -> None:
         """Undo add_subscriber."""
+        self._sequence_numbers.pop(subscriber, None)
+        self._unreachable.pop(subscriber, None)
         self._remove_surplus(subscriber)
+        self._remove_protected(subscriber)
+
+    def _remove_protected(self, subscriber: LiveSubscriber) -> None:
         if keys := self._protected.pop(subscriber, None):
             self._protected_counts.subtract(keys)
             self._fill_quotas(keys)
@@ -88,6 +102,55 @@ class LiveFeed:
                 self._protected[subscriber] = self._remove_surplus(subscriber)
                 self._protected_counts.update(self._protected[subscriber])
 
+    def _check_connections(self) -> None:
+        """Keep unreachable hosts out of the quotas. TCP takes 15 minutes to close their streams."""
+        if not self._unchecked:
+            contested_keys = {key for key, queue in self._queues.items() if queue}
+            protected = self._protected.items()
+            self._unchecked = [
+                item for item, keys in protected if contested_keys.intersection(keys)
+            ]
+            self._unchecked += self._unreachable
+        recovered = []
+        for subscriber in self._unchecked[:_MAX_CHECKS_PER_FRAME]:
+            if subscriber in self._protected and subscriber.is_unreachable():
+                self._unreachable[subscriber] = self._protected[subscriber]
+                self._surplus[subscriber] = []
+                self._remove_protected(subscriber)
+            elif subscriber in self._unreachable and not subscriber.is_unreachable():
+                recovered.append(subscriber)
+        del self._unchecked[:_MAX_CHECKS_PER_FRAME]
+        if recovered:
+            self._restore_protection(recovered)
+
+    def _restore_protection(self, recovered: list[LiveSubscriber]) -> None:
+        """Protect recovered again, and demote those that older subscribers leave no quota for."""
+        for subscriber in recovered:
+            del self._surplus[subscriber]
+            self._protected[subscriber] = self._unreachable.pop(subscriber)
+        counts, demoted = self._protected_counts, {}
+        counts.clear()
+        get_number = self._sequence_numbers.__getitem__
+        for subscriber in sorted(self._protected, key=get_number):
+            if any(counts[key] < PROTECTED_SUBSCRIBER_COUNT for key in self._protected[subscriber]):
+                counts.update(self._protected[subscriber])
+            else:
+                demoted[subscriber] = self._protected.pop(subscriber)
+        surplus = demoted | self._surplus
+        self._surplus = {item: surplus[item] for item in sorted(surplus, key=get_number)}
+        for subscriber, keys in reversed(demoted.items()):
+            for key in keys:
+                self._insert_in_order(self._queues[key], subscriber)
+
+    def _insert_in_order(
+        self, queue: OrderedDict[LiveSubscriber, None], subscriber: LiveSubscriber
+    ) -> None:
+        numbers = self._sequence_numbers
+        older = list(itertools.takewhile(lambda item: numbers[item] < numbers[subscriber], queue))
+        queue[subscriber] = None
+        for item in (subscriber, *reversed(older)):
+            queue.move_to_end(item, last=False)
+
     def publish_outcome(self, frame: int, outcome: bytes, has_more: bool = False) -> None:
         """Send the decided outcome of frame, unless a later frame has been published.
 
@@ -102,6 +165,8 @@ class LiveFeed:
             self._wake_replays()
         if not (self._protected or self._surplus):
             return
+        if self._surplus:
+            self._check_connections()
         messages = FrameMessages(frame, outcome)
         self.skipped_event_count += messages.send_messages(self._protected, has_more)
         if self._surplus:

@@ -1,6 +1,8 @@
 """A live stream's connection, and the messages of one frame that are written to it."""
 
 import asyncio
+import socket
+import struct
 from collections.abc import Iterable, Sequence
 from typing import Final
 
@@ -10,6 +12,9 @@ from polefuse.results.row_stream import format_outcome_record, split_outcome
 
 # A subscriber with this much unsent data, beyond its socket buffer, skips frames.
 _MAX_UNSENT_BYTES: Final = 32 << 10
+_ACKNOWLEDGEMENT_TIMEOUT_MS: Final = 1000
+# Linux's tcpi_retransmits, tcpi_probes and tcpi_last_ack_recv.
+_TCP_INFO: Final = struct.Struct("2xBB52xI")
 
 
 def format_gap_event(first_frame: int, last_frame: int) -> bytes:
@@ -51,6 +56,20 @@ class LiveSubscriber:
         self.chunk_key = None
         if is_chunked and intersections is not None and len(intersections) == 1:
             self.chunk_key = intersections[0]
+
+    def is_unreachable(self) -> bool:
+        """Return whether the host has stopped acknowledging. That of a slow reader has not."""
+        if self.transport.is_closing():
+            return True
+        if (connection := self.transport.get_extra_info("socket")) is None:
+            return False
+        try:
+            information = connection.getsockopt(socket.SOL_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        except (OSError, ValueError):  # The socket closes before its TLS transport does.
+            return True
+        timeout_count, probe_count, silence_ms = map(int, _TCP_INFO.unpack(information))
+        # The answer to one probe of a full receive window may still be in transit.
+        return (timeout_count > 0 or probe_count > 1) and silence_ms >= _ACKNOWLEDGEMENT_TIMEOUT_MS
 
     def send_content(self, content: bytes, has_more: bool = False) -> None:
         """Write content as one chunk. An empty chunk would end the response."""
