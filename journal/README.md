@@ -136,6 +136,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [stale-owner-blocks-changes](bug-stale-owner-blocks-changes.md),
 [revocation-ignored-by-primary](bug-revocation-ignored-by-primary.md),
 [announced-revision-stops-site](bug-announced-revision-stops-site.md),
+[unannounced-revocation-not-enforced](bug-unannounced-revocation-not-enforced.md),
+[missed-proposal-false-abstains](bug-missed-proposal-false-abstains.md),
+[dead-connections-hold-protected-slots](bug-dead-connections-hold-protected-slots.md),
 [client-drops-only-timely-replica](bug-client-drops-only-timely-replica.md),
 [change-hangs-on-member-cut-off-mid-command](bug-change-hangs-on-member-cut-off-mid-command.md),
 [expired-frame-served-after-pause](bug-expired-frame-served-after-pause.md),

@@ -1,6 +1,7 @@
 """A change that only one node has saved takes effect on the others when that node fails."""
 
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -33,7 +34,7 @@ def inject_refusal(method_name):
     setattr(NodeEndpoints, method_name, refuse_during_fault)
 
 async def poll_unless_faulty(self, node, poll=ConfigurationSynchronizer._poll_node):
-    if has_fault("poll") and node.id == 0:
+    if has_fault("all_polls") or (has_fault("poll") and node.id == 0):
         return False
     if fault_path.exists() and node.id == 0:  # The connection breaks after the headers.
         await self._fetch_document(node, "/v1/admin/configuration", {})
@@ -88,3 +89,46 @@ def test_revocation_that_only_one_node_saved_is_enforced_and_stops_no_other(tmp_
         wait_until(lambda: list_http_statuses(revoked_token) == [401, 401], 15)
         assert list_http_statuses(valid_token) == [200, 200]
         cluster.receive_results(cluster.site.get_node("n1").get_api_url(), 0, 3)
+
+
+def test_revocation_that_only_one_node_knows_of_is_not_confirmed(tmp_path):
+    with ClusterWithFaults(tmp_path, 1, 1) as cluster:
+        token = cluster.run_command("keys", "add-token", "leaked").stdout.strip()
+        (tmp_path / "fault").write_text(
+            f"n1:put_configuration n2:put_configuration {FAULTS['announced']} {FAULTS['polled']}"
+        )
+        result = cluster.run_command("keys", "revoke-token", "leaked", expected_status=1)
+        assert "may not be in effect on n1, n2" in result.stderr
+        cluster.kill_node("n0")
+        cluster.run_command("site", "pull", expected_status=1)
+
+        (tmp_path / "fault").unlink()
+        cluster.run_command("site", "pull")
+        for node in cluster.site.nodes[1:]:
+            headers = {"Authorization": f"Bearer {token}"}
+            assert cluster.fetch(node.get_api_url(), "/v1/site", headers)[0] == 401
+
+
+@pytest.mark.parametrize("relay_fault", ["", "n2:gossip"])
+def test_node_that_missed_the_proposal_serves_while_one_source_is_silent(tmp_path, relay_fault):
+    with ClusterWithFaults(tmp_path, 1, 1) as cluster, ThreadPoolExecutor() as executor:
+        token = cluster.run_command("keys", "add-token", "leaked").stdout.strip()
+        url, headers = (
+            cluster.site.get_node("n1").get_api_url(),
+            {"Authorization": f"Bearer {token}"},
+        )
+        (tmp_path / "fault").write_text(
+            "n1:put_configuration n2:put_configuration n1:put_proposal n1:all_polls n2:all_polls "
+            + relay_fault
+        )
+        command = executor.submit(cluster.run_command, "keys", "revoke-token", "leaked")
+
+        def is_revoked():
+            http_status = cluster.fetch(url, "/v1/site", headers)[0]
+            http_statuses.add(http_status)
+            return http_status == 401
+
+        http_statuses = {200}
+        wait_until(is_revoked, 30)
+        command.result()
+        assert http_statuses == {200, 401}  # A node that answers 503 has dropped its pole keys.

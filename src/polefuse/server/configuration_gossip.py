@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Final
 
 import msgspec
 
 from polefuse.config.site import Replica
+from polefuse.constants import SECOND_NS
 from polefuse.server.configuration_sync import ConfigurationSynchronizer, Decision
 from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_links import PeerLinks
@@ -20,13 +20,16 @@ GOSSIP_SECTOR: Final = 2**32 - 2
 _ANNOUNCEMENT_INTERVAL_S: Final = 1.0
 # The administrator's own request normally arrives within this time.
 _FETCH_DELAY_S: Final = 0.5
-_FETCH_INTERVAL_S: Final = 2.0
+_FETCH_INTERVAL_S: Final = 2.0  # after a failure, and only for the source that failed
 # A chunk fits into one block of a datagram channel, so the transfer needs no TCP.
 _CHUNK_BYTES: Final = 16 << 10
 _CHUNK_TIMEOUT_S: Final = 1.0
 _CHUNK_ATTEMPT_COUNT: Final = 2
-# Covers the attempts for one chunk, and the supervisor's usual time to adopt a configuration.
-_LEASE_DURATION_S: Final = 3
+# A transfer that gets no chunk for this time no longer delays those from other sources.
+_CHUNK_LEASE_NS: Final = SECOND_NS // 4
+# Covers the supervisor's usual time to adopt a configuration.
+_ADOPTION_LEASE_NS: Final = 3 * SECOND_NS
+_LEASE_POLL_INTERVAL_S: Final = 0.05
 
 
 class Announcement(msgspec.Struct, frozen=True, array_like=True, tag=0):
@@ -56,6 +59,8 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, tag=2):
 
 GossipMessage = Announcement | ChunkRequest | Chunk
 _decode_message: Final = msgspec.msgpack.Decoder(GossipMessage).decode
+# A peer, or the missed decisions that this node's own vote may hold.
+_Source = Replica | frozenset[Decision]
 
 
 class ConfigurationGossip:
@@ -81,7 +86,8 @@ class ConfigurationGossip:
         # The latest of each peer, and its monotonic arrival time.
         self._announcements: dict[Replica, tuple[Announcement, float]] = {}
         self._announcement_s = self._fetch_s = 0.0  # the earliest time of the next one
-        self._fetch_task: asyncio.Task[None] | None = None
+        self._announced_decisions = frozenset[Decision]()
+        self._fetch_tasks: dict[_Source, asyncio.Task[None]] = {}
         self._pending_chunks: dict[tuple[Replica, int], asyncio.Future[Chunk]] = {}  # by offset
 
     def set_peers(self, peers: set[Replica]) -> None:
@@ -118,6 +124,8 @@ class ConfigurationGossip:
         configuration, now_s = self._get_configuration(), time.monotonic()
         site, access = configuration.site, configuration.access
         missed_decisions = self._synchronizer.list_missed_decisions()
+        if self._announced_decisions != frozenset(missed_decisions):
+            self._announced_decisions, self._announcement_s = frozenset(missed_decisions), 0.0
         if configuration.checksum and now_s >= self._announcement_s:
             self._announcement_s = now_s + _ANNOUNCEMENT_INTERVAL_S
             announcement = Announcement(
@@ -130,47 +138,79 @@ class ConfigurationGossip:
             for peer in filter(self._links.is_connected, self._peers):
                 self._queue_message(peer, announcement)
         revisions: dict[int, int] = {}  # by node ID
-        sources = []
+        sources: list[_Source] = [frozenset(missed_decisions)] if missed_decisions else []
         for peer, (item, received_s) in self._announcements.items():
             revisions[peer.node] = max(revisions.get(peer.node, 0), item.access_revision)
-            is_newer = item.access_revision > access.revision or item.site_revision > site.revision
-            if is_newer and now_s - received_s < 3 * _ANNOUNCEMENT_INTERVAL_S:
+            if self._has_newer_revision(peer) and now_s - received_s < 3 * _ANNOUNCEMENT_INTERVAL_S:
                 sources.append(peer)
         self._context.announced_access_revisions[self._links.local.worker] = (
             self._synchronizer.select_revision(revisions)
         )
-        if not sources and not missed_decisions:
+        if not sources:
             self._fetch_s = now_s + _FETCH_DELAY_S
-        elif self._fetch_task is None and now_s >= max(
-            self._fetch_s, self._context.fetch_lease_expiry_s.value
-        ):
-            self._renew_lease()
-            self._fetch_task = asyncio.create_task(self._adopt_newer_configuration(sources))
+        elif now_s >= self._fetch_s:
+            for source in sources:
+                if source not in self._fetch_tasks:
+                    task = asyncio.create_task(self._adopt_newer_configuration(source))
+                    self._fetch_tasks[source] = task
+
+    def _has_newer_revision(self, peer: Replica) -> bool:
+        if peer not in self._announcements:
+            return False
+        item, configuration = self._announcements[peer][0], self._get_configuration()
+        return (
+            item.access_revision > configuration.access.revision
+            or item.site_revision > configuration.site.revision
+        )
 
     def _queue_message(self, peer: Replica, message: GossipMessage) -> None:
         if self._context.environment.can_send_to_peer(peer.node):
             payload = msgspec.msgpack.encode(message)
             self._links.queue_message(peer, GOSSIP_SECTOR, payload, is_bulk=False)
 
-    def _renew_lease(self) -> None:
-        """Keep the other workers from fetching too. A race only costs a second transfer."""
-        self._context.fetch_lease_expiry_s.value = int(time.monotonic()) + _LEASE_DURATION_S
+    def _renew_lease(self, duration_ns: int) -> None:
+        """Make the node's other fetches wait. A race only costs a second transfer."""
+        expiry_ns = self._context.fetch_lease_expiry_ns
+        expiry_ns.value = max(expiry_ns.value, time.monotonic_ns() + duration_ns)
 
-    async def _adopt_newer_configuration(self, sources: list[Replica]) -> None:
+    async def _wait_for_lease(self) -> None:
+        while time.monotonic_ns() < self._context.fetch_lease_expiry_ns.value:
+            await asyncio.sleep(_LEASE_POLL_INTERVAL_S)
+
+    @contextlib.contextmanager
+    def _hold_adoption_lease(self) -> Iterator[None]:
+        self._renew_lease(_ADOPTION_LEASE_NS)
         try:
-            await self._synchronizer.adopt_accepted_proposal()
-            if sources and self._synchronizer.list_missed_decisions():
-                peer = random.choice(sources)
-                if content := await self._fetch_configuration(peer):
-                    await self._synchronizer.adopt_configuration(peer.node, content)
+            yield
         finally:
-            self._context.fetch_lease_expiry_s.value = 0
-            self._fetch_task, self._fetch_s = None, time.monotonic() + _FETCH_INTERVAL_S
+            self._context.fetch_lease_expiry_ns.value = 0
+
+    async def _adopt_newer_configuration(self, source: _Source) -> None:
+        """Fetch from source. Each source has its own task, so a silent one delays no other."""
+        checksum = self._get_configuration().checksum
+        try:
+            if isinstance(source, frozenset):
+                await self._wait_for_lease()
+                if not source.isdisjoint(self._synchronizer.list_missed_decisions()):
+                    with self._hold_adoption_lease():
+                        await self._synchronizer.adopt_accepted_proposal()
+            elif content := await self._fetch_configuration(source):
+                with self._hold_adoption_lease():
+                    await self._synchronizer.adopt_configuration(source.node, content)
+            if checksum == self._get_configuration().checksum:
+                await asyncio.sleep(_FETCH_INTERVAL_S)
+        finally:
+            del self._fetch_tasks[source]
 
     async def _fetch_configuration(self, peer: Replica) -> bytes:
-        """Return the JSON of peer's configuration, or no bytes if peer stops answering."""
+        """Return the JSON of peer's configuration, or no bytes if it is silent or not newer."""
         content, checksum = bytearray(), ""
         while (chunk := await self._fetch_chunk(peer, len(content))) and chunk.checksum:
+            if not checksum:  # Only a peer that has answered competes for the lease.
+                await self._wait_for_lease()
+            if not self._has_newer_revision(peer):
+                break
+            self._renew_lease(_CHUNK_LEASE_NS)
             if content and chunk.checksum != checksum:
                 content.clear()  # The peer has adopted another configuration.
                 continue
@@ -181,7 +221,6 @@ class ConfigurationGossip:
         return b""
 
     async def _fetch_chunk(self, peer: Replica, offset: int) -> Chunk | None:
-        self._renew_lease()
         for _ in range(_CHUNK_ATTEMPT_COUNT):
             future = self._pending_chunks[peer, offset] = asyncio.Future[Chunk]()
             self._queue_message(peer, ChunkRequest(offset))

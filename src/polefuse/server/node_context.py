@@ -35,7 +35,7 @@ class NodeContext:
     # By worker, the access revision that its peers have announced over the peer links.
     announced_access_revisions: memoryview = field(init=False)
     # The monotonic time until which one worker fetches the configuration over its peer links.
-    fetch_lease_expiry_s: ctypes.c_int64 = field(default_factory=_create_shared_integer)
+    fetch_lease_expiry_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
     # The group clock of one of the node's replicas minus the monotonic clock; 0 if none has run.
     group_offset_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
 

@@ -523,7 +523,8 @@ class Administrator:
             return False
         self._report_discarded_change(proposer)
         if decided != base:
-            self._client.push_configuration(list(view.statuses), decided)
+            failures = self._client.push_configuration(list(view.statuses), decided)
+            proposer.wait_for_adoption(decided, view.statuses.keys() - failures.keys())
             self.site, self.access = decided.site, decided.access
             self._report("The change of an interrupted or concurrent command has taken effect")
         return decided != base
@@ -541,8 +542,9 @@ class Administrator:
                 f"no node saved the decided change ({next(iter(failures.values())).message}); "
                 "it takes effect with the next command, so repeat this one"
             )
+        holders = proposer.wait_for_adoption(decided, view.statuses.keys() - failures.keys())
         for node, failure in (view.failures | failures).items():
-            if node in self.site.nodes:
+            if node in self.site.nodes and node not in holders:
                 self._report(f"Node {node.name} will fetch the change later ({failure.message})")
         self.site, self.access = proposed.site, proposed.access
         self._client.destroyed_ids = self.site.destroyed_node_ids

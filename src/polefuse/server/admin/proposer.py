@@ -1,5 +1,6 @@
 """The proposer of the Paxos round that decides the successor of a configuration."""
 
+import contextlib
 import random
 import secrets
 import time
@@ -16,6 +17,9 @@ from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Fa
 _MAX_ATTEMPT_COUNT: Final = 8
 # The longest pause between attempts, relative to the time that all earlier ones took.
 _BACKOFF_FACTOR: Final = 1.0
+# Covers three polls of a node that the command's requests do not reach.
+_ADOPTION_TIMEOUT_S: Final = 10.0
+_ADOPTION_RETRY_INTERVAL_S: Final = 0.5
 _LOSS_REMEDY: Final = "needs its data volume, the current site files, or `polefuse site restore`"
 
 
@@ -90,6 +94,32 @@ class ConfigurationProposer:
                 "`polefuse site pull`, and repeat it if necessary"
             )
         return False
+
+    def wait_for_adoption(self, decided: Configuration, holders: Collection[Node]) -> set[Node]:
+        """Return the nodes that use decided, once they are a quorum. holders have saved it.
+
+        A vote does not tell a node that the change was decided, so until then a failure of holders
+        can leave the site serving the base. Raise ClusterError after a timeout.
+        """
+        holders, deadline_s = set(holders), time.monotonic() + _ADOPTION_TIMEOUT_S
+        while not self._is_quorum(holders.intersection(self._weights)):
+            pending = [node for node in self._weights if node not in holders]
+            if time.monotonic() >= deadline_s:
+                raise ClusterError(
+                    "the change is decided, but too few nodes have adopted it, so it may not be in "
+                    f"effect on {', '.join(node.name for node in pending)}; run `polefuse site "
+                    "pull` to finish it"
+                )
+            time.sleep(_ADOPTION_RETRY_INTERVAL_S)
+            statuses = self._client.fetch_statuses(pending)
+            running = [node for node in pending if not isinstance(statuses[node], Failure)]
+            failures = self._client.push_configuration(running, decided)
+            holders.update(running - failures.keys())
+            for node in failures:  # It may have fetched the change from a peer.
+                with contextlib.suppress(ClusterError):
+                    if self._client.fetch_configuration(node).descends_from(decided):
+                        holders.add(node)
+        return holders
 
     def _is_quorum(self, nodes: Iterable[Node]) -> bool:
         return 2 * sum(map(self._weights.__getitem__, nodes)) > sum(self._weights.values())

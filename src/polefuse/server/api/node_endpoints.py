@@ -20,8 +20,8 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 
 # The site's identity and the access revision, in each answer to a node.
 ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"
-# Present in such an answer if the node serves tokens with that revision.
 CONFIGURATION_TAG_HEADER: Final = "Polefuse-Configuration-Tag"
+# Present in such an answer if the node serves tokens with that revision.
 SERVING_HEADER: Final = "Polefuse-Serving"
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
