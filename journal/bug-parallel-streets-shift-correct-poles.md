@@ -9,10 +9,12 @@
 2. A sample held 32 sightings. A pole with more counted as uploading partially, which skips the test. A sample now holds all 64.
 3. A pole alone on its street was excluded for lacking the other street's road users. Misses beyond its furthest sighting now count only while other poles contradict most of its own sightings.
 4. Pedestrians on pavements 2 m apart reached the 25% of matches that proved an agreement. That now takes 60%, or 25% that past traffic confirms.
+5. Four pairs of poles added up their support for one coincidence of 2 s, in 3 of 8 new seeds. Poles that are shifted together now need matches in five samples.
 
 Poles that shared nothing with a late pole were also delayed with it, even a pole that was off. `restrict_latency_change` undoes a new delay that a whole set of connected poles has in common.
 
 **Dropped.** Letting a weak agreement lapse left 5 of 8 scenes with a wrong survey broken. Not adding up the support of pairs while another pair refutes changed no outcome.
+Requiring five samples of every first correction kept the survey in 31 of 32 scenes, but delayed real corrections, and failed seven tests.
 
 **Cost.** The history takes 144 kB per pole, twice as much. A pole that has never agreed waits for past traffic, however many others agree.
 A sensor with mirrored positions, which an invented correction had exposed within 2 s, stayed unreported for about a minute in 1 of 4 scenes.
@@ -32,7 +34,7 @@ At 0.25 Mbit/s and from the first frame, half of the poles 3 m off gave 43.1 and
 **Still open.**
 
 - Partial uploads still skip the test.
-- A coincidence in the first seconds can pass it: in 3 of 8 new seeds with parallel streets, and 1 of 8 with adjacent lanes.
+- A coincidence in the first seconds can pass it: with adjacent lanes, in 1 of 8 new seeds before fix 5, and in 1 of 16 with its stricter variant.
 - If one of the poles is surveyed 4 m off, the other street's poles were flagged in 5 of 8 scenes. Mostly, a common heading error explains the offset, and it and the anchor apply to the whole intersection.
 - With pavements 2 m apart, a healthy pole was excluded for a time or moved in 4 of 8 scenes.
 

@@ -35,6 +35,11 @@ def test_poles_that_watch_parallel_streets_keep_their_survey(seed, starts_s):
     assert not create_parallel_site(seed, starts_s=starts_s).count_errors(50)["faulty_pole"]
 
 
+@pytest.mark.parametrize("seed", [11, 14, 15])
+def test_brief_coincidence_that_four_pairs_of_poles_see_moves_no_pole(seed):
+    assert not create_parallel_site(seed).count_errors(15)["faulty_pole"]
+
+
 @pytest.mark.parametrize("seed", [1, 3])
 def test_adjacent_lanes_with_two_poles_each_keep_their_survey(seed):
     random = np.random.default_rng(seed)

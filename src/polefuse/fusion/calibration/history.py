@@ -69,6 +69,8 @@ _MAX_CONTRADICTIONS_PER_MATCH: Final = 0.15
 # A sample with matches adds 1 to the support if they may be of parallel lanes or pavements.
 _MIN_SUPPORT: Final = 15
 _DISTINCT_SAMPLE_SUPPORT: Final = 3
+# Poles that are shifted together show one coincidence in many pairs, before any contradiction.
+_MIN_JOINT_SAMPLE_COUNT: Final = _MIN_SUPPORT // _DISTINCT_SAMPLE_SUPPORT
 _MIN_PARALLEL_COSINE: Final = math.cos(math.radians(15))
 _MIN_LANE_OFFSET_M: Final = 2.0
 _MIN_PAVEMENT_OFFSET_M: Final = 8.0
@@ -101,6 +103,7 @@ class _Replay(NamedTuple):
     """How the moving objects of one pole appear in the samples of another."""
 
     support: int
+    matched_sample_count: int
     contradiction_ratio: float  # per match
     track_support: int
     divergence_ratio: float  # per track
@@ -345,7 +348,7 @@ def _replay_history(
     transform = _fit_shift(transform, own_samples, other_samples, gate_m)
     transform = _fit_shift(transform, own_samples, other_samples, gate_m / 2)
     support = match_count = contradiction_count = complete_excess = 0
-    track_support = track_count = divergence_count = 0
+    track_support = track_count = divergence_count = matched_sample_count = 0
     for step in range(count):
         position = (group.sample_count + step) % count
         own, other = own_samples[position], other_samples[position]
@@ -377,8 +380,10 @@ def _replay_history(
                 own.miss_counts[index] = 1 + (previous.miss_counts[last] if last >= 0 else 0)
                 contradiction_count += own.miss_counts[index] >= _MIN_MISS_COUNT
         support += sample_support
+        matched_sample_count += sample_support > 0
     return _Replay(
         support,
+        matched_sample_count,
         contradiction_count / max(match_count, 1),
         track_support,
         divergence_count / max(track_count, 1),
@@ -421,12 +426,17 @@ def _check_pair(forward: _Replay, backward: _Replay) -> int:
 
 @kernel
 def _check_history(
-    state: CalibrationState, group: Record, errors: Errors, member_mask: int, gate_m: float
+    state: CalibrationState,
+    group: Record,
+    errors: Errors,
+    member_mask: int,
+    gate_m: float,
+    min_sample_count: int,
 ) -> int:
     """Return _REFUTED, _UNDECIDED or _ACCEPTED for errors, which change the members in member_mask.
 
-    Pairs of poles without contradictions add up their support. Partial uploads need no support,
-    unless another pair has matches or contradictions.
+    Pairs of poles without contradictions add up their support, if they match in min_sample_count
+    samples. Partial uploads need no support, unless another pair has matches or contradictions.
     """
     total_support, is_refuted, is_supported, is_partial = 0, False, False, False
     for second in range(group.member_count):
@@ -443,7 +453,9 @@ def _check_history(
             is_refuted |= verdict == _REFUTED
             is_supported |= verdict == _UNDECIDED and support > 0
             is_partial |= _is_partial(forward, backward)
-            total_support += support * _is_uncontradicted(forward, backward)
+            sample_count = max(forward.matched_sample_count, backward.matched_sample_count)
+            if sample_count >= min_sample_count and _is_uncontradicted(forward, backward):
+                total_support += support
     if total_support >= _MIN_SUPPORT or (is_partial and not (is_refuted or is_supported)):
         return _ACCEPTED
     return _REFUTED if is_refuted and not is_supported else _UNDECIDED
@@ -455,7 +467,9 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
     errors, mask = group.candidate.errors, group.candidate_mask
     if not find_corrected_members(group, errors) & mask or has_overlap_lead(group):
         return True
-    verdict = _check_history(state, group, errors, mask, _FIT_GATE_M)
+    is_joint = mask & mask - 1 != 0 and mask != (1 << group.member_count) - 1
+    min_sample_count = _MIN_JOINT_SAMPLE_COUNT * is_joint
+    verdict = _check_history(state, group, errors, mask, _FIT_GATE_M, min_sample_count)
     if verdict == _REFUTED:
         group.candidate_mask = 0
     group.candidate_deferred_frame = state.scene[0].frame
@@ -475,7 +489,7 @@ def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: 
     copy_errors(errors, group.current.errors, -1)
     for member in range(group.member_count):
         errors[member, LATENCY] += lag_s * (mask >> member & 1)
-    verdict = _check_history(state, group, errors, mask, 0.0)
+    verdict = _check_history(state, group, errors, mask, 0.0, 0)
     if verdict == _REFUTED:
         group.lag_evidence[:] = 0.0
     return verdict == _ACCEPTED
