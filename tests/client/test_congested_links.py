@@ -74,13 +74,19 @@ async def iterate_frames(queue):
 
 
 STREAM_FORMAT = StreamFormat(
-    "", iterate_frames, lambda _: 0, lambda frame: SimpleNamespace(frame=frame, capture_time_ms=0)
+    "",
+    iterate_frames,
+    lambda _: 0,
+    lambda frame: SimpleNamespace(frame=frame, capture_time_ms=100 * frame),
 )
 
 
 @pytest.mark.parametrize("capacity_ratio", [1.05, 1.3, 1.45])
 @pytest.mark.parametrize("fault", ["paused_node", "stalled_link"])
-def test_subscription_returns_to_two_timely_streams(monkeypatch, capacity_ratio, fault):
+@pytest.mark.parametrize("clock_offset_s", [0, 10**9], ids=["correct_clock", "clock_ahead"])
+def test_subscription_returns_to_two_timely_streams(
+    monkeypatch, capacity_ratio, fault, clock_offset_s
+):
     async def measure_delays():
         link = LimitedConnection(capacity_ratio)
         streams = SharedStreams(link, 0, STREAM_FORMAT)
@@ -104,6 +110,7 @@ def test_subscription_returns_to_two_timely_streams(monkeypatch, capacity_ratio,
 
     loop = VirtualTimeLoop()
     monkeypatch.setattr(time, "monotonic", loop.time)
+    monkeypatch.setattr(time, "time", lambda: loop.time() + clock_offset_s)
     try:
         assert max(loop.run_until_complete(measure_delays())) < 0.25
     finally:

@@ -1,12 +1,15 @@
 """A node that is cut off from its peers still answers with its old topology."""
 
 import asyncio
+import itertools
+from contextlib import nullcontext
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from polefuse.client import Client, RequestError
+from polefuse.client.event_stream import StreamFormat
 from polefuse.config.topology import SectorRoute, build_topology
 from tests.config.sites import build_nodes, build_test_site
 
@@ -14,14 +17,14 @@ TOPOLOGY = build_topology(build_test_site(1, 1, build_nodes(3, 2)))
 URLS = [url for node in TOPOLOGY.nodes for url in node.urls]
 
 
-def run_client(answer_request, action):
-    """answer_request takes whether the request is for the first node, which is stale."""
+def run_client(answer_request, action, urls=URLS, stale_urls=URLS[:2]):
+    """answer_request takes whether the request is for one of stale_urls."""
 
     async def fetch_body(url):
-        return msgspec.json.encode(answer_request(url.startswith(tuple(URLS[:2]))))
+        return msgspec.json.encode(answer_request(url.startswith(tuple(stale_urls))))
 
     async def run_action():
-        async with Client(URLS, "token") as client, asyncio.timeout(10):
+        async with Client(urls, "token") as client, asyncio.timeout(10):
             client.connection.fetch_body = fetch_body
             return await action(client)
 
@@ -59,3 +62,56 @@ def test_subscription_learns_a_removal_from_the_node_that_reports_it():
 
     replicas = TOPOLOGY.sectors[0].replicas
     run_client(lambda is_first: SectorRoute(0, 0, replicas, not is_first), wait_for_removal)
+
+
+@pytest.mark.parametrize("url", [URLS[0], URLS[1], "https://alias"])
+def test_topology_from_one_stale_url_is_current(url):
+    def answer_request(is_stale):
+        return replace(TOPOLOGY, revision=1 if is_stale else 2)
+
+    assert run_client(answer_request, Client.get_topology, [url], [url, *URLS[:2]]).revision == 2
+
+
+def test_topology_is_the_newer_of_two_zones():
+    nodes = [replace(node, zone=zone) for node, zone in zip(TOPOLOGY.nodes, "aab", strict=True)]
+
+    def answer_request(is_stale):
+        return replace(TOPOLOGY, nodes=nodes, revision=1 if is_stale else 2)
+
+    assert run_client(answer_request, Client.get_topology, stale_urls=URLS[:4]).revision == 2
+
+
+@pytest.mark.parametrize(("stale_url_count", "new_revision"), [(4, 2), (2, 0)])
+def test_limited_token_gets_the_newest_names(stale_url_count, new_revision):
+    def answer_request(is_stale):
+        name, revision = ("old", 1) if is_stale else ("new", new_revision)
+        raise RequestError(403, "limited", {0: name}, revision)
+
+    with pytest.raises(RequestError) as refusal:
+        run_client(answer_request, Client.get_topology, stale_urls=URLS[:stale_url_count])
+    assert refusal.value.intersection_names == {0: "new"}
+
+
+def test_shared_stream_learns_a_removal_from_the_node_that_omits_it(monkeypatch):
+    async def iterate_results(_):
+        for frame in itertools.count():
+            await asyncio.sleep(0.05)
+            yield frame, b""
+
+    def open_response(url, _):
+        if url.startswith(tuple(URLS[:2])):
+            raise ConnectionResetError
+        return nullcontext()
+
+    async def wait_for_removal(client):
+        client.connection.open_response = open_response
+        async for event in client.subscribe(0):
+            if event.is_removed:
+                return
+
+    # Every result is of intersection 1.
+    stream_format = StreamFormat("", iterate_results, lambda _: 1, None)
+    monkeypatch.setattr("polefuse.client.client.BINARY_FORMAT", stream_format)
+    monkeypatch.setattr("polefuse.client.shared_streams.READ_TIMEOUT_S", 0.5)
+    replicas = TOPOLOGY.sectors[0].replicas
+    run_client(lambda is_stale: SectorRoute(0, 0, replicas, not is_stale), wait_for_removal)

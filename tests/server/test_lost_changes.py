@@ -265,3 +265,38 @@ def test_each_file_that_the_site_needs_after_a_change_is_an_input_of_it(tmp_path
         )
         assert describe_missing_input(directory, base, lambda _: True, successor) is None
         assert expected in describe_missing_input(old_directory, base, lambda _: False, successor)
+
+
+@pytest.mark.processes
+def test_name_with_another_id_in_a_later_site_file_is_ambiguous(cluster):
+    create_copies(cluster)
+    names = {"P0-0": "P0-1", "Crossing 0": "Crossing 1"}
+    names |= {new: old for old, new in names.items()}
+    path = cluster.directory.site_path
+    path.write_text('"'.join(names.get(part, part) for part in path.read_text().split('"')))
+    cluster.run_command("site", "apply")
+    cluster.run_command("site", "set-budget", 0, 5)
+    install_copies(cluster, NAMES)
+    for arguments in (("revoke-pole", "P0-0"), ("add-token", "a", "--intersection", "Crossing 0")):
+        assert "is id:1 in" in cluster.run_command("keys", *arguments, expected_status=2).stderr
+    for name in ("id:1", "P0-2"):
+        cluster.run_command("keys", "revoke-pole", name)
+    assert cluster.directory.load_access().revoked_poles == {1, 2}
+
+
+@pytest.mark.processes
+def test_given_up_site_file_with_the_running_revision_needs_force(cluster):
+    create_copies(cluster)
+    for budget in (5, 6):
+        cluster.run_command("site", "set-budget", 0, budget)
+    given_up = cluster.site
+    install_copies(cluster, (*NAMES, "site"))
+    cluster.run_command("site", "restore", "--yes")
+    for budget in (7, 8):
+        cluster.run_command("site", "set-budget", 0, budget)
+    assert cluster.site.revision == given_up.revision
+    cluster.directory.save_site(given_up)
+    for arguments in (("apply",), ("set-budget", 0, 9)):
+        assert "another line" in cluster.run_command("site", *arguments, expected_status=2).stderr
+    cluster.run_command("site", "apply", "--force")
+    assert (cluster.site.revision, cluster.site.sectors[0].budget_mbit_s) == (4, 6)

@@ -60,7 +60,7 @@ def add_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
 def revoke_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
     """Make all nodes drop a pole's datagrams, until add-pole issues a new key."""
     with connect_administrator(site) as administrator:
-        access, pole_id = administrator.access, administrator.site.get_pole(pole).id
+        access, pole_id = administrator.access, administrator.resolve_pole_id(pole)
         administrator.change_access(replace(access, revoked_poles=access.revoked_poles | {pole_id}))
         report_progress(f"Revoked the key of pole {pole_id}.")
 
@@ -85,7 +85,7 @@ def add_token(
         if any(entry.name == name for entry in access.tokens):
             raise InputError(f"token {name!r} already exists")
         token, entry = create_token(name, "admin" if admin else "subscriber")
-        scope = {administrator.site.get_intersection(item).id for item in intersections or ()}
+        scope = {administrator.resolve_intersection_id(item) for item in intersections or ()}
         entry = replace(entry, intersections=tuple(sorted(scope)))
         changed = replace(access, tokens=(*access.tokens, entry))
         administrator.change_access(changed, lambda: typer.echo(token))

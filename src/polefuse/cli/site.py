@@ -210,11 +210,15 @@ def apply_site_file(
     with connect_administrator(site) as administrator:
         administrator.require_no_later_revision()
         target, running = administrator.local_site, administrator.site
-        if target.revision < running.revision:
+        is_repetition = compute_checksum(target) == compute_checksum(running)
+        is_diverged = administrator.has_diverged_site_file() and not is_repetition
+        if target.revision < running.revision or is_diverged:
             problem = (
                 f"{administrator.directory.site_path} has revision = {target.revision}, but the "
                 f"site is at {running.revision}"
             )
+            if is_diverged:
+                problem += " of another line of changes"
             if not force:
                 raise InputError(f"{problem}; run `polefuse site pull`, or pass --force")
             if target.retention_days < running.retention_days:
@@ -228,7 +232,6 @@ def apply_site_file(
         if deletion := administrator.describe_deletion(target):
             require_confirmation(deletion, is_confirmed)
         # A file without edits describes the unfinished moves, so they are this command's purpose.
-        is_repetition = compute_checksum(target) == compute_checksum(running)
         administrator.change_site(
             site_edits.separate_zones(running, target),
             [node.id for node in running.nodes if is_repetition],

@@ -51,18 +51,35 @@ class Client:
     async def get_topology(self) -> Topology:
         """Return the site's nodes, sectors, intersections and poles.
 
-        It is the newer answer of two nodes, if two answer, since one may be cut off from its peers.
+        It is the newest answer of two zones, or else of two nodes, since one may be cut off.
         """
         urls = self.connection.known_urls
         first_url, body = await self.connection.fetch_first_answer(urls, "/v1/site")
-        answers = [msgspec.json.decode(body, type=Topology)]
-        node_urls = (node.urls for node in answers[0].nodes if first_url in node.urls)
-        first_urls = next(node_urls, [first_url])
-        if other_urls := [url for url in urls if url not in first_urls]:
-            with suppress(RequestError, ServiceUnavailableError):
-                body = await self.connection.fetch_hedged(other_urls, "/v1/site")
-                answers.append(msgspec.json.decode(body, type=Topology))
-        return max(answers, key=lambda topology: topology.revision)
+        answers = {first_url: msgspec.json.decode(body, type=Topology)}
+        nodes = answers[first_url].nodes
+        urls = list(dict.fromkeys(urls + [node.urls[0] for node in nodes]))
+        node_ids = {url: node.id for node in nodes for url in node.urls}
+        zones = {url: node.zone or node.id for node in nodes for url in node.urls}
+
+        async def fetch_answer(candidate_urls: list[str]) -> bool:
+            """Add the first answer of candidate_urls to answers. Return whether there was one."""
+            if candidate_urls:
+                with suppress(RequestError, ServiceUnavailableError):
+                    url, body = await self.connection.fetch_first_answer(candidate_urls, "/v1/site")
+                    answers[url] = msgspec.json.decode(body, type=Topology)
+                    return True
+            return False
+
+        # A URL that the topology does not list, such as an alias, counts for no zone.
+        while len(answered_zones := {zones[url] for url in answers if url in zones}) < 2:
+            other_urls = [url for url in urls if url in zones and zones[url] not in answered_zones]
+            if not await fetch_answer(other_urls):
+                asked_nodes = {node_ids.get(url, url) for url in [*answers, *other_urls]}
+                await fetch_answer(
+                    [url for url in urls if node_ids.get(url, url) not in asked_nodes]
+                )
+                break
+        return max(answers.values(), key=lambda topology: topology.revision)
 
     async def get_result_json(self, intersection: int, frame: int) -> bytes:
         """Return a saved result as the bytes that were delivered."""

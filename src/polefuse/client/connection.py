@@ -40,12 +40,17 @@ class RequestError(InputError):
     """The service refused a request: 401 wrong token, 404 unknown, 410 expired."""
 
     def __init__(
-        self, http_status: int, message: str, intersection_names: Mapping[int, str] | None = None
+        self,
+        http_status: int,
+        message: str,
+        intersection_names: Mapping[int, str] | None = None,
+        site_revision: int = 0,
     ) -> None:
         super().__init__(f"{message} (HTTP {http_status})")
         self.http_status = http_status
         # By ID, those of a limited token that was refused the topology.
         self.intersection_names = intersection_names or {}
+        self.site_revision = site_revision  # of intersection_names; 0 if the node sent none
 
 
 class ServiceUnavailableError(ConnectionError):
@@ -55,6 +60,7 @@ class ServiceUnavailableError(ConnectionError):
 class _ErrorBody(msgspec.Struct):
     error: str
     intersection_names: dict[int, str] = {}
+    site_revision: int = 0
 
 
 async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
@@ -65,8 +71,16 @@ async def _raise_for_status(response: aiohttp.ClientResponse) -> None:
     except msgspec.DecodeError:
         raise ServiceUnavailableError(f"HTTP {response.status}, not from a polefuse node") from None
     if response.status in _FINAL_STATUSES:
-        raise RequestError(response.status, body.error, body.intersection_names)
+        raise RequestError(response.status, body.error, body.intersection_names, body.site_revision)
     raise ServiceUnavailableError(f"{body.error} (HTTP {response.status})")
+
+
+def _select_refusal(refusals: list[RequestError]) -> RequestError:
+    """Return the one with the newest names, or the most frequent if a site_revision is missing."""
+    if all(error.site_revision for error in refusals if error.intersection_names):
+        return max(refusals, key=lambda error: error.site_revision)
+    names = [error.intersection_names for error in refusals]
+    return max(refusals, key=lambda error: names.count(error.intersection_names))
 
 
 def _require_encryption(url: str) -> None:
@@ -155,8 +169,7 @@ class Connection:
                 request.cancel()
             await asyncio.gather(*requests, return_exceptions=True)
         if refusals:
-            names = [error.intersection_names for error in refusals]
-            raise max(refusals, key=lambda error: names.count(error.intersection_names))
+            raise _select_refusal(refusals)
         raise ServiceUnavailableError(
             f"the service is unavailable: none of {len(failures)} addresses answered; "
             f"{failures[-1]}"

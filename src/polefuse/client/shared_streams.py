@@ -25,6 +25,10 @@ _REOPEN_INTERVAL_S: Final = 0.25
 _CONGESTION_HOLD_S: Final = 10.0
 
 
+class MissingIntersectionError(ServiceUnavailableError):
+    """A stream continues without one of its intersections."""
+
+
 class _Stream:
     """One request. intersections is None until it is sent."""
 
@@ -103,7 +107,7 @@ class SharedStreams:
                 newest_s = max(times_s.values(), default=0)
                 if times_s.get(intersection, 0) < start_s < newest_s - _OVERLAP_S:
                     message = f"sector {self._sector} no longer has intersection {intersection}"
-                    raise ServiceUnavailableError(message)
+                    raise MissingIntersectionError(message)
             if not stream.task.cancelled():
                 return stream.task.result()
 

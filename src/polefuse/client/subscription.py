@@ -18,7 +18,7 @@ from polefuse.client.connection import (
 )
 from polefuse.client.event_stream import StreamFormat
 from polefuse.client.replica_selection import SELECTION_INTERVAL_S, ReplicaSelector
-from polefuse.client.shared_streams import SharedStreams
+from polefuse.client.shared_streams import MissingIntersectionError, SharedStreams
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_S, SECOND_NS
 from polefuse.results.schema import Result
 
@@ -30,6 +30,8 @@ _RECONNECT_INTERVAL_S: Final = 0.5
 _ROUTE_LIFETIME_RANGE_S: Final = (5.0, 10.0)
 # A consumer that is further behind skips to newer frames.
 _MAX_PENDING_COUNT: Final = 5
+# A removed intersection's own stream answers 410, and a sector stream can answer 404.
+_REMOVAL_STATUSES: Final = (HTTPStatus.GONE, HTTPStatus.NOT_FOUND)
 
 
 class Gap(msgspec.Struct, frozen=True):
@@ -155,6 +157,7 @@ class Subscription:
     async def _refresh_route(self) -> None:
         if self._removal_urls:
             self._connection.prefer_urls(self._removal_urls)
+            self._removal_urls = []
         try:
             route = await self._connection.find_route(self._intersection)
         except RequestError:
@@ -200,7 +203,8 @@ class Subscription:
                 await streams.follow_stream(base_url, self._intersection, opened.set)
             except (RequestError, *TRANSIENT_ERRORS) as error:
                 self._last_error = f"{base_url}: {error}"
-                if isinstance(error, RequestError) and error.http_status == HTTPStatus.GONE:
+                is_gone = isinstance(error, RequestError) and error.http_status in _REMOVAL_STATUSES
+                if is_gone or isinstance(error, MissingIntersectionError):
                     self._removal_urls = [base_url]  # A node that is cut off has the old route.
                 if isinstance(error, RequestError | ServiceUnavailableError):
                     return

@@ -4,7 +4,7 @@ import contextlib
 import fcntl
 import functools
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from datetime import UTC, datetime
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from polefuse.config.revisions import (
     seal_released_revision,
     seal_revision,
 )
-from polefuse.config.site import Node, Site
+from polefuse.config.site import Intersection, Node, Pole, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.site_file import SiteHeader
 from polefuse.errors import InputError
@@ -173,6 +173,45 @@ class Administrator:
             if item.state.is_owner and item.replication.is_ready
         }
 
+    def resolve_pole_id(self, name_or_id: str) -> int:
+        """Return the ID of the running site's pole. See _require_same_id."""
+        pole_id = self.site.get_pole(name_or_id).id
+        self._require_same_id(name_or_id, pole_id, lambda sector: sector.poles)
+        return pole_id
+
+    def resolve_intersection_id(self, name_or_id: str) -> int:
+        """Return the ID of the running site's intersection. See _require_same_id."""
+        intersection_id = self.site.get_intersection(name_or_id).id
+        self._require_same_id(name_or_id, intersection_id, lambda sector: sector.intersections)
+        return intersection_id
+
+    def _require_same_id(
+        self,
+        name: str,
+        running_id: int,
+        list_items: Callable[[Sector], Iterable[Pole | Intersection]],
+    ) -> None:
+        """Raise InputError if a later site file gives name to another ID than running_id.
+
+        That file may await a restore, or a restore may have given it up, so either ID can be meant.
+        """
+        if name == f"id:{running_id}" or not self._is_later_revision(self._initial_header):
+            return
+        for item in (item for sector in self.local_site.sectors for item in list_items(sector)):
+            if item.name == name and item.id != running_id:
+                raise InputError(
+                    f"{name!r} is id:{item.id} in {self.directory.site_path} (revision "
+                    f"{self.local_site.revision}), but id:{running_id} on the nodes (revision "
+                    f"{self.site.revision}); repeat the command with one of these IDs"
+                )
+
+    def has_diverged_site_file(self) -> bool:
+        """Return whether the site file has the running revision number, but another lineage."""
+        local, running = self.local_site, self.site
+        # No checksum protects the first revision.
+        is_comparable = local.revision == running.revision and len(local.lineage) > 1
+        return is_comparable and local.lineage[-1:] != running.lineage[-1:]
+
     def require_no_local_edits(self) -> None:
         """Raise InputError if rewriting the site file would discard an edit."""
         self.require_no_later_revision()
@@ -180,6 +219,12 @@ class Administrator:
         if local.revision >= running.revision and compute_checksum(local) != compute_checksum(
             running
         ):
+            if self.has_diverged_site_file():
+                raise InputError(
+                    f"{self.directory.site_path} is of another line of changes than the nodes' "
+                    f"revision {running.revision}; keep a copy, run `polefuse site pull`, and "
+                    "repeat the changes that the copy holds"
+                )
             raise InputError(
                 f"{self.directory.site_path} has edits that are not in use; run `polefuse site "
                 "apply` to use them, or `polefuse site pull` to discard them"

@@ -115,7 +115,8 @@ class NodeEndpoints:
         """Answer with the site's topology. A limited token learns only its intersections' names."""
         scope, names = request[SCOPE_KEY], self.configuration.scoped_names
         own_names = {key: names[int(key)] for key in scope if int(key) in names}
-        require_scope(scope, [], intersection_names=own_names)
+        revision = self.configuration.site.revision
+        require_scope(scope, [], intersection_names=own_names, site_revision=revision)
         return await self._send_versioned_document(request, self.configuration.topology_json)
 
     async def get_configuration(self, request: web.Request) -> web.StreamResponse:

@@ -22,6 +22,7 @@ class Error(msgspec.Struct):
     replicas: list[ReplicaUrl] | None = None
     sectors: list[int] | None = None
     intersection_names: dict[int, str] | None = None  # of a limited token, from /v1/site
+    site_revision: int | None = None  # of intersection_names
 
 
 class Health(msgspec.Struct):
