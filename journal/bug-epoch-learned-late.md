@@ -26,17 +26,21 @@ No rule for votes, seals or quorums changes. More plans are dropped, which the m
 **Cost.** One integer in each value, and a list, usually empty, in each heartbeat and record of epochs. All have defaults, so older logs load.
 Frames that an earlier release served without their epoch are not marked.
 
-**Still open: `forgotten_epoch`.** Of 3,000 schedules from seed 27100000, 14 fail instead of 16. The first violation of each is a plan that one replica
-delivers and another, which knows the epoch, drops. None fails `check_plans`. The two members cannot always tell this state from one without a change, so they must serve,
+**Still open: `forgotten_epoch`.** One replica delivers a plan that another, which knows the epoch, drops, and old budgets plan frames of the decided epoch.
+The two members cannot always tell this state from one without a change, so they must serve,
 with the old settings. The third can then only grant by settings that it knows to be replaced, withhold a decided result, or drop the plan.
 
 **Still open: `learned_late`.** Of 608 schedules with changes from seed 5550000, the same six fail with and without the fix. Seed 5550720 keeps all disks.
 There, too, replicas differ in a dropped plan, and the last old plans cover frames of the pause, which are saved as an outage of the new epoch.
 That outage lasts 4 s instead of 1.2 s, probably because a sealed frame lies within the pause.
 
+**Correction.** This entry first claimed that 14 of 3,000 schedules from seed 27100000 fail instead of 16, and none `check_plans`. A tester model showed
+that the fix had weakened the checker: it took each delivery's revision from `Replica.get_epoch`, which now repeats the proposer's claim.
+It reads `EpochList.get_revision` again. Seeds 27102292 and 27100444 fail as before, and their test is an expected failure again. The 3,000 were not rerun.
+
 **What failed.** Delivering every plan passes both `forgotten_epoch` tests and 1,500 schedules. We dropped it: it removes the rule `plan_revision`,
 without which `spec/` expects a violation of `grant_budget`, since a takeover can adopt the value of an owner that missed the epoch.
 `decode_frame_plan` would also drop those plans one layer higher, so only the checker would have seen a difference.
 
-**Tests.** `tests/sector/test_forgotten_epochs.py`, `test_plans_follow_an_epoch_that_is_learned_late`, and
+**Tests.** `tests/sector/test_forgotten_epochs.py` and
 `test_replay_of_a_removed_intersection_continues_after_a_forgotten_epoch`, whose scripted replica now states its stale frames.

@@ -1,5 +1,7 @@
 """Replicas that disagree about the epoch of a frame."""
 
+import pytest
+
 from polefuse.simulation.schedules.__main__ import check_seed
 from tests.known_issues.marks import mark_known_issue
 from tests.replication.test_recovery import run_cluster
@@ -20,3 +22,9 @@ def test_random_schedules_keep_plans_and_revisions_after_a_forgotten_epoch():
 @mark_known_issue("the plans of joint rounds extend into the pause, and only some members use them")
 def test_replicas_deliver_one_plan_for_an_epoch_that_is_learned_late_with_intact_disks():
     assert check_seed(5550720)[0] == {}
+
+
+@mark_known_issue("the previous epoch's budget also plans frames of the decided one")
+@pytest.mark.parametrize("seed", [27102292, 27100444])
+def test_plans_follow_an_epoch_that_is_learned_late(seed):
+    assert check_seed(seed)[0] == {}

@@ -337,6 +337,10 @@ class Replica:
             return self._membership.epochs.find_assumed_epoch(span)
         return self._membership.epochs.get_epoch(frame)
 
+    def get_decided_revision(self, frame: int) -> int:
+        """Return the revision of frame by the known epochs, whichever one its proposer used."""
+        return self._membership.epochs.get_revision(frame)
+
     def get_verified_epoch(self, frame: int) -> Epoch | None:
         """Return the part of the epoch of frame whose results are known to use it."""
         epoch, stale_frames = self.get_epoch(frame), self._membership.epochs.stale_frames

@@ -189,8 +189,8 @@ class NodeProcess:
 
     def _record_decision(self, decision: Decision) -> None:
         environment, rng = self._environment, self._environment.rng
-        epoch = self.replica.get_epoch(decision.frame)
-        revision = epoch.configuration.revision if epoch else 0
+        # get_epoch would repeat the proposer's claim, which the checkers must judge.
+        revision = self.replica.get_decided_revision(decision.frame)
         delivery = Delivery(environment.now_ns, *self.replica.identity, decision, revision)
         environment.trace.deliveries.append(delivery)
         frame = decision.frame + PLAN_LEAD_FRAMES
