@@ -31,4 +31,4 @@ epoch would close the gap, and bring back K40. Letting the third member skip tho
 
 **Random schedules.** Of 3,000 register schedules from seed 27100000, 16 fail `check_agreement` or `check_plans`, all with several faults. In each, every delivered and reread
 outcome agrees, and so does every next owner. Fifteen lose, corrupt or roll back a disk. Seed 27102292 keeps all disks: a member restarts during two changes, another
-is cut off for 3 s, and 20% of the messages are lost. Frame 54 then plans a frame of the new revision with the old budget. [A later entry](bug-epoch-learned-late.md) fixes that schedule, and the differing revisions.
+is cut off for 3 s, and 20% of the messages are lost. Frame 54 then plans a frame of the new revision with the old budget. That is the known issue `learned_late`; see [a later entry](bug-epoch-learned-late.md).

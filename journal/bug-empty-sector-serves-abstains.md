@@ -14,7 +14,7 @@ filters in the API and in the totals are gone. A served frame has no model hash,
 **Rejected.** Hiding frames by their unverified epoch would hide real results that two members delivered while they lacked that epoch.
 
 **Cost.** None at run time. Release 0a1ea26 delivered such abstains, so those that it saved reread as they were delivered, on every replica.
-A sector that was already empty at the upgrade keeps that release's outage outcome until the next site change.
+A sector that was already empty at the upgrade kept that release's outage outcome, which was [a bug](bug-upgraded-empty-sector-publishes-abstains.md).
 
 **Tests.** `tests/server/test_placeholders.py`, and `test_frames_of_a_sector_without_intersections_reread_without_results`. The scripted replica of
 `tests/client/test_removed_intersections.py` now stores what an empty sector stores, and so publishes frame 110 after the removal; the assertions are unchanged.

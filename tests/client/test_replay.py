@@ -56,6 +56,9 @@ class ScriptedDriver:
     def is_frame_stale(self, frame):
         return frame in self.stale_frames
 
+    def knows_stale_frames(self, last_frame):
+        return True
+
     def remove_intersection(self, first_frame, remaining_ids=(0,)):
         """Add the epoch from whose first_frame on intersection 1 is removed."""
         sector = SITE.sectors[0]

@@ -7,7 +7,7 @@ import pytest
 
 from polefuse.results.rendering import render_results
 from tests.client.test_removed_intersections import replay_until_removal
-from tests.client.test_replay import open_site
+from tests.client.test_replay import RESULTS, open_site
 from tests.sector.cluster import Cluster, list_overruns, start_cluster
 
 
@@ -70,3 +70,25 @@ def test_replay_has_every_saved_result_of_the_removed_intersection(has_site_file
 
     for replica in cluster.replicas.values():
         assert asyncio.run(replay(replica)) == expected
+
+
+@pytest.mark.parametrize("has_site_file", [False, True])
+def test_replay_does_not_end_before_a_peer_has_reported_its_stale_frames(has_site_file):
+    cluster = start_cluster_that_forgets_a_removal(has_site_file, 70)
+    replica = cluster.replicas[0]
+
+    async def read_first_line():
+        async with open_site([110], is_removed=True) as ([server], client):
+            server.driver.service_frames = ()
+            server.driver.remove_intersection(105)
+            server.driver.publish_frame(111)
+            server.driver.knows_stale_frames = lambda frame: replica.knows_stale_frames(
+                replica._replica._timeline.now, frame
+            )
+            url, headers = server.url + RESULTS, {"Last-Event-ID": "110"}
+            async with client.connection.open_stream(url, headers) as content:
+                return await content.readline()
+
+    assert asyncio.run(read_first_line()) == b": 111\n"
+    cluster.run_frames(50)
+    assert asyncio.run(read_first_line()) == b""

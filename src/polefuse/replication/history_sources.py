@@ -127,6 +127,8 @@ class HistorySources:
         epochs = self._membership.epochs
         # See Membership.get_outage_outcome.
         unserved = {LOST_OUTCOME, *(item.configuration.outage_outcome for item in epochs.items)}
+        if not self._membership.is_change_pending:
+            unserved.add(self._membership.target.outage_outcome)
         for entry in entries:
             if epochs.get_epoch(entry.start) and entry.outcome not in unserved:
                 self._learner.service.frames.add_range(entry.start, entry.stop)

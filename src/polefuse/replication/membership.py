@@ -65,6 +65,8 @@ class Membership:
     def get_outage_outcome(self, epoch: Epoch) -> bytes:
         """Return the outage outcome of epoch, or that of restored_target if it is later."""
         own, restored = epoch.configuration, self.restored_target
+        if (own.revision, own.payload) == (self.target.revision, self.target.payload):
+            own = self.target  # In an epoch of 0.2.0, the outcome of an empty sector has a row.
         return (restored if restored and restored.revision > own.revision else own).outage_outcome
 
     @property
@@ -137,6 +139,18 @@ class Membership:
         return (
             node in self.epochs.get_members(MAX_FRAME)
             and summary.epoch_checksum == self.epochs.checksum
+        )
+
+    def knows_stale_frames(self, last_frame: int) -> bool:
+        """Return whether EpochList.stale_frames is complete up to last_frame or the live frames.
+
+        Two members serve each frame, so the report of one peer with the same epochs suffices.
+        """
+        frame = min(last_frame, self._timeline.get_first_live_frame())
+        return any(
+            peer.summary.epoch_checksum == self.epochs.checksum
+            and max(peer.summary.known_bounds, default=0) > frame
+            for peer in self.peers.values()
         )
 
     def is_conclusive(self, node: int, summary: Summary) -> bool:

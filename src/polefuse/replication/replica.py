@@ -349,6 +349,11 @@ class Replica:
             return None
         return Epoch(max(epoch.first_frame, first_frame), epoch.configuration)
 
+    def knows_stale_frames(self, now: Instant, last_frame: int) -> bool:
+        """Return whether is_frame_stale is reliable up to last_frame or the live frames."""
+        self._timeline.now = now
+        return self._membership.knows_stale_frames(last_frame)
+
     def is_frame_stale(self, frame: int) -> bool:
         """Return whether frame may have been decided with the settings of an earlier epoch."""
         return frame in self._membership.epochs.stale_frames

@@ -216,6 +216,10 @@ class SectorDriver:
         """Return the epoch of frame."""
         return self._replica.get_epoch(frame)
 
+    def knows_stale_frames(self, last_frame: int) -> bool:
+        """Return whether is_frame_stale is reliable up to last_frame or the live frames."""
+        return self._replica.knows_stale_frames(self._read_clocks(), last_frame)
+
     def is_frame_stale(self, frame: int) -> bool:
         """Return whether frame may have been decided with the settings of an earlier epoch."""
         return self._replica.is_frame_stale(frame)

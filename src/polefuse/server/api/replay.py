@@ -132,11 +132,14 @@ class Replay:
             await self._send_result(result)
 
     def _is_after_removal(self) -> bool:
-        return is_after_removal(self._driver, self._intersection, self.frame)
+        is_removed = is_after_removal(self._driver, self._intersection, self.frame)
+        return is_removed and self._driver.knows_stale_frames(self._last_frame)
 
     def _detect_removal(self, outcome: bytes, has_intersection: bool) -> bool:
         """Return whether outcome proves that no later frame has the intersection."""
         if has_intersection == self._was_in_service or self._driver.is_frame_stale(self.frame):
+            return False
+        if not (has_intersection or self._driver.knows_stale_frames(self._last_frame)):
             return False
         results, _ = decode_results_and_hazards(outcome)
         if len(results) and results["abstain_reason"][0] in _FILL_REASONS:

@@ -14,7 +14,8 @@ _CACHED_EPOCH_COUNT: Final = 256
 
 @functools.lru_cache(_CACHED_EPOCH_COUNT)
 def _list_centres(configuration: Configuration) -> dict[int, Centre]:
-    intersections = decode_settings(configuration).sector.intersections
+    settings = decode_settings(configuration)
+    intersections = () if settings.is_empty else settings.sector.intersections
     return {item.id: Centre(item.latitude, item.longitude) for item in intersections}
 
 

@@ -243,6 +243,10 @@ class SectorReplica:
         """Return the part of the epoch of frame whose results are known to use its settings."""
         return self._replica.get_verified_epoch(frame)
 
+    def knows_stale_frames(self, now: Instant, last_frame: int) -> bool:
+        """Return whether is_frame_stale is reliable up to last_frame or the live frames."""
+        return self._replica.knows_stale_frames(now, last_frame)
+
     def is_frame_stale(self, frame: int) -> bool:
         """Return whether frame may have been decided with the settings of an earlier epoch."""
         return self._replica.is_frame_stale(frame)
