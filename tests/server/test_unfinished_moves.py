@@ -4,6 +4,7 @@ import json
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.config import site_edits
 from polefuse.server.admin.administrator import Administrator
@@ -158,6 +159,19 @@ def test_restore_recalls_no_node_with_another_history(cluster):
     assert cluster.site.sectors[0].retiring == ()
 
 
+class UninformedOperator(HistoryOperator):
+    """Sees replicas that still expect to get their missing frames from each other."""
+
+    def _wait_for_replicas(self, list_pending):
+        def list_without_uncertainty(statuses):
+            replicas = statuses[0].items()
+            return list_pending(
+                {0: {name: replace(item, uncertain_frame_count=0) for name, item in replicas}}
+            )
+
+        return super()._wait_for_replicas(list_without_uncertainty)
+
+
 @pytest.mark.parametrize("is_destroyed", [False, True])
 def test_restore_waits_for_a_former_member_that_is_still_retiring(cluster, is_destroyed):
     results = cluster.receive_results(cluster.get_urls()[0], 0, 30)
@@ -195,6 +209,8 @@ def test_restore_waits_for_a_former_member_that_is_still_retiring(cluster, is_de
     with pytest.raises(ClusterError, match="former replica on node n2 must run"):
         HistoryOperator(cluster.directory, site, site.sectors, 5).restore_sectors(False)
     assert has_uncertain_frames()
+    with pytest.raises(ClusterError, match="lacks frames on every replica"):
+        UninformedOperator(cluster.directory, site, site.sectors, 2).restore_sectors(False)
     if is_destroyed:
         cluster.run_command("site", "remove-node", "n2", "--destroyed")
         cluster.run_command("site", "restore", "--yes")

@@ -171,8 +171,12 @@ class HistoryOperator:
                 }
             )
             for sector in self._sectors:
-                for pending in _list_unready_replicas({sector.id: statuses[sector.id]}):
-                    yield pending + self._describe_retiring_nodes(sector)
+                replicas, remedy = statuses[sector.id], self._describe_retiring_nodes(sector)
+                for pending in _list_unready_replicas({sector.id: replicas}):
+                    yield pending + remedy
+                # A replica counts a missing frame as uncertain only once its peers report the same.
+                if all(item.missing_frame_count for item in replicas.values()):
+                    yield f"sector {sector.id} still lacks frames on every replica{remedy}"
 
         self._wait_for_replicas(send_permits)
 
