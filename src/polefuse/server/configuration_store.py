@@ -17,11 +17,12 @@ from polefuse.config.revisions import (
     seal_released_revision,
 )
 from polefuse.config.site import Record
-from polefuse.config.votes import Proposal, Vote, cast_vote
+from polefuse.config.votes import Proposal, Vote, cast_vote, list_voters
+from polefuse.durability import sync_directory
 from polefuse.errors import InputError
 from polefuse.server.configuration_vote import (
     HostVote,
-    save_host_vote,
+    save_host_record,
     select_vote,
     update_host_vote,
 )
@@ -68,6 +69,8 @@ class ConfigurationStore:
     Attributes:
         is_verified: False from a start with a damaged file, which may have held revocations, until
             another node or an administrator offers a configuration.
+        has_lost_revisions: Whether the copy in host_directory follows the configuration in use, as
+            after the loss of directory. It is not adopted at once, since a restore may give it up.
     """
 
     def __init__(
@@ -78,6 +81,9 @@ class ConfigurationStore:
         self._vote_path = directory / "configuration-vote.json"
         key = bytes(directory.absolute()) + f" {installed.site.compute_identity()} {node}".encode()
         self._host_path = host_directory / "votes" / hash_content(key)
+        self._host_copy_path = host_directory / "configurations" / hash_content(key)
+        copy = _load_optional_file(self._host_copy_path, StoredConfiguration)
+        self._host_copy = copy.configuration if copy and copy.is_intact else None
         self._reserve = DiskReserve(directory)
         self._saved: Configuration | None = None
         self.configuration = installed
@@ -92,7 +98,7 @@ class ConfigurationStore:
         # It is kept if it is for another configuration, which the node may yet fetch again.
         self._vote = _load_optional_file(self._vote_path, Vote) or Vote("")
         self._host_vote = _load_optional_file(self._host_path, HostVote) or HostVote()
-        self._checksum = self.configuration.compute_checksum()
+        self._use_configuration(self.configuration)
         try:
             self.save_configuration()
         except OSError as error:
@@ -115,7 +121,7 @@ class ConfigurationStore:
                 continue
             self.is_verified |= part == "access" and is_decided(offered.access)
             if merged != self.configuration:
-                self.configuration, self._checksum = merged, merged.compute_checksum()
+                self._use_configuration(merged)
         if conflicts:
             raise conflicts[0]
 
@@ -126,14 +132,31 @@ class ConfigurationStore:
         if successor and successor.compute_checksum() in decided_checksums:
             self.adopt_configuration(successor)
 
+    def recover_lost_revisions(self) -> None:
+        """Adopt the host's copy. Call this once the site is known to await no restore.
+
+        Only voters learn that a restore has given up a revision, so other nodes discard the copy.
+        """
+        if not (self._host_copy and self.has_lost_revisions):
+            return
+        if any(node.id == self._node for node in list_voters(self.configuration.site)):
+            self._use_configuration(self._host_copy)
+        else:
+            self._discard_host_copy()
+
     def save_configuration(self) -> None:
         """Make the configuration in use durable, if it is not yet."""
         configuration = self.configuration
         if not self.is_verified or configuration is self._saved:
             return
-        if configuration != self._saved and configuration.is_decided:
+        if configuration.is_decided:
             stored = StoredConfiguration(self._node, configuration, format_version=2)
-            self._replace_file(self._path, replace(stored, checksum=stored.compute_checksum()))
+            stored = replace(stored, checksum=stored.compute_checksum())
+            if configuration != self._host_copy and not self.has_lost_revisions:
+                save_host_record(self._host_copy_path, stored)
+                self._host_copy = configuration
+            if configuration != self._saved:
+                self._replace_file(self._path, stored)
         self._saved = configuration
 
     def record_vote(self, proposal: Proposal) -> Vote:
@@ -149,7 +172,10 @@ class ConfigurationStore:
             self._host_vote = update_host_vote(
                 self._host_vote, self.configuration, vote, proposal.successor is not None
             )
-            save_host_vote(self._host_path, self._host_vote)
+            save_host_record(self._host_path, self._host_vote)
+            # The proposer has had its promises, so it may give up the revisions after its base.
+            if self.has_lost_revisions and proposal.successor not in (None, self._host_copy):
+                self._discard_host_copy()
         # Only a promise has to report the accepted proposal, which is as large as the site.
         return vote if proposal.successor is None else Vote(vote.base_checksum, vote.promised)
 
@@ -161,6 +187,21 @@ class ConfigurationStore:
                 _RESERVED_COPY_COUNT * self._path.stat().st_size
                 + _RESERVED_BYTES_PER_REPLICA * (replica_count + 1)
             )
+
+    def _use_configuration(self, configuration: Configuration) -> None:
+        self.configuration, self._checksum = configuration, configuration.compute_checksum()
+        copy = self._host_copy
+        self.has_lost_revisions: bool = (
+            copy is not None and copy != configuration and copy.descends_from(configuration)
+        )
+
+    def _discard_host_copy(self) -> None:
+        self._host_copy, self.has_lost_revisions = None, False
+        try:
+            self._host_copy_path.unlink(missing_ok=True)
+            sync_directory(self._host_copy_path.parent)
+        except OSError as error:
+            log_error("host_record_not_saved", error)
 
     def _load_configuration(self, installed: Configuration) -> Configuration | None:
         if (stored := _load_optional_file(self._path, StoredConfiguration)) is None:

@@ -70,6 +70,12 @@ class ConfigurationSynchronizer:
         self._access_revisions: dict[int, int] = {}  # by node ID, as last reported
         self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
         self._decisions: set[Decision] = set()
+        self._served_tag: str | None = None  # of the latest peer that answered as serving tokens
+
+    @property
+    def has_serving_peer(self) -> bool:
+        """Whether a peer serves tokens with this node's configuration, and so awaits no restore."""
+        return self._served_tag == format_configuration_tag(self._get_configuration())
 
     def record_decisions(self, decisions: Iterable[Decision]) -> None:
         """Remember decisions until this node has their revisions."""
@@ -178,6 +184,7 @@ class ConfigurationSynchronizer:
                 self.record_decisions([Decision(int(site_revision), int(revision), checksum)])
             if SERVING_HEADER in headers:
                 self._context.served_access_revision.value = int(revision)
+                self._served_tag = tag
             self._publish_revision()
 
     def _publish_revision(self) -> None:

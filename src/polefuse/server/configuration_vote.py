@@ -58,11 +58,11 @@ def update_host_vote(
     )
 
 
-def save_host_vote(path: Path, host: HostVote) -> None:
+def save_host_record(path: Path, host: Record) -> None:
     """Write host to path. A failure is only logged, so that it cannot block a revocation."""
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
         sync_directory(path.parent.parent)
         replace_file(path, msgspec.json.encode(host).decode())
     except OSError as error:
-        log_error("host_vote_not_saved", error)
+        log_error("host_record_not_saved", error)

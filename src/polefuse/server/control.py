@@ -30,6 +30,7 @@ class RequestKind(Enum):
     CONFIGURATION = "configuration"  # decided; the supervisor saves and distributes it
     PROPOSAL = "proposal"
     DECISIONS = "decisions"  # the checksums of configurations that other nodes have used
+    RECOVERY = "recovery"  # no body; the site awaits no restore
 
 
 class ChangeReply(NamedTuple):

@@ -54,6 +54,9 @@ _SAVE_RETRY_INTERVAL_S: Final = 5.0
 _STOP_TIMEOUT_S: Final = 3.0
 _STOP_SIGNALS: Final = (signal.SIGINT, signal.SIGTERM)
 _UNVERIFIED_REASON: Final = "its configuration.json is damaged, and no other node has answered yet"
+_LOST_REVISIONS_REASON: Final = (
+    "its data directory lacks a revision that it has used; it waits for its peers or `site restore`"
+)
 
 
 @dataclass
@@ -100,9 +103,14 @@ class _Supervisor:
     def _build_worker_configurations(self) -> list[WorkerConfiguration]:
         configuration, context = self._store.configuration, self._context
         credentials = context.installed_credentials.select_credentials(configuration.access)
-        reason = "" if self._store.is_verified else _UNVERIFIED_REASON
+        has_lost_revisions = self._store.has_lost_revisions
+        reason = _LOST_REVISIONS_REASON if has_lost_revisions else ""
+        reason = reason if self._store.is_verified else _UNVERIFIED_REASON
         workers = build_worker_configurations(configuration, context.node, credentials)
-        return [worker._replace(outdated_reason=reason) for worker in workers]
+        return [
+            worker._replace(outdated_reason=reason, has_lost_revisions=has_lost_revisions)
+            for worker in workers
+        ]
 
     def _start_worker(self, index: int) -> None:
         channel = WorkerChannel()
@@ -163,7 +171,7 @@ class _Supervisor:
     def _handle_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
         self._context.data_directory.verify_lock()
         store = self._store
-        previous = store.configuration, store.is_verified
+        previous = store.configuration, store.is_verified, store.has_lost_revisions
         try:
             try:
                 if kind is RequestKind.PROPOSAL:
@@ -171,11 +179,13 @@ class _Supervisor:
                     return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
                 if kind is RequestKind.DECISIONS:
                     store.adopt_accepted_proposal(msgspec.json.decode(body, type=set[str]))
+                elif kind is RequestKind.RECOVERY:
+                    store.recover_lost_revisions()
                 else:
                     store.adopt_configuration(msgspec.json.decode(body, type=Configuration))
             finally:
                 # A revocation takes effect before it is saved, since the disk may fail or stall.
-                if previous != (store.configuration, store.is_verified):
+                if previous != (store.configuration, store.is_verified, store.has_lost_revisions):
                     self._distribute_configuration(store.configuration)
                 store.save_configuration()
         except (msgspec.DecodeError, UnicodeError) as error:

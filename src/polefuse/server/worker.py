@@ -27,7 +27,7 @@ from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.configuration_gossip import GOSSIP_SECTOR, ConfigurationGossip
 from polefuse.server.configuration_sync import ConfigurationSynchronizer
-from polefuse.server.control import SupervisorChannel
+from polefuse.server.control import ChangeReply, RequestKind, SupervisorChannel
 from polefuse.server.departed_replicas import DepartedReplicas
 from polefuse.server.heap import collapse_huge_pages, release_free_pages, use_single_arena
 from polefuse.server.history.jobs import ReplicaFiles, RequestJob, ServeJob
@@ -90,6 +90,7 @@ class _Worker:
             context.status, self._links, self._drivers, identities.public_keys
         )
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
+        self._recovery: asyncio.Task[ChangeReply] | None = None
         self._authorizer = Authorizer(identities.verify_proof)
         self._throttle = BackgroundThrottle(load, lambda: load.connection_share)
         self._read_throttle = BackgroundThrottle(load, lambda: load.read_share)
@@ -185,6 +186,17 @@ class _Worker:
         self._outdated_check_count = self._outdated_check_count + 1 if self._is_behind else 0
         if self._is_outdated != (self._outdated_check_count >= _MAX_OUTDATED_CHECKS):
             self._apply_configuration(self._supervisor_configuration)
+
+    def _check_lost_revisions(self) -> None:
+        """Have the supervisor recover lost revisions once the site continues without a restore."""
+        is_requested = self._recovery and not self._recovery.done()
+        if is_requested or not self._supervisor_configuration.has_lost_revisions:
+            return
+        if self._synchronizer.has_serving_peer or any(
+            driver.get_replication_status().is_confirmed for driver in self._drivers.values()
+        ):
+            request = self._supervisor.submit_request(RequestKind.RECOVERY, [])
+            self._recovery = asyncio.create_task(request)
 
     def _handle_messages(self, received: list[tuple[tuple[int, int], list[SectorMessage]]]) -> None:
         for (node, worker), messages in received:
@@ -333,6 +345,7 @@ class _Worker:
         self._links.check_liveness()
         self._gossip.run_checks()
         self._check_access_revision()
+        self._check_lost_revisions()
         self._check_count += 1
         if self._check_count % _CHECKS_PER_HEAP_TRIM == 0:
             release_free_pages()

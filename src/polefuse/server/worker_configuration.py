@@ -27,6 +27,7 @@ class WorkerConfiguration(NamedTuple):
     scoped_names: dict[int, str]  # by ID, of the intersections that a limited token lists
     documents: tuple[SharedDocument, ...]
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
+    has_lost_revisions: bool = False  # see ConfigurationStore
 
     @property
     def configuration_json(self) -> memoryview:
