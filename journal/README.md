@@ -117,6 +117,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [slow-consumer-gets-only-gaps](bug-slow-consumer-gets-only-gaps.md)
 
 **Storage, backups and clocks:**
+[backup-hides-gap-of-hung-worker-0](bug-backup-hides-gap-of-hung-worker-0.md),
 [backup-of-lagging-stopped-node](bug-backup-of-lagging-stopped-node.md),
 [backup-overwritten-after-snapshot](bug-backup-overwritten-after-snapshot.md),
 [clock-ahead-remedy-fails](bug-clock-ahead-remedy-fails.md),
@@ -235,6 +236,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [failed-command-takes-effect](bug-failed-command-takes-effect.md),
 [first-name-server-down](bug-first-name-server-down.md),
 [forgotten-configuration-vote](bug-forgotten-configuration-vote.md),
+[revocation-forgotten-with-cache-intact](bug-revocation-forgotten-with-cache-intact.md),
 [hand-edit-takes-effect](bug-hand-edit-takes-effect.md),
 [interrupted-apply-stale-pole-files](bug-interrupted-apply-stale-pole-files.md),
 [invalid-bundle-parameter-stops-site](bug-invalid-bundle-parameter-stops-site.md),

@@ -376,6 +376,25 @@ def test_backup_of_version_0_2_0_is_brought_up_to_date(tmp_path):
         assert outcomes[0] == outcomes[1] != {}
 
 
+@pytest.mark.parametrize("fault", ["open", "read_bytes", "content"])
+def test_unreadable_run_record_is_reported_after_the_copy(paths, monkeypatch, fault):
+    data, backup = paths
+    save_entries(data, LATER_ENTRIES)
+    (data / "lock").write_bytes(bytes(21) if fault == "content" else b"")
+    if fault != "content":
+        method = getattr(Path, fault)
+
+        def fail_on_lock(path, *arguments, **options):
+            if path == data / "lock":
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            return method(path, *arguments, **options)
+
+        monkeypatch.setattr(Path, fault, fail_on_lock)
+    [problem] = back_up_node(data, backup).problems
+    assert "lock is unreadable" in problem
+    assert read_listed_entries(backup) == ALL_ENTRIES
+
+
 def test_wrong_output_is_refused(paths):
     data, backup = paths
     other = data.with_name("other")

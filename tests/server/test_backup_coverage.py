@@ -65,3 +65,47 @@ def test_backup_reports_a_gap_only_if_the_node_stopped_while_behind(
         completed = cluster.run_command("backup", *options, expected_status=expected_status)
     has_gap = required_frame not in SavedReplica(tmp_path / "backup" / "sector-0").known
     assert has_gap == bool(expected_status) == ("when it stopped" in completed.stderr)
+
+
+def test_backup_reports_the_gap_of_an_isolated_node_whose_first_worker_hung(tmp_path):
+    with FaultyCluster(tmp_path, 1, 2) as cluster:
+        url, data = cluster.get_urls()[0], DataDirectory(tmp_path / "n2")
+        wait_until(lambda: any(data.path.glob("sector-0/*.index")))
+        process_id = cluster.fetch_status("n2")["workers"][0]["pid"]
+        data.path.with_suffix(".isolated").touch()
+        os.kill(process_id, signal.SIGSTOP)
+        try:
+            cluster.receive_results(url, 0, 60)
+            cluster.kill_node("n2")
+        finally:
+            os.kill(process_id, signal.SIGKILL)
+        wait_until(lambda: not data.is_locked())
+        options = "--data", data.path, "--output", tmp_path / "backup"
+        completed = cluster.run_command("backup", *options, expected_status=1)
+    assert "when it stopped" in completed.stderr
+
+
+@pytest.mark.parametrize("fault", ["clock_behind", "clock_ahead"])
+def test_restart_with_a_wrong_clock_reports_a_gap_until_the_node_has_caught_up(tmp_path, fault):
+    with FaultyCluster(tmp_path, 1, 1) as cluster:
+        url, data = cluster.site.get_node("n0").get_api_url(), DataDirectory(tmp_path / "n2")
+        options = "--data", data.path, "--output", tmp_path / "backup"
+
+        def stop_node(frame_count):
+            cluster.receive_results(url, 0, frame_count)
+            cluster.kill_node("n2")
+            wait_until(lambda: not data.is_locked())
+
+        wait_until(lambda: any(data.path.glob("sector-0/*.index")))
+        stop_node(1)
+        for name in ("isolated", fault):
+            data.path.with_suffix(f".{name}").touch()
+        cluster.start_node("n2")
+        cluster.wait_until_ready("/healthz")
+        stop_node(50)
+        cluster.run_command("backup", *options, expected_status=1)
+        data.path.with_suffix(".isolated").unlink()
+        cluster.start_node("n2")
+        cluster.wait_until_ready()
+        stop_node(50)
+        cluster.run_command("backup", *options)

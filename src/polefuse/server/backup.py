@@ -128,18 +128,27 @@ def _back_up_directory(
         raise InputError(f"--output {output.path} is neither empty nor a backup")
     create_directory(output.path, SECRET_DIRECTORY_MODE)
     output.acquire_lock()
-    paths, is_running = source.list_sector_paths(), source.is_locked()
+    paths, problems = source.list_sector_paths(), []
+    try:
+        is_running = source.is_locked()
+        run_end_frame = 0 if is_running else source.read_run_end_frame()
+    except (OSError, ValueError) as error:
+        is_running, run_end_frame = False, 0
+        problems.append(
+            f"{source.path / LOCK_FILE_NAME} is unreadable ({error}), so it is unknown whether the "
+            "newest results are absent; back up the other servers"
+        )
     # The directory of a replica that has left the node is of no use to a restore.
     if assignment:
         paths = [source.get_sector_path(sector.id) for sector in assignment.sectors]
-    frames = time.time_ns() // FRAME_PERIOD_NS, source.read_run_end_frame()
+    frames = time.time_ns() // FRAME_PERIOD_NS, run_end_frame
     jobs = [_SectorJob(path, output.path / path.name, is_running, *frames) for path in paths]
     for job in jobs:
         verify_continuation(job.source_path, job.output_path)
     for job in jobs:
         create_directory(job.output_path)
     # A restored replica cannot start without these, so they precede its history.
-    problems = list(_copy_bundles(source.path, output.path, assignment))
+    problems += _copy_bundles(source.path, output.path, assignment)
     if assignment:
         replace_file(output.path / CONFIGURATION_FILE_NAME, assignment.content, SECRET_MODE)
     for job in jobs:

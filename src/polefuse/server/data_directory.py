@@ -71,10 +71,13 @@ class DataDirectory:
         return False
 
     def read_run_end_frame(self) -> int:
-        """Return the frame until which the latest node ran; 0 if it has recorded none."""
+        """Return the frame until which the latest node ran; 0 if it has recorded none.
+
+        Raise OSError or ValueError if the record is unreadable.
+        """
         try:
-            return int((self.path / LOCK_FILE_NAME).read_bytes())
-        except (FileNotFoundError, ValueError):
+            return int((self.path / LOCK_FILE_NAME).read_bytes() or b"0")
+        except FileNotFoundError:
             return 0
 
     def write_run_end_frame(self, frame: int) -> None:

@@ -36,8 +36,10 @@ class NodeContext:
     announced_access_revisions: memoryview = field(init=False)
     # The monotonic time until which one worker fetches the configuration over its peer links.
     fetch_lease_expiry_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
-    # The group clock of one of the node's replicas minus the monotonic clock; 0 if none has run.
+    # The group clock minus the monotonic clock, as run_record estimates it.
     group_offset_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
+    # The group time that a worker has last begun to write to the run record.
+    recorded_end_ns: ctypes.c_int64 = field(default_factory=_create_shared_integer)
 
     def __post_init__(self) -> None:
         memory = mmap.mmap(-1, self.node.workers * ctypes.sizeof(ctypes.c_int64))

@@ -12,10 +12,22 @@ _WRITE_INTERVAL_NS: Final = 2 * FRAME_PERIOD_NS
 
 
 def read_group_ns(context: NodeContext) -> int:
-    """Return the Unix time by the group clock, or by the wall clock until a replica has run."""
-    if offset_ns := context.group_offset_ns.value:
-        return time.monotonic_ns() + offset_ns
-    return context.environment.read_wall_ns()
+    """Return the estimated Unix time by the group clock."""
+    return time.monotonic_ns() + context.group_offset_ns.value
+
+
+def initialize_group_time(context: NodeContext) -> None:
+    """Start from the wall clock or, since that may be slow, from the end of the previous run."""
+    group_ns = context.environment.read_wall_ns()
+    with contextlib.suppress(OSError, ValueError):
+        group_ns = max(group_ns, context.data_directory.read_run_end_frame() * FRAME_PERIOD_NS)
+    context.group_offset_ns.value = group_ns - time.monotonic_ns()
+
+
+def update_group_time(context: NodeContext, group_ns: int, is_ready: bool) -> None:
+    """Follow a replica's group_ns. Only a ready one sets the time back, which could hide a gap."""
+    if is_ready or group_ns > read_group_ns(context):
+        context.group_offset_ns.value = group_ns - time.monotonic_ns()
 
 
 def record_run_end(context: NodeContext, end_ns: int) -> None:
@@ -25,12 +37,17 @@ def record_run_end(context: NodeContext, end_ns: int) -> None:
 
 
 def start_run_recorder(context: NodeContext) -> None:
-    """Start a thread that records the time of its next write, which bounds that of a crash."""
+    """Start a thread that records the time of its next write, which bounds that of a crash.
+
+    Every worker has one, since the others may hang. The first to wake up writes.
+    """
 
     def record_forever() -> None:
         while True:
             end_ns = (read_group_ns(context) // _WRITE_INTERVAL_NS + 1) * _WRITE_INTERVAL_NS
-            record_run_end(context, end_ns)
+            if context.recorded_end_ns.value != end_ns:
+                context.recorded_end_ns.value = end_ns
+                record_run_end(context, end_ns)
             delay_ns = min(max(end_ns - read_group_ns(context), 0), _WRITE_INTERVAL_NS)
             time.sleep(delay_ns / SECOND_NS)
 

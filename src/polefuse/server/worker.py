@@ -44,7 +44,7 @@ from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_identities import PeerIdentities
 from polefuse.server.peer_links import PeerLinks
 from polefuse.server.pole_socket import PoleSocket
-from polefuse.server.run_record import start_run_recorder
+from polefuse.server.run_record import start_run_recorder, update_group_time
 from polefuse.server.scheduler import CHECK_INTERVAL_NS, Scheduler
 from polefuse.server.sector_driver import SectorDriver
 from polefuse.server.sockets import WorkerListeners
@@ -355,9 +355,9 @@ class _Worker:
 
     def _publish_group_clock(self) -> None:
         if driver := next(iter(self._drivers.values()), None):
-            error_ns = driver.get_replication_status().clock_offset_ns
-            group_ns = driver.read_wall_ns() - error_ns
-            self._context.group_offset_ns.value = group_ns - time.monotonic_ns()
+            status = driver.get_replication_status()
+            group_ns = driver.read_wall_ns() - status.clock_offset_ns
+            update_group_time(self._context, group_ns, status.is_ready)
 
 
 def run_worker(
@@ -381,6 +381,5 @@ def run_worker(
     collapse_huge_pages()
     configure_logging(BackgroundHandler(), node=context.node.name, worker=index)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
-    if index == 0:
-        start_run_recorder(context)
+    start_run_recorder(context)
     uvloop.run(serve())
