@@ -13,6 +13,9 @@ configuration. The peers then fetch it as usual. This covers any number of lost 
 Accepting another proposal discards the copy, as it resets the vote; a restore does that before it confirms a replica. Nodes that do not vote
 cannot learn of that, so they discard the copy instead of adopting it.
 
+The first version broke revocations on copies, as an existing test showed: a waiting node closed all open requests on each change, including
+the one that delivered it. It now closes them only when it begins to wait.
+
 **Rejected.** Adopting the copy at the start would bring a rotation whose key is lost into a restore, and lock the administrator out. Only refusing
 tokens would leave node 2 serving them. The vote alone does not show that a change was decided.
 

@@ -40,14 +40,17 @@ class Authorizer:
         self._roles: dict[str, str] = {}
         self._open_requests: dict[asyncio.Transport | None, str] = {}
         self._disconnections = CallPacer()
+        self._is_current = True
 
     def set_access_list(
         self, access: AccessList, node_tokens: Iterable[str], is_current: bool = True
     ) -> None:
         """Accept exactly the tokens of access and node_tokens from now on.
 
-        Without is_current, any token may have been revoked, so all open requests end.
+        When is_current becomes false, any token may have been revoked, so all open requests end.
+        Later ones hold a root key, and may be the ones that deliver a newer list.
         """
+        keeps_requests, self._is_current = is_current or not self._is_current, is_current
         node_tokens = list(node_tokens)
         self._roles = {token.sha256: token.role for token in access.tokens}
         self._roles |= dict.fromkeys(map(hash_token, node_tokens), PEER_ROLE)
@@ -58,7 +61,7 @@ class Authorizer:
             if token.intersections
         }
         for transport, digest in list(self._open_requests.items()):
-            if transport is not None and not (is_current and digest in self._roles):
+            if transport is not None and not (keeps_requests and digest in self._roles):
                 del self._open_requests[transport]
                 self._disconnections.add_call(transport.abort)
 
