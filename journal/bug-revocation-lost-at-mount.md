@@ -16,7 +16,8 @@ Keeping the whole access list in the cache directory was rejected: it would brin
 a restore may need a dead node replaced. If the volumes return instead, the next `site pull` decides such a change again, if it was the only one.
 
 **unmount-guard-skipped-by-early-copy.** The next tester model used a directory that was copied before `site bootstrap`. `site pull` now removes its bootstrap markers.
-**Open** without that pull (`test_revocation_from_an_early_directory_survives_a_mount`), and as **unmount-guard-skipped-by-leftover**, where one mount point hides an old history
-that passes for a copy awaiting its restore. Both need the nodes to apply the change in their cache directories by themselves, which was not tried.
+It stayed open without that pull (`test_revocation_from_an_early_directory_survives_a_mount`), and as **unmount-guard-skipped-by-leftover**, where one mount point hides an old history
+that passes for a copy awaiting its restore. Both need the nodes to apply the change in their cache directories by themselves.
+The [copy of the configuration in the cache directory](bug-revocation-forgotten-with-cache-intact.md) does that, and the test passes. The second case was not rerun.
 
 **Tests.** `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`.

@@ -10,6 +10,6 @@
 
 **Cost.** Such a pull does not settle an interrupted change.
 
-**Open.** A second change of the node list during the unmount has the same effect. The error names the remedy, `site restore`. Refusing that change would prevent a restore on new servers.
+A second change of the node list during the unmount had the same effect, until the [copy of the configuration in the cache directory](bug-revocation-forgotten-with-cache-intact.md) kept both.
 
-**Tests.** `test_pull_below_the_mount_points_blocks_no_later_revocation`; `two_nodes_added` is expected to fail.
+**Tests.** `test_pull_below_the_mount_points_blocks_no_later_revocation` and `two_nodes_added`.

@@ -5,14 +5,12 @@ import shutil
 
 import pytest
 
-from tests.known_issues.marks import mark_known_issue
 from tests.server.cluster import Cluster, find_free_port
 from tests.server.test_key_accidents import add_token, fetch_token_statuses
 from tests.server.test_lost_changes import unmount_volumes
 
 
 @pytest.mark.processes
-@mark_known_issue("only the site directory's markers show that empty nodes had a history")
 def test_revocation_from_an_early_directory_survives_a_mount(tmp_path):
     cluster = Cluster(tmp_path, 1, 1)
     marker = cluster.directory.get_bootstrap_path(0).read_bytes()
@@ -27,7 +25,6 @@ def test_revocation_from_an_early_directory_survives_a_mount(tmp_path):
 
 
 @pytest.mark.processes
-@mark_known_issue("the cache directories remember only the last change")
 def test_two_nodes_added_during_an_unmount_block_no_revocation(tmp_path):
     cluster = Cluster(tmp_path, 1, 1)
     cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
