@@ -199,6 +199,11 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [failover-erases-car-beside-standing-truck](bug-failover-erases-car-beside-standing-truck.md),
 [low-score-second-box-hides-car](bug-low-score-second-box-hides-car.md),
 [low-score-clutter-published-as-confident](bug-low-score-clutter-published-as-confident.md),
+[distant-pole-flags-whole-results](bug-distant-pole-flags-whole-results.md),
+[agreed-low-scores-read-as-empty-road](bug-agreed-low-scores-read-as-empty-road.md),
+[failover-reverses-waiting-cars](bug-failover-reverses-waiting-cars.md),
+[moving-cyclist-split-into-two](bug-moving-cyclist-split-into-two.md),
+[intermittent-second-box-duplicates-people](bug-intermittent-second-box-duplicates-people.md),
 [detections-beyond-105-m-vanish](bug-detections-beyond-105-m-vanish.md),
 [excluded-sensor-reads-as-empty-road](bug-excluded-sensor-reads-as-empty-road.md),
 [fitted-bundle-uses-3-byte-code](bug-fitted-bundle-uses-3-byte-code.md),

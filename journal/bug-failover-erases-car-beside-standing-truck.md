@@ -6,7 +6,7 @@
 
 **Fix.** With detections, the heading of a seeded object below 1.5 m/s is unknown until a token measures it. Its value is kept. Feature tokens are unchanged.
 
-**Test.** `test_failover_keeps_a_car_beside_a_standing_truck`. **Cost.** None was seen for vehicles that drove up, or have measured headings.
+**Test.** `test_failover_keeps_a_car_beside_a_standing_truck`. **Cost.** It [reversed waiting cars](bug-failover-reverses-waiting-cars.md), which is fixed.
 
 **Still open.** The same report has false alarms at parked cars. They also occur without a failover (36 in 8 s, and 95 with one), because hazards use the placeholder
 heading: known issue `parked_cars_without_headings`. This fix does not change them, and no other was tried.

@@ -8,4 +8,4 @@
 
 **Test.** `test_clutter_with_low_scores_is_published_with_low_scores`.
 
-**Cost.** A real object that every sensor always scores below 0.45 stays below 0.5. PETS was not remeasured.
+**Cost.** A real object that every sensor always scores below 0.45 stayed below 0.5, so the ceiling [now ends if detections agree](bug-agreed-low-scores-read-as-empty-road.md). PETS was not remeasured.

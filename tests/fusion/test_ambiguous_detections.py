@@ -1,6 +1,7 @@
 """Noisy, mislabelled, partly hidden and rare detections give one object per road user."""
 
 import itertools
+import math
 
 import numpy as np
 import pytest
@@ -253,3 +254,55 @@ def test_clutter_with_low_scores_is_published_with_low_scores(pole_count, detect
 
     for outcome in DisagreeingSite(Case(pole_count=pole_count), [], draw_clutter).run_frames(300):
         assert outcome.objects.scores.max(initial=0) < 0.5
+
+
+@pytest.mark.parametrize(("pole_count", "rate_hz"), [(4, 10), (4, 5), (3, 10)])
+def test_cars_on_which_poles_agree_with_low_scores_are_published(pole_count, rate_hz):
+    case = Case(pole_count=pole_count, scores=(0.35, 0.44), noise_m=0.15, rates_hz=(rate_hz,))
+    counts = DetectionSite(case, [create_column(12)]).count_errors(20)
+    assert counts["missed"] < 0.1 * counts["road_user"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("pole_count", "period_rad", "reversed_share"), [(4, math.pi, 0), (1, math.tau, 0.1)]
+)
+def test_failover_reverses_no_waiting_car(pole_count, period_rad, reversed_share, seed):
+    random = np.random.default_rng(seed)
+
+    def reverse_headings(_, detections):
+        for item in detections:
+            heading_rad = item["heading_rad"] + math.pi * (random.random() < reversed_share)
+            item["heading_rad"] = math.remainder(heading_rad, period_rad)
+        return detections
+
+    remaining_m = 0.8 * np.maximum(0, 8 - STEP_S * np.arange(1000)) ** 2
+    users = [
+        RoadUser(CAR, direction, 0, list(direction * (stop_m - remaining_m - 2j)))
+        for direction in (1, -1, 1j, -1j)
+        for stop_m in (-14, -21, -28)
+    ]
+    case = Case(seed, pole_count=pole_count, fields=("heading",))
+    site = DisagreeingSite(case, users, reverse_headings)
+    objects = site.run_frames(120)[-1].objects
+    headings_rad = dict(zip(objects.object_ids, objects.heading_rad, strict=True))
+    del site.replicas[site.owner_node]
+    for outcome in site.run_frames(50):
+        is_likely = outcome.objects.scores >= 0.5
+        assert is_likely.sum() == len(users)
+        expected_rad = [headings_rad[item] for item in outcome.objects.object_ids[is_likely]]
+        assert np.cos(outcome.objects.heading_rad[is_likely] - expected_rad).min() > 0
+
+
+def count_errors_of_mislabelled_cyclists(seed, pole_count):
+    def change_labels(is_first, detections):
+        return [item | {"class": "pedestrian"} for item in detections] if is_first else detections
+
+    users = [RoadUser(CYCLIST, 1, 0, create_path(-60 - 15 * index - 5j, 5)) for index in range(12)]
+    case = Case(seed, pole_count=pole_count, noise_m=0.4)
+    return DisagreeingSite(case, users, change_labels).count_errors(45)
+
+
+def test_moving_cyclists_that_one_pole_mislabels_are_not_split():
+    counts = [count_errors_of_mislabelled_cyclists(seed, pole_count=2) for seed in range(4)]
+    assert sum(item["false"] for item in counts) < 0.01 * sum(item["road_user"] for item in counts)

@@ -6,7 +6,6 @@ from polefuse.simulation.scenario_file import parse_scenario
 from polefuse.simulation.world.sector_world import SectorWorld
 from tests.known_issues.marks import check_precondition
 from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_nothing
-from tests.pole.test_sensors import WAITING_USERS
 
 
 def list_missed_users(outcome, users):
@@ -14,30 +13,25 @@ def list_missed_users(outcome, users):
     return [user for user in users if not any(abs(positions_m - user.position_m) < 2)]
 
 
-def run_with_distant_pole(distance_m, users, **options):
+def run_with_distant_pole(distance_m, users, near_users=(), **options):
     world = SectorWorld(parse_scenario({"site": {"intersections": 2}}), 0)
     world.layout.pole_xy_m[0] = world.layout.intersection_xy_m[0] + [0, distance_m]
-    detectors = [[Detector(lambda _: users, **options)], *[[Detector(list_nothing)]] * 3]
+    detectors = [[Detector(lambda _: users, **options)], *[[Detector(lambda _: near_users)]] * 3]
     return DetectorCluster(detectors, world=world).run_frames(50)
-
-
-@pytest.mark.parametrize("options", [{}, {"rate_hz": 2, "score": 0.55}])
-@pytest.mark.parametrize(
-    ("distance_m", "users"),
-    [(190, WAITING_USERS), (130, [RoadUser("car", -30j)]), (200, [RoadUser("car", -39j)])],
-)
-def test_road_users_that_only_a_pole_beyond_150_m_sees_are_published_or_flagged(
-    distance_m, users, options
-):
-    for outcome in run_with_distant_pole(distance_m, users, **options):
-        assert not outcome.abstain_reasons[0]
-        assert outcome.is_incomplete[0] or not list_missed_users(outcome, users)
 
 
 @pytest.mark.parametrize(("distance_m", "position_m"), [(130, 10j), (108, -44j), (190, 55)])
 def test_distant_pole_that_omits_nothing_of_the_result_sets_no_flag(distance_m, position_m):
     outcomes = run_with_distant_pole(distance_m, [RoadUser("car", position_m)])
     assert not any(outcome.is_incomplete[0] for outcome in outcomes)
+
+
+@pytest.mark.parametrize("distance_m", [125, 190])
+def test_distant_pole_sets_no_flag_for_a_car_that_near_poles_report(distance_m):
+    users = [RoadUser("car", -30j)]
+    for outcome in run_with_distant_pole(distance_m, users, near_users=users):
+        assert not list_missed_users(outcome, users)
+        assert not outcome.is_incomplete[0]
 
 
 def replace_truncated_crowd(remaining_count):

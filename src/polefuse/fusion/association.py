@@ -40,6 +40,8 @@ _SEARCH_MARGIN_M: Final = 1.0
 _SEARCH_SIGMAS: Final = 4.0
 _MAX_SEARCH_RADIUS_M: Final = 9.0
 _RADAR_SHARE_GAIN: Final = 0.005  # per token
+# The votes for the direction of a seeded slot with a score of 1.
+_SEEDED_DIRECTION_EVIDENCE: Final = 3.0
 
 
 @internal_kernel
@@ -96,10 +98,10 @@ def _link_token(table: SlotTable, token: Record) -> None:
         if link_index == NO_LINK:
             return
     link = get_link(table.links, slot_index, link_index)
-    link.token_index, link.missed_frames = token.index, 0.0
     link.sensor_mask = link.sensor_mask * (link.frame == frame) | 1 << token.sensor_index
     slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
     record_votes(table, slot_index, link, token)
+    link.token_index, link.missed_frames = token.index, 0.0
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     prefetch_rows(table.sensor_tracks, token.track_row, 1)
     prefetch_rows(table.sums, slot_index, 1)
@@ -113,8 +115,13 @@ def _link_token(table: SlotTable, token: Record) -> None:
     if has_heading & (slot.heading_variance > MAX_USABLE_HEADING_VARIANCE):
         # The variance is widened because the token will also be applied as a measurement.
         slot.heading_variance = min(3 * token.heading_variance, MAX_USABLE_HEADING_VARIANCE - 0.01)
-        slot.state[HEADING], slot.direction_evidence, slot.has_heading = token.heading_rad, 0.0, 0
-        slot.cosine, slot.sine = math.cos(token.heading_rad), math.sin(token.heading_rad)
+        slot.state[HEADING], slot.has_heading = token.heading_rad, 0
+        cosine, sine = math.cos(token.heading_rad), math.sin(token.heading_rad)
+        # The token may confuse front and back, so a seeded slot takes only its axis.
+        weight = _SEEDED_DIRECTION_EVIDENCE * slot.seed_score * table.parameters[0].reads_detections
+        slot.direction_evidence = weight * (cosine * slot.cosine + sine * slot.sine)
+        sign = -1.0 if slot.direction_evidence < 0 else 1.0
+        slot.cosine, slot.sine = sign * cosine, sign * sine
 
 
 @internal_kernel

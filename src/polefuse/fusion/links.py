@@ -62,6 +62,7 @@ def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
     slot.link_pole_rows[link_index] = pole_row
     link = get_link(table.links, slot_index, link_index)
     link.first_frame, link.modality_mask, link.sensor_mask = frame, 0, 0
+    link.token_balance = link.missed_frames = 0.0
     link.label_frame = link.relabel_frame = frame - MAX_LINK_AGE
     link.split_frame = link.apart_frame = frame - MAX_LINK_AGE
     link.label_count, link.mean_residual_m, link.mean_square_residual_m2 = 0, 0j, 0.0

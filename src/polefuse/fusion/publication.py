@@ -83,7 +83,8 @@ def _fill_objects(
             objects.object_ids[row] = slot.object_id
             score = _discount_score(estimate, parameters.published_score_distance_m)
             floor = slot.is_confirmed * (MIN_CONFIRMED_SCORE + _RANKING_SHARE * score)
-            objects.scores[row] = min(max(score, floor), compute_score_ceiling(slot, parameters))
+            ceiling = compute_score_ceiling(table, np.int64(slot_indices[row]).item())
+            objects.scores[row] = min(max(score, floor), ceiling)
             objects.class_indices[row] = estimate.class_index
             objects.position_xy_m[row, 0] = estimate.x_m - centres_xy_m[0, intersection_row]
             objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[1, intersection_row]

@@ -19,6 +19,7 @@ VEHICLE_SPACING_M: Final = 1.0
 LABEL_MEMORY_FRAMES: Final = 15
 _TIMING_ERROR_S: Final = 0.15  # between poles; the travel in this time adds to the spacing
 _STANDARD_ERROR_COUNT: Final = 3.0
+_MAX_SPEED_M_S: Final = 2.5  # no pedestrian stays beside a faster road user for a mean to form
 # Below this speed, a separation needs no spacing to last: calibration matches the two road users
 # with each other, and so moves their detections together while they wait.
 _MAX_WAITING_SPEED_M_S: Final = 0.7
@@ -78,7 +79,7 @@ def _exceeds_spacing(
         limit_m2 += _STANDARD_ERROR_COUNT**2 * variance_m2
     elif speed_m_s < _MAX_WAITING_SPEED_M_S:
         limit_m2 = _WAITING_STANDARD_ERROR_COUNT**2 * variance_m2
-    return bool(abs(pedestrian_m - other_m) ** 2 > limit_m2)
+    return bool(speed_m_s < _MAX_SPEED_M_S and abs(pedestrian_m - other_m) ** 2 > limit_m2)
 
 
 @internal_kernel

@@ -71,6 +71,7 @@ LINK_DTYPE: Final = np.dtype(
         ("missed_frames", np.float32),  # expected count since alive_frame
         ("vote_balances", np.int16, SENSORS_PER_POLE),  # see unanimity.record_votes
         ("label_frame", np.int32),  # of the newest token without another label than the slot's
+        ("token_balance", np.float32),  # tokens minus missed images; see unanimity.record_votes
         # See separation.py. The means are over label_count tokens since relabel_frame.
         *((name, np.int32) for name in ("relabel_frame", "split_frame", "apart_frame")),
         *((name, np.int16) for name in ("label_index", "label_count")),

@@ -18,15 +18,18 @@ from polefuse.fusion.separation import (
     is_split_off,
     record_label,
 )
-from polefuse.fusion.slots import NO_LINK, Record, SlotTable, count_frames
+from polefuse.fusion.slots import NO_LINK, VX, VY, Record, SlotTable, count_frames
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block
 from polefuse.simd.vectors import Vector, select_lanes
 
 # The least published score of a confirmed slot. Consumers apply a threshold of 0.5.
 MIN_CONFIRMED_SCORE: Final = 0.52
-# The greatest published score of a slot whose detections are all more probably false than real.
+# The greatest published score of a slot whose detections are all more probably false than real,
+# until its links' token_balance totals _MIN_TOKEN_BALANCE. A track of clutter has more misses.
 _MAX_DOUBTFUL_SCORE: Final = 0.48
+_MIN_TOKEN_BALANCE: Final = 8.0
+_MAX_TOKEN_BALANCE: Final = 16.0  # of one link
 # A token that is more probably real than false votes with its log-odds, within this range.
 _POSITIVE_VOTE_RANGE: Final = (1.0, 3.0)
 _QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
@@ -48,6 +51,9 @@ _MAX_MISSED_IMAGES: Final = 2.5
 _MAX_SILENT_FRAMES: Final = 10
 _MIN_PROVEN_VOTES: Final = 2.2  # with fewer, one miss suffices: two false tokens can coincide
 _SEEDED_FRAMES: Final = 5  # a seeded slot waits this long for its first token
+# With detections, one below this speed waits longer: poles send standing objects least often.
+_MAX_STANDING_SPEED_M_S: Final = 0.7
+_SEEDED_STANDING_FRAMES: Final = 20
 _MIN_LABEL_LEAD: Final = 0.5  # of a token's likeliest class over the next, as a log-likelihood
 _DISSENT_WEIGHT: Final = 5.0  # of a vote for another class
 _LABEL_LOG_ODDS: Final = 3.0  # of a unanimous class against each other class
@@ -92,12 +98,14 @@ def _reports_other_label(slot: Record, token: Record, parameters: Record) -> boo
 
 @internal_kernel
 def record_votes(table: SlotTable, slot_index: int, link: Record, token: Record) -> None:
-    """Update the link's label, and its sensor's balance of positive over negative tokens."""
+    """Update the link's label and token_balance, and its sensor's balance of positive tokens."""
     slot, parameters = table.slots[slot_index], table.parameters[0]
     is_positive = token.objectness + parameters.object_log_odds > -_QUANTIZATION_MARGIN
     balance = link.vote_balances[token.sensor_index]
     balance += 1 if is_positive else -int(parameters.negative_token_weight)
     link.vote_balances[token.sensor_index] = min(max(balance, -_MAX_BALANCE), _MAX_BALANCE)
+    token_balance = link.token_balance + 1 - link.missed_frames
+    link.token_balance = min(max(token_balance, 0.0), _MAX_TOKEN_BALANCE)
     if is_positive and parameters.reads_detections:
         label_index = 0
         for index in range(CLASS_COUNT):
@@ -140,7 +148,12 @@ def contradicts_label(table: SlotTable, slot_index: int, token: Record) -> bool:
 def check_reports(table: SlotTable, slot_index: int) -> None:
     """Set whether a pole still sees the slot. A positive balance cancels the negative votes."""
     slot, frame = table.slots[slot_index], table.counters[0].frame
-    has_report = slot.link_count == 0 and count_frames(slot.birth_frame, frame) <= _SEEDED_FRAMES
+    has_report = False
+    if slot.link_count == 0:
+        is_standing = math.hypot(slot.state[VX], slot.state[VY]) < _MAX_STANDING_SPEED_M_S
+        is_rarely_sent = is_standing and table.parameters[0].reads_detections > 0
+        timeout_frames = _SEEDED_STANDING_FRAMES if is_rarely_sent else _SEEDED_FRAMES
+        has_report = count_frames(slot.birth_frame, frame) <= timeout_frames
     max_missed = _MAX_MISSED_IMAGES if slot.existence_votes > _MIN_PROVEN_VOTES else 0.5
     for link_index in range(slot.link_count):
         link = get_link(table.links, slot_index, link_index)
@@ -160,12 +173,16 @@ def seed_votes(slot: Record, class_index: int, score: float, parameters: Record)
 
 
 @internal_kernel
-def compute_score_ceiling(slot: Record, parameters: Record) -> float:
-    """Return the greatest published score, which is below 0.5 until a detection votes for slot."""
+def compute_score_ceiling(table: SlotTable, slot_index: int) -> float:
+    """Return the greatest published score: below 0.5 until a detection votes, or many agree."""
+    slot, parameters, token_balance = table.slots[slot_index], table.parameters[0], 0.0
+    for link_index in range(slot.link_count):
+        token_balance += get_link(table.links, slot_index, link_index).token_balance
     has_vote = slot.existence_votes > 0 or slot.seed_score >= 0.5
     for index in range(CLASS_COUNT):
         has_vote |= slot.class_votes[index] > 0
-    return 1.0 if has_vote or not parameters.reads_detections else _MAX_DOUBTFUL_SCORE
+    is_supported = has_vote or token_balance >= _MIN_TOKEN_BALANCE
+    return 1.0 if is_supported or not parameters.reads_detections else _MAX_DOUBTFUL_SCORE
 
 
 @internal_kernel

@@ -38,9 +38,6 @@ from polefuse.pole.encoder import (
 
 _LOG_INTERVAL_S: Final = 10.0
 _INVALID_SENSOR_FRAMES: Final = 10
-# A result reaches this far from the most distant pole that a site may have. The agent needs likely
-# detections up to here to report that they are missing.
-_MAX_LIKELY_RANGE_M: Final = 245.0
 _MIN_BODY_RADII_M: Final = (0.8, 0.2)  # of a motor vehicle, and of any other road user
 
 logger = logging.getLogger(__name__)
@@ -95,10 +92,7 @@ def _convert_detections(items: Sequence[Mapping[str, Any]]) -> Detections:
 def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> SensorImage:
     """Return the calibrated detections of image that are within range, with their true time."""
     calibration = settings.get_calibration(pole, image.sensor)
-    limits_m = np.where(
-        image.detections["score"] >= 0.5, _MAX_LIKELY_RANGE_M, MAX_DETECTION_RANGE_M
-    )
-    is_near = np.abs(image.detections["position_m"]) <= limits_m
+    is_near = np.abs(image.detections["position_m"]) <= MAX_DETECTION_RANGE_M
     detections = image.detections[is_near & (not calibration.is_excluded)]
     capture_ns = image.capture_ns - round(max(calibration.latency_s, 0) * SECOND_NS)
     return SensorImage(image.sensor, capture_ns, calibrate_detections(calibration, detections))
@@ -127,9 +121,6 @@ def _encode_image(
     settings: SensorSettings, object_log_odds: float, image: SensorImage
 ) -> EncodedFrame:
     detections = _remove_second_boxes(select_detections(settings, image.detections))
-    # A detection beyond MAX_DETECTION_RANGE_M must not displace a likely one that can be sent.
-    is_distant = np.abs(detections["position_m"]) > MAX_DETECTION_RANGE_M
-    detections = detections[np.lexsort((is_distant, detections["log_odds"] < 0))]
     is_truncated = bool((detections["log_odds"][TOKENS_PER_POLE:] >= 0).any())
     detections = detections[:TOKENS_PER_POLE]
     view = EncodedFrame(

@@ -134,26 +134,6 @@ def _is_likely(token: Record) -> bool:
     return bool(is_real and token["variance_m2"] < math.inf)
 
 
-@internal_kernel
-def _decode_centre(header: Record) -> complex:
-    """Return the intersection's centre in the pole's coordinates, or 0 if it is unknown."""
-    return CENTRE_STEP_M * complex(header["centre_x"], header["centre_y"])
-
-
-@internal_kernel
-def _has_object_beyond_range(header: Record, tokens: Records) -> bool:
-    """Return whether max_range_m excludes a likely candidate that belongs in the result."""
-    centre_m, max_range_m = _decode_centre(header), header["max_range_m"]
-    if centre_m == 0 or abs(centre_m) + SCORED_RADIUS_M <= max_range_m:
-        return False
-    for token in tokens:
-        is_excluded = token["source_row"] != NO_ROW and token["range_m"] > max_range_m
-        is_relevant = abs(token["position_m"] - centre_m) <= _RELEVANT_RADIUS_M
-        if is_excluded and is_relevant and _is_likely(token):
-            return True
-    return False
-
-
 @kernel
 def _raise_overdue_values(
     hint: NDArray[np.uint8],
@@ -169,7 +149,7 @@ def _raise_overdue_values(
     """
     header, levels = hint[:HINT_HEADER_BYTES].view(HINT_HEADER)[0], _read_levels(hint)
     has_levels, is_missing = levels.max() > NO_LEVEL, np.zeros(TOKENS_PER_POLE, np.bool_)
-    centre_m = _decode_centre(header)
+    centre_m = CENTRE_STEP_M * complex(header["centre_x"], header["centre_y"])
     for row, index in enumerate(indices):
         state = states[index]
         if centre_m != 0 and abs(state["current"]["position_m"] - centre_m) > _RELEVANT_RADIUS_M:
@@ -389,8 +369,7 @@ def _select_tokens(
     )
     for index in indices:
         is_pending[index] = False
-    omits_object = (is_pending & is_missing).any() or _has_object_beyond_range(header, tokens)
-    return indices, rates, summary, bool(omits_object)
+    return indices, rates, summary, bool((is_pending & is_missing).any())
 
 
 def _build_default_hint() -> NDArray[np.uint8]:
