@@ -214,6 +214,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [lowered-budget-starves-intersections](bug-lowered-budget-starves-intersections.md),
 [mislabelled-road-user-is-duplicated](bug-mislabelled-road-user-is-duplicated.md),
 [mixed-sensor-ages](bug-mixed-sensor-ages.md),
+[occluded-pole-of-four-never-corrected](bug-occluded-pole-of-four-never-corrected.md),
+[very-late-pole-excludes-healthy-poles](bug-very-late-pole-excludes-healthy-poles.md),
 [overlapping-cameras](bug-overlapping-cameras.md),
 [parallel-streets-shift-correct-poles](bug-parallel-streets-shift-correct-poles.md),
 [pole-package-cannot-start](bug-pole-package-cannot-start.md),
