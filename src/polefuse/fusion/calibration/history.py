@@ -84,6 +84,10 @@ _MAX_OCCLUDED_RATIO: Final = 2.0
 _MIN_TRACK_SAMPLES: Final = 3
 _MIN_TRACK_SUPPORT: Final = 24
 _MAX_DIVERGENCES_PER_TRACK: Final = 0.3
+# Poles that have agreed measure the occlusion. Pairs with at most this multiple of their
+# contradiction ratio add up their support.
+_MAX_OCCLUSION_FACTOR: Final = 3.0
+_MIN_OCCLUDED_SUPPORT: Final = 15
 # A latency under the surveyed poses replaces a shift if it reaches this share of its agreement.
 _MIN_AGREEMENT_SHARE: Final = 0.85
 _LAG_STEP_S: Final = 0.05
@@ -424,6 +428,31 @@ def _check_pair(forward: _Replay, backward: _Replay) -> int:
     return _UNDECIDED if is_occluded or _is_uncontradicted(forward, backward) else _REFUTED
 
 
+@internal_kernel
+def _measure_occlusion(state: CalibrationState, group: Record, member_mask: int) -> float:
+    """Return the highest mutual contradiction ratio of agreed pairs that member_mask preserves."""
+    errors, max_ratio = group.current.errors, 0.0
+    for second in range(group.member_count):
+        for first in range(second):
+            mask = _find_agreed_categories(group, first, second)
+            if not mask or _is_pair_changed(group, member_mask, first, second):
+                continue
+            forward = _replay_history(state, group, errors, (first, second), mask, 0.0)
+            backward = _replay_history(state, group, errors, (second, first), mask, 0.0)
+            if _is_occluded(forward) and _is_occluded(backward):
+                ratio = min(forward.contradiction_ratio, backward.contradiction_ratio)
+                max_ratio = max(max_ratio, ratio)
+    return max_ratio
+
+
+@internal_kernel
+def _get_occluded_support(forward: _Replay, backward: _Replay, max_ratio: float) -> int:
+    """Return a pair's support, or 0 unless occlusion up to max_ratio explains its misses."""
+    ratio = max(forward.contradiction_ratio, backward.contradiction_ratio)
+    is_explained = ratio <= max_ratio and _is_occluded(forward) and _is_occluded(backward)
+    return min(forward.support, backward.support) if is_explained else 0
+
+
 @kernel
 def _check_history(
     state: CalibrationState,
@@ -437,7 +466,10 @@ def _check_history(
 
     Pairs of poles without contradictions add up their support, if they match in min_sample_count
     samples. Partial uploads need no support, unless another pair has matches or contradictions.
+    If poles that have agreed show occlusion and no pair refutes errors, occluded pairs add up too.
     """
+    max_ratio = _MAX_OCCLUSION_FACTOR * _measure_occlusion(state, group, member_mask)
+    occluded_support = 0
     total_support, is_refuted, is_supported, is_partial = 0, False, False, False
     for second in range(group.member_count):
         for first in range(second):
@@ -454,8 +486,12 @@ def _check_history(
             is_supported |= verdict == _UNDECIDED and support > 0
             is_partial |= _is_partial(forward, backward)
             sample_count = max(forward.matched_sample_count, backward.matched_sample_count)
-            if sample_count >= min_sample_count and _is_uncontradicted(forward, backward):
-                total_support += support
+            if sample_count >= min_sample_count:
+                total_support += support * _is_uncontradicted(forward, backward)
+                occluded_support += _get_occluded_support(forward, backward, max_ratio)
+    has_occlusion = max_ratio > _MAX_CONTRADICTIONS_PER_MATCH
+    if has_occlusion and not is_refuted and occluded_support >= _MIN_OCCLUDED_SUPPORT:
+        return _ACCEPTED
     if total_support >= _MIN_SUPPORT or (is_partial and not (is_refuted or is_supported)):
         return _ACCEPTED
     return _REFUTED if is_refuted and not is_supported else _UNDECIDED
