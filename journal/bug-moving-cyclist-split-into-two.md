@@ -8,4 +8,4 @@
 
 **Test.** `test_moving_cyclists_that_one_pole_mislabels_are_not_split`. In eight sites with two poles, false objects fell from 632 to about 80 in 13,392 cyclist frames. Before that comparison, there were 78.
 
-**Cost.** A runner within 1 m of a cyclist can merge with that cyclist if no pole sees both.
+**Cost.** A runner within 1.5 m of a cyclist can merge with that cyclist if no pole sees both.
