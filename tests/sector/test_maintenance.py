@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
 from polefuse.constants import POLE_PROTOCOL_VERSION
+from polefuse.results.packing import unpack_outcome
 from polefuse.server.sector.centres import find_centre_period
 from tests.pole.detectors import (
     Detector,
@@ -154,6 +155,39 @@ def test_survey_moves_only_the_objects_of_its_poles(pole_count, rows, distance_m
         return [user for scene in scenes for user in scene(time_s)]
 
     counts = count_errors_of_a_survey(cluster, list_all_users, rows, distance_m, turn_deg)
+    assert counts["road_users"] and not counts["missed"] + counts["false"]
+
+
+@pytest.mark.parametrize(
+    ("pole_count", "rows", "distance_m", "turn_deg"),
+    [
+        *(
+            (2, rows, *error)
+            for rows in ([0], [1], [0, 1])
+            for error in [(6, 0), (0, 25), (0, 180)]
+        ),
+        (3, [1, 2], 6, 0),
+        (3, [1, 2], 0, 180),  # turn_deg=25 is in tests/known_issues/test_surveys.py.
+    ],
+)
+def test_survey_duplicates_no_shared_object(pole_count, rows, distance_m, turn_deg):
+    cluster = DetectorCluster([[Detector(list_waiting_users)]] * pole_count)
+    counts = count_errors_of_a_survey(cluster, list_waiting_users, rows, distance_m, turn_deg)
+    assert counts["road_users"] and not counts["missed"] + counts["false"]
+    frames = sorted(cluster.outcomes)
+    before, after = (
+        get_positions(unpack_outcome(cluster.outcomes[frames[index]]), 0) for index in (-25, -1)
+    )
+    for user, (object_id, xy_m) in itertools.product(list_waiting_users(0), before.items()):
+        assert object_id in after or abs(complex(*xy_m) - user.position_m) > 1
+
+
+def test_reversed_heading_keeps_adjacent_pedestrians_of_one_pole():
+    def list_pair(time_s):
+        return [RoadUser("pedestrian", 5 + 4j), RoadUser("pedestrian", 5 + 4.9j)]
+
+    cluster = DetectorCluster([[Detector(list_pair)]])
+    counts = count_errors_of_a_survey(cluster, list_pair, [0], 0, 180)
     assert counts["road_users"] and not counts["missed"] + counts["false"]
 
 

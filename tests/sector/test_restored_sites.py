@@ -106,3 +106,19 @@ def test_poles_follow_a_move_after_a_restore_has_lowered_the_revision(served_fra
     for item in old_downlink:
         cluster.deliver_downlink(item.pole, item.datagram)
     assert {agent.replicas for agent in cluster.agents.values()} == {cluster.settings.addresses}
+
+
+def test_poles_accept_announcements_after_a_restore_has_lowered_the_revision():
+    cluster = start_cluster()
+    copies, site, settings = back_up_nodes(cluster), cluster.site, cluster.settings
+    cluster.change_sector(budget_mbit_s=2.0)
+    cluster.run_frames(200)
+    cluster.site, cluster.settings = site, settings
+    start_from_copies(cluster, copies)
+    send_permits(cluster)
+    cluster.run_frames(100)
+    cluster.filter_uplink = lambda transmission: None  # No hello gets a reply.
+    cluster.change_sector(replicas=tuple(Replica(node, 0) for node in (0, 1, 3)))
+    cluster.start_replica(3)
+    cluster.run_frames(30)
+    assert {agent.replicas for agent in cluster.agents.values()} == {cluster.settings.addresses}

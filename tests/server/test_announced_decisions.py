@@ -109,6 +109,20 @@ def test_revocation_that_only_one_node_knows_of_is_not_confirmed(tmp_path):
             assert cluster.fetch(node.get_api_url(), "/v1/site", headers)[0] == 401
 
 
+def test_pull_that_reaches_only_the_holder_of_a_revocation_saves_it_and_fails(tmp_path):
+    with ClusterWithFaults(tmp_path, 1, 1) as cluster:
+        cluster.run_command("keys", "add-token", "leaked")
+        revision = cluster.directory.load_access().revision
+        faults = f"n1:put_configuration n2:put_configuration {FAULTS['announced']} "
+        (tmp_path / "fault").write_text(faults + FAULTS["polled"])
+        cluster.run_command("keys", "revoke-token", "leaked", expected_status=1)
+        cluster.kill_node("n1")
+        cluster.kill_node("n2")
+        result = cluster.run_command("site", "pull", expected_status=1)
+        assert "may not be in effect on n1, n2" in result.stderr
+        assert cluster.directory.load_access().revision == revision + 1
+
+
 @pytest.mark.parametrize("relay_fault", ["", "n2:gossip"])
 def test_node_that_missed_the_proposal_serves_while_one_source_is_silent(tmp_path, relay_fault):
     with ClusterWithFaults(tmp_path, 1, 1) as cluster, ThreadPoolExecutor() as executor:

@@ -465,7 +465,7 @@ class Administrator:
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
         # A vote below the mount points would replace the one that the nodes need after the mount.
-        if not self._lacks_data_volume(self.fetch_view()):
+        if has_volumes := not self._lacks_data_volume(self.fetch_view()):
             if self._is_later_revision(self._initial_header):
                 self.access = self._initial_access  # A refused pull sends none of its files.
                 self._settle_interrupted_change()
@@ -486,6 +486,22 @@ class Administrator:
                 self._report(
                     f"A new sector has not started ({error}); run `polefuse site bootstrap`"
                 )
+        if has_volumes:
+            self._require_adoption(view)
+
+    def _require_adoption(self, view: ClusterView) -> None:
+        """Raise ClusterError unless a quorum is known to use the configuration that was saved."""
+        holders = [
+            node
+            for node, status in view.statuses.items()
+            if status.site_revision >= self.site.revision
+            and status.access_revision >= self.access.revision
+        ]
+        saved = Configuration(self.site, self.access)
+        try:
+            self._create_proposer(view, ()).wait_for_adoption(saved, holders)
+        except ClusterError as error:
+            raise ClusterError(f"saved revision {self.site.revision}; {error}") from None
 
     def _fetch_bundle(self, view: ClusterView, bundle_hash: str) -> bytes | None:
         """Return the archive of a bundle if a node in view holds it."""

@@ -110,23 +110,24 @@ class Downlink:
         self._datagrams += self._repeated_replies
         self._repeated_replies.clear()
 
-    def announce_addresses(self, settings: SectorSettings) -> None:
+    def announce_addresses(self, time_ns: int, settings: SectorSettings) -> None:
         """Use settings in hello replies. Announce changed addresses or bundles, twice."""
         previous, self._settings = self._settings, settings
         has_same_bundles = settings.sector.bundle_hashes == previous.sector.bundle_hashes
         if not has_same_bundles or settings.addresses != previous.addresses:
-            self._queue_announcements()
+            self._queue_announcements(time_ns)
 
     def request_long_tags(self, current_frame: int) -> None:
         """Ask all poles for long upload tags, in announcements and in hello replies."""
         end_frame = current_frame + _LONG_TAG_FRAMES
         if end_frame >= self._long_tag_end_frame + FRAMES_PER_SECOND:
             self._long_tag_end_frame = end_frame
-            self._queue_announcements()
+            self._queue_announcements(self._settings.layout.get_capture_ns(current_frame))
 
-    def _queue_announcements(self) -> None:
+    def _queue_announcements(self, time_ns: int) -> None:
+        """time_ns lets a pole reject the announcements that predate a restore."""
         announcements = [
-            pack_entry(self._seal_reply(pole, session.boot_id, None, 0, 0), address)
+            pack_entry(self._seal_reply(pole, session.boot_id, None, 0, time_ns), address)
             for pole, session in self._sessions.by_pole.items()
             for address in self._sessions.list_addresses(session)
         ]

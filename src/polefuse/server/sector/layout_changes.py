@@ -22,6 +22,11 @@ from polefuse.wire.plan import Plan, allocate_plan
 ObjectMotions: TypeAlias = Mapping[int, Sequence[tuple[complex, float]]]
 # Two poles whose displacements differ by less than this have moved together.
 _SHIFT_TOLERANCE_M: Final = 1.0
+# Two objects of one class are one road user if a survey reduces their distance by more than
+# _MIN_CONVERGENCE_M, to less than _DUPLICATE_DISTANCE_M.
+_DUPLICATE_DISTANCE_M: Final = 1.0
+_MIN_CONVERGENCE_M: Final = 0.5
+_CONFIDENT_SCORE: Final = 0.5
 
 
 def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> SectorSettings:
@@ -103,6 +108,12 @@ def compute_object_motions(
     return motions
 
 
+def _compute_ground_shift_m(old: Intersection, new: Intersection) -> complex:
+    """Return how far a point with fixed coordinates moves relative to the centre."""
+    projection = LocalProjection(new.latitude, new.longitude)
+    return complex(*projection.project_position(old.latitude, old.longitude))
+
+
 def _compute_shift_m(old: Intersection, new: Intersection) -> complex:
     """Return how far a point moves relative to the centre, if it is unknown which poles see it.
 
@@ -122,7 +133,7 @@ def _compute_shift_m(old: Intersection, new: Intersection) -> complex:
         for shift_m in shifts_m
         if 2 * sum(abs(item - shift_m) < _SHIFT_TOLERANCE_M for item in shifts_m) > len(shifts_m)
     ]
-    ground_m = complex(*project_new(old.latitude, old.longitude))
+    ground_m = _compute_ground_shift_m(old, new)
     return min(majority_shifts_m or shifts_m or [ground_m], key=lambda item: abs(item - ground_m))
 
 
@@ -141,6 +152,29 @@ def _move_objects(
     objects.heading_rad[rows] = np.angle(np.exp(1j * (objects.heading_rad[rows] + turns_rad)))
 
 
+def _find_duplicates(
+    objects: ObjectTable, rows: slice, unmoved_m: NDArray[np.complex128]
+) -> NDArray[np.bool_]:
+    """Return which of rows duplicate another, now that they have moved from unmoved_m.
+
+    Objects that moved together keep their distances, and are never merged. Of a road user's
+    objects, the confident one that moved least remains, since it was published in the right place.
+    """
+    positions_m, classes = objects.position_xy_m[rows] @ [1, 1j], objects.class_indices[rows]
+    distances_m = np.abs(positions_m[:, None] - positions_m)
+    has_converged = np.abs(unmoved_m[:, None] - unmoved_m) - distances_m > _MIN_CONVERGENCE_M
+    is_pair = has_converged & (distances_m < _DUPLICATE_DISTANCE_M) & (classes[:, None] == classes)
+    groups = np.arange(len(positions_m))
+    for first, second in np.argwhere(is_pair)[np.argsort(distances_m[is_pair], kind="stable")]:
+        is_first, is_second = groups == groups[first], groups == groups[second]
+        if has_converged[np.ix_(is_first, is_second)].all():
+            groups[is_second] = groups[first]
+    order = np.lexsort((np.abs(positions_m - unmoved_m), objects.scores[rows] < _CONFIDENT_SCORE))
+    is_duplicate = np.ones(len(groups), np.bool_)
+    is_duplicate[order[np.unique(groups[order], return_index=True)[1]]] = False
+    return is_duplicate
+
+
 def transfer_objects(
     objects: ObjectTable,
     old: Sequence[Intersection],
@@ -154,10 +188,15 @@ def transfer_objects(
     for item in new:
         if (index := old_indices.get(item.id)) is not None:
             start, stop = objects.offsets[index : index + 2]
+            kept_rows = np.arange(start, stop)
             if item != old[index]:
+                ground_m = _compute_ground_shift_m(old[index], item)
+                positions_m = objects.position_xy_m[start:stop] @ [1, 1j]
+                unmoved_m = np.asarray(positions_m + ground_m, np.complex128)
                 shift_m = _compute_shift_m(old[index], item)
                 _move_objects(objects, slice(start, stop), shift_m, motions)
-            rows += range(start, stop)
+                kept_rows = kept_rows[~_find_duplicates(objects, slice(start, stop), unmoved_m)]
+            rows += kept_rows.tolist()
         offsets.append(len(rows))
     columns = (column[rows] for column in objects[1:])
     return ObjectTable._make((np.array(offsets, objects.offsets.dtype), *columns))

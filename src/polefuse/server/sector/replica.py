@@ -375,7 +375,7 @@ class SectorReplica:
             self._settings = self._proposer.get_settings(frame)
             revision = self._proposer.get_settings(decision.frame + PLAN_HORIZON_FRAMES).revision
             # Poles need a new member's address before it receives their uploads.
-            self._downlink.announce_addresses(newest)
+            self._downlink.announce_addresses(time_ns, newest)
             list_hashes = self._bundles.list_hashes
             self._sessions.set_bundle_hashes(list_hashes(self._settings) + list_hashes(newest))
         if self._sessions.get_roster(self._proposer.pipeline.pole_ids).is_bundle_unused:
