@@ -266,6 +266,10 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [serve-without-home](bug-serve-without-home.md),
 [survey-half-applied-node-down](bug-survey-half-applied-node-down.md),
 [survey-updates-namesake-pole](bug-survey-updates-namesake-pole.md),
+[pull-exits-0-without-quorum](bug-pull-exits-0-without-quorum.md),
+[restore-abstains-until-node-returns](bug-restore-abstains-until-node-returns.md),
+[restore-disables-announcements](bug-restore-disables-announcements.md),
+[survey-duplicates-shared-objects](bug-survey-duplicates-shared-objects.md),
 [survey-shifts-other-poles-objects](bug-survey-shifts-other-poles-objects.md),
 [test-workers-share-ports](bug-test-workers-share-ports.md),
 [third-bundle-check-skipped](bug-third-bundle-check-skipped.md),
@@ -308,41 +312,3 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [updated-directory-lacks-bundle](bug-updated-directory-lacks-bundle.md),
 [upgrade-during-move-stalls-20-s](bug-upgrade-during-move-stalls-20-s.md),
 [upgraded-empty-sector-publishes-abstains](bug-upgraded-empty-sector-publishes-abstains.md)
-- [Cars in adjacent lanes counted as sensor noise for the whole sector](bug-adjacent-lanes-unreported-drift.md)
-- [`site apply` sends a given-up file once the site reaches its revision number](bug-apply-accepts-given-up-equal-revision.md)
-- [Two buses in lanes of 3.5 m become one](bug-buses-merge-in-standard-lanes.md)
-- [The client drops a timely spare when a reopened stream catches up](bug-client-drops-timely-spare-after-reopen.md)
-- [`site apply` and `keys` ignore that the site file is later than the nodes](bug-commands-ignore-later-site-file.md)
-- [Results that lacked nothing were flagged as incomplete](bug-complete-results-flagged-incomplete.md)
-- [Commands trust the old topology of a node that is cut off](bug-cut-off-node-resolves-stale-names.md)
-- [Commands trust the old names of a zone that is cut off](bug-cut-off-zone-resolves-stale-names.md)
-- [Cyclists let calibration lay one pavement on the other](bug-cyclists-reenable-pavement-shift.md)
-- [Replicas serve abstains of a removed intersection, and disagree](bug-empty-sector-serves-abstains.md)
-- [An epoch that is learned late is applied to frames that did not use it](bug-epoch-learned-late.md)
-- [Two equally slow paths keep a subscriber late](bug-equally-slow-paths.md)
-- [On Python 3.11.2, the adapter's final write is not repeated](bug-final-write-on-python-3-11-2.md)
-- [The centre in a hint ignored calibration, and confused agents of 0.2.0](bug-hint-centre-ignores-correction.md)
-- [`keys revoke-pole NAME` revokes another pole before a restore](bug-keys-on-copies-resolve-old-names.md)
-- [A late pole was shifted along the street, and then excluded (partly open)](bug-late-pole-shifted-and-excluded.md)
-- [A late pole discarded another pole's correction](bug-latency-discards-other-poles-correction.md)
-- [Heavy occlusion blocked the first correction (partly open)](bug-occlusion-blocks-first-correction.md)
-- [Calibration laid one pavement on the other (partly open)](bug-pavements-laid-on-each-other.md)
-- [The member that knows a forgotten epoch truncates replays](bug-replay-ends-before-stale-frames-arrive.md)
-- [A cut-off replica ends the replay of a removed intersection before its first result](bug-replay-ends-empty-on-cut-off-replica.md)
-- [The replay and the subscription of a sector's last intersection never end](bug-replay-of-removed-intersection-never-ends.md)
-- [A corrected survey published shared road users twice (partly open)](bug-survey-duplicates-shared-objects.md)
-- [After a restore lowered the revision, poles ignored all announcements](bug-restore-disables-announcements.md)
-- [`site pull` exited 0 while a majority still served a revoked token](bug-pull-exits-0-without-quorum.md)
-- [A node fails as a restore resumes, and the sector abstains while it is down (open)](bug-restore-abstains-until-node-returns.md)
-- [A restore succeeded while saved frames still read 503](bug-restore-succeeds-with-unreadable-frames.md)
-- [A sector that returns to a node after its directory expired blocks the node's backup](bug-returned-sector-blocks-backup.md)
-- [A heading that is surveyed 180° off stays uncorrected and unreported](bug-reversed-heading-unreported.md)
-- [A shared stream does not learn of a removal while a node is cut off](bug-shared-stream-never-learns-removal.md)
-- [A slow camera on a small budget lost waiting cars](bug-slow-camera-small-budget-loses-waiting-cars.md)
-- [The spare stream saturates a narrow link and is never dropped](bug-spare-stream-congests-link.md)
-- [A pole that is suddenly turned often stays uncorrected and unreported](bug-sudden-turn-uncorrected.md)
-- [A pole that was off disabled the test on past traffic](bug-third-pole-off-disables-history-check.md)
-- [After `add-node` and `pull` during an unmount, the site refuses every revocation](bug-unmounted-add-node-blocks-revocation.md)
-- [A directory that a site command brought up to date cannot restore the site](bug-updated-directory-lacks-bundle.md)
-- [A restart without a witness, as a move begins, stops a sector for 20 s](bug-upgrade-during-move-stalls-20-s.md)
-- [An upgraded empty sector publishes abstains that replays omit](bug-upgraded-empty-sector-publishes-abstains.md)
