@@ -16,8 +16,7 @@ of it. Deciding the frames as lost would give subscribers no outcome where an ab
 **Cost.** The outage of such a sector ends 2 to 4 s later, for all its intersections. If the epoch also moves a replica and a member
 fails in those seconds, the sector abstains until that member returns or is declared destroyed.
 
-**Open.** The mark is in memory. If the nodes restart between the permit and the decision of the epoch, the old layout is used again
-until the epoch starts. Unmarked snapshots, which resume without a permit, should behave alike (read, not run). Applying the rule at every start was rejected:
-a power failure during a blocked change would then stop all results. `test_restart_during_a_restore_revives_no_replaced_survey` is expected to fail.
+**Later fixes** made the mark [durable](bug-restart-during-restore-revives-layout.md), and limited the abstain to the
+[intersections that need it](bug-restore-abstains-until-node-returns.md).
 
 **Test.** `test_restore_publishes_no_result_with_a_replaced_survey` in `tests/sector/test_restored_sites.py`.

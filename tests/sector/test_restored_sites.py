@@ -1,11 +1,14 @@
 """A restore whose copies have another revision than the site file or the poles."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
 from polefuse.config.site import Replica
 from polefuse.replication.interface import Permit, ReadStatus
 from polefuse.results.packing import unpack_outcome
+from polefuse.results.tables import AbstainReason
 from tests.pole.detectors import Detector, DetectorCluster, list_pedestrians
 from tests.sector.cluster import list_fused_poles, start_cluster
 from tests.sector.test_maintenance import shift_north
@@ -54,6 +57,85 @@ def test_restore_publishes_no_result_with_a_replaced_survey(centre_shift_m, kill
     assert not counts["false"]
     counts = cluster.count_errors(list_pedestrians, 10)
     assert counts["road_users"] and not counts["missed"]
+
+
+def wait_for_outcome(cluster):
+    assert any(cluster.run_frames(0.1) for _ in range(1000))
+
+
+@pytest.mark.parametrize("served_frame_count", [0, 3, 12])
+def test_restart_during_a_restore_revives_no_replaced_survey(served_frame_count):
+    cluster = DetectorCluster([[Detector(list_pedestrians)]])
+    start_from_copies(cluster, back_up_before_a_survey(cluster, centre_shift_m=0.2))
+    send_permits(cluster)
+    wait_for_outcome(cluster)
+    cluster.run_frames(served_frame_count)
+    for node, disk in list(cluster.disks.items()):
+        cluster.start_replica(node, disk=disk)
+    counts = cluster.count_errors(list_pedestrians, 150)
+    assert counts["road_users"] > counts["missed"]
+    assert not counts["false"]
+
+
+def test_owner_that_misses_the_permit_revives_no_replaced_survey():
+    cluster = DetectorCluster([[Detector(list_pedestrians)]])
+    start_from_copies(cluster, back_up_before_a_survey(cluster, centre_shift_m=0.2))
+    for node in cluster.settings.members[1:]:
+        cluster.replicas[node].apply_permit(cluster.read_clocks(), Permit(accepts_loss=True))
+    counts = cluster.count_errors(list_pedestrians, 150)
+    assert counts["road_users"] > counts["missed"]
+    assert not counts["false"]
+
+
+def block_restored_move(cluster, copies, **changes):
+    """Restore copies after node 3 has replaced node 2, and kill node 3 as service resumes."""
+    del copies[2]
+    cluster.change_sector(replicas=tuple(Replica(node, 0) for node in (0, 1, 3)), **changes)
+    start_from_copies(cluster, copies)
+    cluster.start_replica(3)
+    cluster.run_frames(20)
+    send_permits(cluster)
+    wait_for_outcome(cluster)
+    del cluster.replicas[3]
+
+
+def test_node_failure_during_a_restore_stops_no_unchanged_intersection():
+    cluster = start_cluster()
+    first, second = cluster.all_intersections
+    cluster.change_sector(intersections=(first, replace(second, poles=second.poles[:-1])))
+    cluster.run_frames(50)
+    block_restored_move(cluster, back_up_nodes(cluster), intersections=(first, second))
+    outcomes = cluster.run_frames(200)
+    assert len(outcomes) > 100
+    assert list_fused_poles(outcomes[-20:]) == {*cluster.settings.pole_ids[:-1]}
+    assert all(outcome.is_incomplete[1] for outcome in outcomes[-100:])
+    assert not all(outcome.is_incomplete[0] for outcome in outcomes[-100:])
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_blocked_restore_abstains_only_for_new_intersections_and_centres(restarts):
+    cluster = start_cluster(spare_count=2)
+    removed, moved, kept, added = cluster.all_intersections
+    cluster.change_sector(intersections=(removed, moved, kept))
+    for pole in kept.poles:
+        cluster.boot_pole(pole.id)
+    cluster.run_frames(50)
+    intersections = shift_north(moved, 5), kept, added
+    block_restored_move(cluster, back_up_nodes(cluster), intersections=intersections)
+    outcomes = cluster.run_frames(150)
+    for node in (0, 1) if restarts else ():
+        cluster.start_replica(node, disk=cluster.disks[node])
+    outcomes += cluster.run_frames(100)
+    assert {tuple(item.intersection_ids) for item in outcomes} == {(moved.id, kept.id, added.id)}
+    expected_reasons = AbstainReason.OUTAGE, AbstainReason.NONE, AbstainReason.OUTAGE
+    assert {tuple(item.abstain_reasons) for item in outcomes[-20:]} == {expected_reasons}
+    assert list_fused_poles(outcomes) == {pole.id for pole in kept.poles}
+    for node in (2, 3):
+        cluster.start_replica(node, disk=cluster.disks[node])
+    outcomes = cluster.run_frames(150)
+    assert not outcomes[-1].abstain_reasons[:2].any()
+    for previous, outcome in itertools.pairwise(outcomes):
+        assert {*previous.objects.object_ids} & {*outcome.objects.object_ids}
 
 
 def test_restore_leaves_no_frame_of_an_added_intersection_without_an_outcome():

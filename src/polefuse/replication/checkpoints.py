@@ -25,7 +25,7 @@ def build_checkpoint(
     previous = FrameSet(learner.durable_manifest.stored_bounds)
     if omitted_bounds := previous.subtract(FrameSet(manifest.stored_bounds)).bounds:
         fail_invariant(f"a checkpoint omits the frames {omitted_bounds}, whose votes are pruned")
-    epochs_record = epochs.build_record()
+    epochs_record = epochs.build_record(learner.known)
     return [epochs_record, losses.record, *acceptor.list_records(), manifest]
 
 

@@ -12,7 +12,7 @@ from polefuse.constants import PLAN_HORIZON_FRAMES
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.storage_requests import EpochsRecord
-from polefuse.replication.values import NO_FRAME, NO_HISTORY, Epoch, Span
+from polefuse.replication.values import NO_FRAME, NO_HISTORY, Configuration, Epoch, Span
 
 # Older epochs drop their application payload, which only live frames need.
 _PAYLOAD_EPOCH_COUNT: Final = 3
@@ -31,6 +31,7 @@ class EpochList:
         checksum: 0 while items is empty.
         expiry_frame: The highest Epoch.expiry_frame.
         paused_frame: See Learner.learn_epochs.
+        restored_target: The target with which a restore resumed service. Its epoch may be lost.
         stale_frames: The frames that a quorum may have decided without knowing their epoch.
     """
 
@@ -40,6 +41,7 @@ class EpochList:
         self.history_id = NO_HISTORY
         self.expiry_frame = 0
         self.paused_frame = NO_FRAME
+        self.restored_target: Configuration | None = None
         self.stale_frames = FrameSet()
         self._newest_first: list[Epoch] = []
         self._checksums = deque[int](maxlen=_CHECKSUM_COUNT)  # the latest values of checksum
@@ -83,9 +85,19 @@ class EpochList:
         extended.merge_epochs([*self.items, next_epoch])
         return extended.checksum == checksum
 
-    def build_record(self) -> EpochsRecord:
+    def find_pending_restore(self, known: FrameSet) -> Configuration | None:
+        """Return restored_target, unless known has all frames of the earlier revisions."""
+        if (restored := self.restored_target) is not None:
+            for epoch in self.items:
+                if epoch.configuration.revision >= restored.revision:
+                    unknown_frame = known.find_absent(self.items[0].first_frame)
+                    return restored if unknown_frame < epoch.first_frame else None
+        return restored
+
+    def build_record(self, known: FrameSet) -> EpochsRecord:
         """Return the record from which Learner.restore_epochs rebuilds this state."""
-        return EpochsRecord(self.items, self.paused_frame, self.stale_frames.bounds.copy())
+        stale_bounds, restored = self.stale_frames.bounds.copy(), self.find_pending_restore(known)
+        return EpochsRecord(self.items, self.paused_frame, stale_bounds, restored)
 
     def mark_missed_epochs(self, previous: list[Epoch], stop_frame: int) -> None:
         """Add to stale_frames those before stop_frame in the epochs that previous lacks."""

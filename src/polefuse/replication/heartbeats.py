@@ -76,6 +76,7 @@ class Heartbeats:
         elif summary.epoch_checksum != self._membership.epochs.checksum:
             self._reconfigurer.send_epochs(node)
         if self._membership.epochs.items:  # Until then, node may hold another history.
+            self._learner.merge_restore(summary.restored_revision)
             self._losses.merge_confirmations(summary.losses)
             self._losses.clear_repaired_losses()
             history_id = self._membership.epochs.history_id
@@ -98,6 +99,7 @@ class Heartbeats:
 
     def _build_summary(self) -> Summary:
         now, clock = self._timeline.now, self._timeline.clock
+        restored = self._membership.epochs.find_pending_restore(self._learner.known)
         return Summary(
             incarnation=self._membership.identity.incarnation,
             monotonic_ns=now.monotonic_ns,
@@ -124,4 +126,5 @@ class Heartbeats:
             target_revision=self._membership.target.revision,
             target_retention_frames=self._membership.target.retention_frames,
             stale_bounds=self._membership.epochs.stale_frames.bounds,
+            restored_revision=restored.revision if restored else 0,
         )

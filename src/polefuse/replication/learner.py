@@ -33,7 +33,15 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
 )
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import LOST_OUTCOME, NO_FRAME, Epoch, HistoryEntry, Span, Value
+from polefuse.replication.values import (
+    LOST_OUTCOME,
+    NO_FRAME,
+    Configuration,
+    Epoch,
+    HistoryEntry,
+    Span,
+    Value,
+)
 from polefuse.replication.vote_writer import VoteWriter
 
 
@@ -95,7 +103,20 @@ class Learner:
         self.discard_founding_epoch()
         self._membership.epochs.merge_epochs(record.epochs)
         self._membership.epochs.paused_frame = record.paused_frame
+        self._membership.epochs.restored_target = record.restored_target
         self.merge_stale_frames(record.stale_bounds)
+
+    def record_restore(self, target: Configuration) -> None:
+        """Note that a restore resumes service with target. It is durable before any later vote."""
+        if (epochs := self._membership.epochs).restored_target != target:
+            epochs.restored_target = target
+            self._writer.write_record(epochs.build_record(self.known))
+
+    def merge_restore(self, revision: int) -> None:
+        """Adopt a peer's pending restore with revision, once the target is at least as new."""
+        target, restored = self._membership.target, self._membership.epochs.restored_target
+        if (restored.revision if restored else 0) < revision <= target.revision:
+            self.record_restore(target)
 
     def merge_stale_frames(self, bounds: list[int]) -> None:
         """Add the unexpired frames of bounds to EpochList.stale_frames."""
@@ -165,7 +186,7 @@ class Learner:
             known.mark_missed_epochs(previous, max(self.known.bounds, default=0))
             if all(revisions) and revisions != [*map(known.get_plan_revision, frames)]:
                 known.paused_frame = frame + EPOCH_HORIZON_FRAMES
-            self._writer.write_record(known.build_record())
+            self._writer.write_record(known.build_record(self.known))
 
     def learn_span(self, span: Span) -> None:
         """Record a decided span."""

@@ -47,8 +47,6 @@ class Membership:
         self.node = identity.node
         self.target = target
         self.configuration_checksum = 0  # of target
-        # The target with which a restore resumed service. Its epoch may be among the lost data.
-        self.restored_target: Configuration | None = None
         self.epochs = EpochList()
         self.had_history = False  # The host record shows that this sector was started before.
         self.peers: Mapping[int, Peer] = {}
@@ -64,7 +62,7 @@ class Membership:
 
     def get_outage_outcome(self, epoch: Epoch) -> bytes:
         """Return the outage outcome of epoch, or that of restored_target if it is later."""
-        own, restored = epoch.configuration, self.restored_target
+        own, restored = epoch.configuration, self.epochs.restored_target
         if (own.revision, own.payload) == (self.target.revision, self.target.payload):
             own = self.target  # In an epoch of 0.2.0, the outcome of an empty sector has a row.
         return (restored if restored and restored.revision > own.revision else own).outage_outcome

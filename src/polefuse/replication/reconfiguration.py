@@ -77,8 +77,9 @@ class Reconfigurer:
 
     def _accept_losses(self, permit: Permit) -> None:
         losses, learner = self._losses, self._learner
-        if learner.stream_frame == NO_FRAME:
-            self._membership.restored_target = self._membership.target
+        is_pending = self._membership.epochs.find_pending_restore(learner.known) is not None
+        if learner.stream_frame == NO_FRAME or is_pending:
+            learner.record_restore(self._membership.target)
         if permit.current_frame is not None and losses.discard_future_confirmations(
             permit.current_frame, self._fence.highest_frame
         ):

@@ -360,8 +360,8 @@ class Replica:
 
     @property
     def restored_target(self) -> Configuration | None:
-        """The target with which a restore resumed service in this run, if one did."""
-        return self._membership.restored_target
+        """The target with which a restore resumed service; it overrides earlier epochs."""
+        return self._membership.epochs.restored_target
 
     @property
     def owner_node(self) -> int | None:

@@ -10,7 +10,15 @@ from typing import ClassVar, Final
 import msgspec
 
 from polefuse.replication.limits import MAX_FRAME, MAX_READ_BYTES
-from polefuse.replication.values import NO_FRAME, NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
+from polefuse.replication.values import (
+    NO_FRAME,
+    NO_HISTORY,
+    Ballot,
+    Configuration,
+    Epoch,
+    HistoryEntry,
+    Span,
+)
 
 
 class _Record(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -47,6 +55,7 @@ class EpochsRecord(_Record, frozen=True, tag=4):
     epochs: list[Epoch]
     paused_frame: int = NO_FRAME  # of the EpochList
     stale_bounds: list[int] = []  # of EpochList.stale_frames
+    restored_target: Configuration | None = None  # of the EpochList, while it is pending
 
 
 class ManifestRecord(_Record, frozen=True, tag=5):

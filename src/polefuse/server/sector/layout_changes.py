@@ -3,7 +3,7 @@
 import cmath
 import dataclasses
 from collections.abc import Mapping, Sequence
-from typing import Final, TypeAlias
+from typing import Any, Final, TypeAlias, TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,7 +13,14 @@ from polefuse.config.geography import LocalProjection
 from polefuse.config.layout import SectorLayout
 from polefuse.config.site import Intersection
 from polefuse.fusion.sector_fusion import SectorFusion
-from polefuse.results.tables import ObjectTable
+from polefuse.results.tables import (
+    UNKNOWN_EVIDENCE_AGE_MS,
+    AbstainReason,
+    HazardTable,
+    ObjectTable,
+    SectorOutcome,
+    TokenTable,
+)
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.plan import Plan, allocate_plan
 
@@ -27,6 +34,11 @@ _SHIFT_TOLERANCE_M: Final = 1.0
 _DUPLICATE_DISTANCE_M: Final = 1.0
 _MIN_CONVERGENCE_M: Final = 0.5
 _CONFIDENT_SCORE: Final = 0.5
+_Table = TypeVar("_Table", ObjectTable, HazardTable, TokenTable)
+
+
+def _has_same_centre(old: Intersection, new: Intersection) -> bool:
+    return (old.latitude, old.longitude) == (new.latitude, new.longitude)
 
 
 def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> SectorSettings:
@@ -42,7 +54,7 @@ def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> Sec
     intersections = []
     for old in settings.sector.intersections:
         new = targets.get(old.id, old)
-        if (new.latitude, new.longitude) != (old.latitude, old.longitude):
+        if not _has_same_centre(old, new):
             new = old
         poles = {pole.id: pole for pole in new.poles}
         intersections.append(replace(new, poles=tuple(poles.get(p.id, p) for p in old.poles)))
@@ -51,14 +63,77 @@ def adopt_fusion_inputs(settings: SectorSettings, target: SectorSettings) -> Sec
     return dataclasses.replace(settings, sector=sector)
 
 
+def _find_absent_poles(settings: SectorSettings, other: SectorSettings) -> NDArray[np.bool_]:
+    """Return, per pole of settings, whether the same intersection of other lacks it."""
+    memberships, other_memberships = (
+        [(item.id, pole.id) for item in sector.intersections for pole in item.poles]
+        for sector in (settings.sector, other.sector)
+    )
+    retained = set(other_memberships)
+    return np.array([membership not in retained for membership in memberships], np.bool_)
+
+
 def find_departed_poles(settings: SectorSettings, target: SectorSettings) -> NDArray[np.bool_]:
     """Return, per pole of settings, whether a later target has taken it from its intersection."""
-    memberships, target_memberships = (
-        [(item.id, pole.id) for item in sector.intersections for pole in item.poles]
-        for sector in (settings.sector, target.sector)
+    return _find_absent_poles(settings, target if target.revision > settings.revision else settings)
+
+
+def _index_current_intersections(
+    settings: SectorSettings, restored: SectorSettings
+) -> dict[int, Intersection]:
+    """Return by ID the intersections of restored that settings has with the same centre."""
+    old = {item.id: item for item in settings.sector.intersections}
+    return {
+        item.id: item
+        for item in restored.sector.intersections
+        if item.id in old and _has_same_centre(old[item.id], item)
+    }
+
+
+def find_obsolete_poles(settings: SectorSettings, restored: SectorSettings) -> NDArray[np.bool_]:
+    """Return, per pole of settings, whether adopt_fusion_inputs finds no pose in restored."""
+    current = _index_current_intersections(settings, restored)
+    is_current = [item.id in current for item in settings.sector.intersections for _ in item.poles]
+    return find_departed_poles(settings, restored) | ~np.array(is_current, np.bool_)
+
+
+def _select_table(table: _Table, indices: NDArray[np.int64]) -> _Table:
+    """Return the rows of the intersections at indices. An index past the last has no rows."""
+    offsets = np.append(table.offsets, table.offsets[-1])
+    rows = [row for index in indices for row in range(offsets[index], offsets[index + 1])]
+    selected_offsets = np.append(0, np.diff(offsets)[indices].cumsum())
+    columns: list[NDArray[Any]] = [np.asarray(column)[rows] for column in table[1:]]
+    return type(table)(selected_offsets, *columns)
+
+
+def select_intersections(outcome: SectorOutcome, intersection_ids: list[int]) -> SectorOutcome:
+    """Return outcome for intersection_ids. One that it lacks abstains with `outage`."""
+    known = {key: index for index, key in enumerate(outcome.intersection_ids.tolist())}
+    indices = np.array([known.get(key, len(known)) for key in intersection_ids], np.int64)
+    return outcome._replace(
+        intersection_ids=np.array(intersection_ids, np.int64),
+        abstain_reasons=np.append(outcome.abstain_reasons, np.uint8(AbstainReason.OUTAGE))[indices],
+        evidence_age_ms=np.append(outcome.evidence_age_ms, UNKNOWN_EVIDENCE_AGE_MS)[indices],
+        objects=_select_table(outcome.objects, indices),
+        hazards=_select_table(outcome.hazards, indices),
+        tokens=_select_table(outcome.tokens, indices),
+        is_incomplete=np.append(outcome.is_incomplete, False)[indices],
     )
-    retained = set(target_memberships if target.revision > settings.revision else memberships)
-    return np.array([membership not in retained for membership in memberships], np.bool_)
+
+
+def transfer_outcome(
+    outcome: SectorOutcome, settings: SectorSettings, restored: SectorSettings
+) -> SectorOutcome:
+    """Return outcome, which has the layout of settings, for the intersections of restored.
+
+    An intersection that is new or has a new centre abstains. One with a new pole is incomplete.
+    """
+    current = _index_current_intersections(settings, restored)
+    ids = [] if restored.is_empty else restored.layout.intersection_ids.tolist()
+    outcome = select_intersections(select_intersections(outcome, [*current]), ids)
+    extended_rows = restored.layout.pole_intersection_rows[_find_absent_poles(restored, settings)]
+    outcome.is_incomplete[extended_rows] = True
+    return outcome
 
 
 def transfer_plan(plan: Plan, old_pole_ids: list[int], new_pole_ids: list[int]) -> Plan:

@@ -26,7 +26,11 @@ from polefuse.results.tables import (
     HazardTable,
     ObjectTable,
 )
-from polefuse.server.sector.layout_changes import ObjectMotions, transfer_objects
+from polefuse.server.sector.layout_changes import (
+    ObjectMotions,
+    select_intersections,
+    transfer_objects,
+)
 from polefuse.server.sector.recent_objects import complete_objects
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.server.sector.status import IntersectionStatus
@@ -98,10 +102,8 @@ class DecidedOutcomes:
         keys = intersection_ids.tolist()
         return np.array([ages_ms.get(key, UNKNOWN_EVIDENCE_AGE_MS) for key in keys], np.int64)
 
-    def extract_objects(
-        self, frame: int, motions: ObjectMotions | None = None
-    ) -> ObjectTable | None:
-        """Return the objects of result_frame in the layout of frame, if their own is known.
+    def extract_objects(self, frame: int, motions: ObjectMotions | None = None) -> ObjectTable:
+        """Return the objects of result_frame in the layout of frame.
 
         An intersection that abstains in result_frame contributes its last recent result.
         """
@@ -114,8 +116,8 @@ class DecidedOutcomes:
         old, new = (
             item.sector.intersections for item in (self._result_settings, self._get_settings(frame))
         )
-        if outcome.intersection_ids.tolist() != [item.id for item in old]:
-            return None
+        if outcome.intersection_ids.tolist() != (old_ids := [item.id for item in old]):
+            outcome = select_intersections(outcome, old_ids)  # See transfer_outcome.
         if old == new:
             return outcome.objects
         return transfer_objects(outcome.objects, old, new, motions or {})

@@ -200,11 +200,10 @@ class SectorPipeline:
             was_incomplete = outcomes.find_incomplete_results(self.layout.intersection_ids)
             self._resumptions.inherit_flags(was_incomplete)
             objects = outcomes.extract_objects(frame, self._compute_object_motions())
-            if objects is not None:
-                hazards = outcomes.extract_hazards(self.layout.intersection_ids)
-                self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
-                has_result = outcomes.find_results(self.layout.intersection_ids)
-                self._resumptions.record_results(outcomes.result_frame, has_result)
+            hazards = outcomes.extract_hazards(self.layout.intersection_ids)
+            self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
+            has_result = outcomes.find_results(self.layout.intersection_ids)
+            self._resumptions.record_results(outcomes.result_frame, has_result)
         self.predecessor = None
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
             self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)

@@ -9,15 +9,21 @@ from polefuse.planner.modes import PlanMode
 from polefuse.replication.interface import Instant, ProposalRequest
 from polefuse.replication.limits import NEVER_NS
 from polefuse.replication.replica import Replica
-from polefuse.replication.values import Owner
+from polefuse.replication.values import Configuration, Owner
 from polefuse.replication.worker_load import LoadLevel, WorkerLoad
+from polefuse.results.packing import pack_outcome, unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.closing import CloseTimer
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.frame_plan import FramePlan, encode_frame_plan
 from polefuse.server.sector.ingest import Ingest
-from polefuse.server.sector.layout_changes import adopt_fusion_inputs, find_departed_poles
+from polefuse.server.sector.layout_changes import (
+    adopt_fusion_inputs,
+    find_departed_poles,
+    find_obsolete_poles,
+    transfer_outcome,
+)
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.pipeline import SectorPipeline
 from polefuse.server.sector.plan_builder import PlanBuilder
@@ -63,6 +69,8 @@ class FrameProposer:
         model_hash = bundles.list_hashes(settings)[0]
         self._settings = {settings.build_configuration(model_hash).payload: settings}
         self._pipeline_settings = self._target = self._early_target = settings
+        self._restored_target: Configuration | None = None
+        self._restored_settings: SectorSettings | None = None  # decoded from _restored_target
         self.pipeline = self._create_pipeline(settings)
         self._earlier_refused_birth_count = 0
 
@@ -95,6 +103,9 @@ class FrameProposer:
 
     def get_settings(self, frame: int) -> SectorSettings:
         """Return the settings of the epoch of frame, or the newest used if it is unknown."""
+        if (target := self._replica.restored_target) and target is not self._restored_target:
+            self._restored_target, self._restored_settings = target, decode_settings(target)
+            self._settings.clear()
         epoch = self._replica.get_epoch(frame)
         if epoch is None or not (payload := epoch.configuration.payload):
             return self._pipeline_settings
@@ -102,7 +113,10 @@ class FrameProposer:
             if len(self._settings) >= _CACHED_SETTINGS_COUNT:
                 del self._settings[next(iter(self._settings))]
             settings = decode_settings(epoch.configuration).limit_budget(self._target)
-            self._settings[payload] = adopt_fusion_inputs(settings, self._early_target)
+            targets = self._restored_settings or settings, self._early_target
+            for later in sorted(targets, key=lambda item: item.revision):
+                settings = adopt_fusion_inputs(settings, later)
+            self._settings[payload] = settings
         return self._settings[payload]
 
     def update_requests(self, time_ns: int, requests: list[ProposalRequest]) -> None:
@@ -256,10 +270,7 @@ class FrameProposer:
         is_overload = is_skipping or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
         self._counters.economy_frame_count += mode != PlanMode.NORMAL
-        restore_abstain = self._find_restore_abstain()
-        if restore_abstain:
-            outcome = restore_abstain
-        elif grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
+        if grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
             is_failover = is_takeover and not collection.has_arrivals
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
             if is_skipping:
@@ -275,9 +286,12 @@ class FrameProposer:
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
-        if self._pipeline_settings.is_empty and not restore_abstain:
+        if self._pipeline_settings.is_empty:
             # Without a model hash it differs from the outage outcome, and so counts as served.
             outcome = self._pipeline_settings.build_abstain("", AbstainReason.NO_EVIDENCE)
+        if restored := self._find_later_restore():
+            unpacked = unpack_outcome(outcome)
+            outcome = pack_outcome(transfer_outcome(unpacked, self._pipeline_settings, restored))
         plan = plans.build_plan(
             frame,
             self.get_settings,
@@ -288,17 +302,10 @@ class FrameProposer:
         )
         return outcome, encode_frame_plan(plan), next_owner
 
-    def _find_restore_abstain(self) -> bytes | None:
-        """Return an outage abstain while the pipeline has a layout that only a restore has revived.
-
-        The epoch that replaced it is lost, and the outage lasts until one starts again.
-        """
-        settings, restored = self._pipeline_settings, self._replica.restored_target
-        if restored is None or restored.revision <= settings.revision:
-            return None
-        target = decode_settings(restored)
-        is_same = target.sector.intersections == settings.sector.intersections
-        return None if is_same and target.is_empty == settings.is_empty else restored.outage_outcome
+    def _find_later_restore(self) -> SectorSettings | None:
+        """Return the settings of a restore that has revived the pipeline's earlier epoch."""
+        restored, revision = self._restored_settings, self._pipeline_settings.revision
+        return restored if restored and restored.revision > revision else None
 
     def _record_foreign_repeats(self, collection: FrameCollection) -> None:
         """Count the token-less uploads that this replica received for another owner's frames."""
@@ -331,6 +338,8 @@ class FrameProposer:
                 fusion, self.pipeline = self.pipeline.fusion, self._create_pipeline(settings)
                 self.pipeline.predecessor = previous.layout, fusion
             self.pipeline.is_departed = find_departed_poles(settings, self._early_target)
+            if restored := self._find_later_restore():
+                self.pipeline.is_departed |= find_obsolete_poles(settings, restored)
         if self.calibration_snapshot:
             self.pipeline.fusion.calibration.restore_snapshot(self.calibration_snapshot)
             self.calibration_snapshot = b""
