@@ -13,8 +13,18 @@ and the access list's revision, and a command combined an older site with a newe
 **old-site-restore-blocks-changes.** The next tester model restored a site with an old site directory. The nodes then counted only with all voters, for good, so one
 dead node blocked every command. A node now forgets the later revisions when it accepts a proposal, and `site restore` runs such a round. [A later fix](bug-restore-revives-lost-change.md) limits which commands may.
 
-**Open where the cache directory is lost too,** as `test_revision_keeps_its_content_after_a_forgotten_vote` in `tests/known_issues/` shows. The two survivors then cannot tell this from the case in which no change was made. So the only safe rule is that an emptied node does not vote until it has heard from every other voter. This was designed, and not built: if the other node is dead for
-good, it blocks every revocation, and also the `add-node` that must precede `--destroyed` on three nodes. Ending that wait needs a new way to declare a node destroyed.
+**Fixed where the cache directory is lost too.** The two survivors cannot tell this from the case in which no change was made, so the emptied node must not count.
+A node that finds no vote in either directory, or only a `cp -a` copy of one, marks its vote with `lacks_earlier_votes`, durably. Its promise counts only if the unmarked
+voters that answer have half of the weight, and so intersect every quorum, or if all voters answer. It accepts only a ballot that it has promised since the loss.
+The mark ends with such an acceptance, or when the node has fetched the votes of such a set of peers on its own configuration, and has taken their highest promise and accepted proposal.
+It asks for them every second. A new site's nodes look the same, so `site bootstrap` ends with an empty round.
 
-What limits it today: a node that starts with the current site files knows every finished change, a command sends its directory's newer access list before it proposes, `status` names a node with other content, and such a node stops serving
-once two peers have a newer access list.
+The rule had been rejected at first, because it blocks every change if the third node is dead for good. But two of three disks are lost then, and the manual's remedy for that
+works: an empty server under the dead node's name and address lets all voters answer.
+
+**Cost.** With one of three machines new and another down since before that, nothing can be changed or revoked. There is one more endpoint, and one more optional field in a vote.
+
+**Limit.** An old vote file passes for current if the cache directory is lost and the file's times show no copy, as after a volume snapshot on a new machine.
+The two survivors serve their old access list until the third node returns, since neither knows of another.
+
+**Tests.** `tests/server/test_forgotten_votes.py`. The in-process fixture now lets its three new nodes hear each other first, as a bootstrap does.

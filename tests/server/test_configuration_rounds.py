@@ -50,6 +50,11 @@ class LossyCluster:
         for node in MEMBERS:
             (path / str(node)).mkdir(parents=True)
             self.restart_node(node)
+        for node in MEMBERS:
+            self.recover_vote(node, MEMBERS)
+
+    def recover_vote(self, node, peers):
+        self.stores[node].recover_vote({peer: self.stores[peer].get_vote() for peer in peers})
 
     def restart_node(self, node):
         self.stores[node] = ConfigurationStore(

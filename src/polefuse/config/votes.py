@@ -5,6 +5,7 @@ preceding configuration, so a spare node that is down costs no quorum.
 """
 
 from collections import Counter
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -37,6 +38,9 @@ class Vote(Record, frozen=True, omit_defaults=True):
     is_incomplete: bool = False
     # The data directory that received accepted is gone, and only the cache directory had it.
     is_recovered: bool = False
+    # The node has started without a record of its votes, and has not caught up since. It may have
+    # promised and accepted anything, in this round or in a later one.
+    lacks_earlier_votes: bool = False
 
 
 def list_voters(site: Site) -> list[Node]:
@@ -63,12 +67,35 @@ def compute_vote_weights(site: Site) -> dict[Node, int]:
     }
 
 
+def intersects_every_quorum(weights: Mapping[Node, int], votes: Mapping[Node, Vote]) -> bool:
+    """Return whether votes show every decision of which any voter in weights has a record."""
+    known_weight = sum(
+        weight
+        for node, weight in weights.items()
+        if node in votes and not votes[node].lacks_earlier_votes
+    )
+    return 2 * known_weight >= sum(weights.values()) or votes.keys() >= weights.keys()
+
+
+def merge_votes(own: Vote, others: Iterable[Vote]) -> Vote:
+    """Return a vote with the highest promise and the highest accepted proposal of one round."""
+    votes = [own, *others]
+    latest = max(
+        votes,
+        key=lambda vote: (vote.accepted.ballot if vote.accepted else (0, 0), not vote.is_recovered),
+    )
+    promised = max(vote.promised for vote in votes)
+    return Vote(own.base_checksum, promised, latest.accepted, is_recovered=latest.is_recovered)
+
+
 def cast_vote(current: Configuration, vote: Vote, proposal: Proposal) -> Vote:
     """Return the state after proposal. Raise InputError if its successor cannot follow current."""
     if proposal.base_checksum != vote.base_checksum or proposal.ballot < vote.promised:
         return vote
     if proposal.successor is None:
         return replace(vote, promised=proposal.ballot)
+    if vote.lacks_earlier_votes and proposal.ballot != vote.promised:
+        return vote  # The ballot may predate a higher one that this node has forgotten.
     if proposal.successor == current:
         return Vote(vote.base_checksum, proposal.ballot, replace(proposal, successor=None))
     validate_successor(current, proposal.successor)

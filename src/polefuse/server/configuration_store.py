@@ -1,6 +1,7 @@
 """A node's durable copy of the configuration, and its vote on the next one."""
 
 import contextlib
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Final, Literal, TypeVar
 
@@ -17,10 +18,20 @@ from polefuse.config.revisions import (
     seal_released_revision,
 )
 from polefuse.config.site import Record
-from polefuse.config.votes import Proposal, Vote, cast_vote, list_voters
+from polefuse.config.votes import (
+    Proposal,
+    Vote,
+    cast_vote,
+    compute_vote_weights,
+    intersects_every_quorum,
+    list_voters,
+    merge_votes,
+)
+from polefuse.constants import SECOND_NS
 from polefuse.durability import sync_directory
 from polefuse.errors import InputError
 from polefuse.server.configuration_vote import (
+    UNKNOWN_VOTE,
     HostVote,
     save_host_record,
     select_vote,
@@ -96,7 +107,11 @@ class ConfigurationStore:
                 _choose_installed(stored.access, access),
             )
         # It is kept if it is for another configuration, which the node may yet fetch again.
-        self._vote = _load_optional_file(self._vote_path, Vote) or Vote("")
+        self._vote = _load_vote(self._vote_path)
+        # Versions up to 0.2.0, whose file has no checksum, wrote no vote before the first round.
+        self._is_vote_unsaved = bool(stored and not self._saved) and not self._vote_path.exists()
+        if self._is_vote_unsaved:
+            self._vote = Vote("", lacks_earlier_votes=_is_copied_file(self._path))
         self._host_vote = _load_optional_file(self._host_path, HostVote) or HostVote()
         self._use_configuration(self.configuration)
         try:
@@ -127,7 +142,7 @@ class ConfigurationStore:
 
     def adopt_accepted_proposal(self, decided_checksums: set[str]) -> None:
         """Adopt the successor that this node has accepted, if it has one of decided_checksums."""
-        vote = select_vote(self.configuration, self._checksum, self._vote, self._host_vote)
+        vote = self.get_vote()
         successor = vote.accepted.successor if vote.accepted else None
         if successor and successor.compute_checksum() in decided_checksums:
             self.adopt_configuration(successor)
@@ -149,6 +164,9 @@ class ConfigurationStore:
         configuration = self.configuration
         if not self.is_verified or configuration is self._saved:
             return
+        if self._is_vote_unsaved:
+            self._replace_file(self._vote_path, self._vote)
+            self._is_vote_unsaved = False
         if configuration.is_decided:
             stored = StoredConfiguration(self._node, configuration, format_version=2)
             stored = replace(stored, checksum=stored.compute_checksum())
@@ -159,20 +177,36 @@ class ConfigurationStore:
                 self._replace_file(self._path, stored)
         self._saved = configuration
 
+    def get_vote(self) -> Vote:
+        """Return this node's state in the round that follows the configuration in use."""
+        return select_vote(self.configuration, self._checksum, self._vote, self._host_vote)
+
+    def recover_vote(self, peer_votes: Mapping[int, Vote]) -> None:
+        """Catch up with peer_votes, by node ID, if they show all that this node can have forgotten.
+
+        The peers must have reported them since this node started.
+        """
+        own, weights = self.get_vote(), compute_vote_weights(self.configuration.site)
+        if not own.lacks_earlier_votes or own.is_incomplete:
+            return
+        answers = {**peer_votes, self._node: own}
+        votes = {
+            node: vote
+            for node in weights
+            if (vote := answers.get(node.id))
+            and vote.base_checksum == own.base_checksum
+            and not vote.is_incomplete
+        }
+        if self.is_verified and intersects_every_quorum(weights, votes):
+            self._save_vote(merge_votes(own, votes.values()), has_accepted=False)
+
     def record_vote(self, proposal: Proposal) -> Vote:
         """Return this node's durable answer to proposal."""
-        current = select_vote(self.configuration, self._checksum, self._vote, self._host_vote)
+        current = self.get_vote()
         vote = cast_vote(self.configuration, current, proposal)
         if vote is not current:
             self.is_verified = True  # The proposer's base is the newest configuration it knows.
-            # The vote replaces that of the previous round, to which a restart must not return.
-            self.save_configuration()
-            self._replace_file(self._vote_path, vote)
-            self._vote = vote
-            self._host_vote = update_host_vote(
-                self._host_vote, self.configuration, vote, proposal.successor is not None
-            )
-            save_host_record(self._host_path, self._host_vote)
+            self._save_vote(vote, has_accepted=proposal.successor is not None)
             # The proposer has had its promises, so it may give up the revisions after its base.
             if self.has_lost_revisions and proposal.successor not in (None, self._host_copy):
                 self._discard_host_copy()
@@ -187,6 +221,14 @@ class ConfigurationStore:
                 _RESERVED_COPY_COUNT * self._path.stat().st_size
                 + _RESERVED_BYTES_PER_REPLICA * (replica_count + 1)
             )
+
+    def _save_vote(self, vote: Vote, *, has_accepted: bool) -> None:
+        # The vote replaces that of the previous round, to which a restart must not return.
+        self.save_configuration()
+        self._replace_file(self._vote_path, vote)
+        self._vote = vote
+        self._host_vote = update_host_vote(self._host_vote, self.configuration, vote, has_accepted)
+        save_host_record(self._host_path, self._host_vote)
 
     def _use_configuration(self, configuration: Configuration) -> None:
         self.configuration, self._checksum = configuration, configuration.compute_checksum()
@@ -232,6 +274,18 @@ def _choose_installed(stored: Document, installed: Document) -> Document:
     except InputError as error:
         log_warning("site_edit_ignored", error=error, remedy="run `polefuse site apply`")
         return stored
+
+
+def _is_copied_file(path: Path) -> bool:
+    """Return whether path was created with an earlier modification time, as by `cp -a`."""
+    status = path.stat()
+    return status.st_mtime_ns + SECOND_NS < status.st_ctime_ns
+
+
+def _load_vote(path: Path) -> Vote:
+    if (vote := _load_optional_file(path, Vote)) is None:
+        return UNKNOWN_VOTE
+    return replace(vote, lacks_earlier_votes=vote.lacks_earlier_votes or _is_copied_file(path))
 
 
 def _load_optional_file(path: Path, value_type: type[_Stored]) -> _Stored | None:

@@ -31,6 +31,7 @@ from polefuse.server.worker_configuration import WorkerConfiguration
 
 _POLL_INTERVAL_S: Final = 3.0
 _NODES_PER_POLL: Final = 3
+_VOTE_POLL_INTERVAL_S: Final = 1.0
 # The supervisor does not answer while its disk stalls.
 _ADOPTION_TIMEOUT_S: Final = 5.0
 _REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=30, sock_connect=1, sock_read=2)
@@ -115,6 +116,21 @@ class ConfigurationSynchronizer:
             for request in asyncio.as_completed(requests):
                 if await request:
                     return
+
+    async def recover_vote(self) -> None:
+        """Offer the supervisor the peers' votes until this node's own vote counts."""
+        while self._get_configuration().lacks_earlier_votes:
+            nodes = self._list_peers()
+            answers = await asyncio.gather(
+                *(self._fetch_document(node, "/v1/admin/vote", {}) for node in nodes)
+            )
+            votes = {
+                node.id: msgspec.Raw(content)
+                for node, (status, content) in zip(nodes, answers, strict=True)
+                if status == HTTPStatus.OK
+            }
+            await self._offer_document(RequestKind.PEER_VOTES, msgspec.json.encode(votes))
+            await asyncio.sleep(_VOTE_POLL_INTERVAL_S)
 
     async def load_bundle(self, bundle_hash: str) -> bool:
         """Load a bundle from the disk or from another node, and return whether it was found."""

@@ -1,7 +1,7 @@
 """The copy of a node's vote on the next configuration that outlives its data directory."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
 
@@ -12,11 +12,13 @@ from polefuse.config.votes import Vote
 from polefuse.durability import sync_directory
 from polefuse.server.logs import log_error
 
+UNKNOWN_VOTE: Final = Vote("", lacks_earlier_votes=True)
+
 
 class HostVote(Record, frozen=True):
     """The content of the file in the cache directory."""
 
-    vote: Vote = Vote("")
+    vote: Vote = UNKNOWN_VOTE
     # The highest of any base on which the node has voted. A command can combine an older site with
     # a newer access list, so their sum would not show a lost revision.
     site_revision: int = 0
@@ -38,7 +40,12 @@ def select_vote(base: Configuration, checksum: str, local: Vote, host: HostVote)
     is_recovered = bool(vote.accepted and vote.accepted.successor) and (
         vote.is_recovered or vote.accepted != local.accepted
     )
-    return msgspec.structs.replace(vote, is_incomplete=is_incomplete, is_recovered=is_recovered)
+    return msgspec.structs.replace(
+        vote,
+        is_incomplete=is_incomplete,
+        is_recovered=is_recovered,
+        lacks_earlier_votes=local.lacks_earlier_votes and host.vote.lacks_earlier_votes,
+    )
 
 
 def update_host_vote(

@@ -31,6 +31,8 @@ class RequestKind(Enum):
     PROPOSAL = "proposal"
     DECISIONS = "decisions"  # the checksums of configurations that other nodes have used
     RECOVERY = "recovery"  # no body; the site awaits no restore
+    VOTE = "vote"  # no body; the reply has this node's vote
+    PEER_VOTES = "peer votes"  # by node ID
 
 
 class ChangeReply(NamedTuple):

@@ -26,6 +26,9 @@ _FAILURE_REPORT_DURATION_S: Final = 60.0
 _MAX_REPORT_AGE_S: Final = 1.0
 # A reader waits for other workers' reports for this many intervals, and then takes them for hung.
 _POLL_COUNT, _POLL_INTERVAL_S = 200, 0.005
+_UNKNOWN_VOTES_PROBLEM: Final = (
+    "it has no record of its earlier votes on changes, and waits for the other nodes to answer"
+)
 _get_logged_fields: Final = attrgetter("unready_reason", "owner_node", "disk_error")
 
 
@@ -76,6 +79,8 @@ class StatusReporter:
         oldest_s = time.monotonic() - _FAILURE_REPORT_DURATION_S
         failures = (text for time_s, text in self._failures.values() if time_s > oldest_s)
         problems = self.configuration.outdated_reason, *self.sector_problems.values(), *failures
+        if self.configuration.lacks_earlier_votes and self._links.local.worker == 0:
+            problems = *problems, _UNKNOWN_VOTES_PROBLEM
         return tuple(filter(None, problems))
 
     def _has_changes(self) -> bool:

@@ -25,7 +25,7 @@ from polefuse.codec.bundle import load_bundle
 from polefuse.config.configuration import Configuration
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
-from polefuse.config.votes import Proposal
+from polefuse.config.votes import Proposal, Vote
 from polefuse.errors import InputError
 from polefuse.server.bundle_store import BundleStore
 from polefuse.server.configuration_store import ConfigurationStore
@@ -108,7 +108,11 @@ class _Supervisor:
         reason = reason if self._store.is_verified else _UNVERIFIED_REASON
         workers = build_worker_configurations(configuration, context.node, credentials)
         return [
-            worker._replace(outdated_reason=reason, has_lost_revisions=has_lost_revisions)
+            worker._replace(
+                outdated_reason=reason,
+                has_lost_revisions=has_lost_revisions,
+                lacks_earlier_votes=self._store.get_vote().lacks_earlier_votes,
+            )
             for worker in workers
         ]
 
@@ -171,13 +175,17 @@ class _Supervisor:
     def _handle_request(self, kind: RequestKind, body: bytes) -> ChangeReply:
         self._context.data_directory.verify_lock()
         store = self._store
-        previous = store.configuration, store.is_verified, store.has_lost_revisions
+        previous = _get_distributed_state(store)
         try:
             try:
                 if kind is RequestKind.PROPOSAL:
                     vote = store.record_vote(msgspec.json.decode(body, type=Proposal))
                     return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(vote))
-                if kind is RequestKind.DECISIONS:
+                if kind is RequestKind.VOTE:
+                    return ChangeReply(HTTPStatus.OK, body=msgspec.json.encode(store.get_vote()))
+                if kind is RequestKind.PEER_VOTES:
+                    store.recover_vote(msgspec.json.decode(body, type=dict[int, Vote]))
+                elif kind is RequestKind.DECISIONS:
                     store.adopt_accepted_proposal(msgspec.json.decode(body, type=set[str]))
                 elif kind is RequestKind.RECOVERY:
                     store.recover_lost_revisions()
@@ -185,7 +193,7 @@ class _Supervisor:
                     store.adopt_configuration(msgspec.json.decode(body, type=Configuration))
             finally:
                 # A revocation takes effect before it is saved, since the disk may fail or stall.
-                if previous != (store.configuration, store.is_verified, store.has_lost_revisions):
+                if previous != _get_distributed_state(store):
                     self._distribute_configuration(store.configuration)
                 store.save_configuration()
         except (msgspec.DecodeError, UnicodeError) as error:
@@ -211,6 +219,12 @@ class _Supervisor:
             site_revision=configuration.site.revision,
             access_revision=configuration.access.revision,
         )
+
+
+def _get_distributed_state(store: ConfigurationStore) -> tuple[Configuration, bool, bool, bool]:
+    """Return the values of store on which the workers' configurations depend."""
+    lacks_earlier_votes = store.get_vote().lacks_earlier_votes
+    return store.configuration, store.is_verified, store.has_lost_revisions, lacks_earlier_votes
 
 
 def _select_node(configuration: Configuration, installed: Node) -> Node:

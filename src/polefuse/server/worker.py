@@ -145,7 +145,7 @@ class _Worker:
                 self._context, lambda: self._node.configuration, self._synchronizer.fetch_status
             )
             tasks += [self._synchronizer.poll_forever(), self._identities.save_forever()]
-            tasks.append(departed.expire_forever())
+            tasks += [departed.expire_forever(), self._synchronizer.recover_vote()]
         gc.freeze()
         # A full collection waits for a quarter as many new objects as the previous one counted.
         gc.collect()

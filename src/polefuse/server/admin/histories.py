@@ -13,10 +13,12 @@ from msgspec.structs import replace
 from polefuse.config.files import SECRET_MODE, read_file, replace_file
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
+from polefuse.config.votes import list_voters
 from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import sync_directory
 from polefuse.replication.interface import Permit, ReplicaStatus
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+from polefuse.server.admin.proposer import initialize_votes
 from polefuse.server.admin.survival import find_members
 from polefuse.server.bundle_store import read_bundle_archive
 from polefuse.server.status import NodeStatus
@@ -248,7 +250,12 @@ class HistoryOperator:
 def bootstrap_site(directory: SiteDirectory, timeout_s: float = DEFAULT_TIMEOUT_S) -> int:
     """Start the sectors of directory that have never been started, and return their count."""
     site = directory.load_site()
-    return HistoryOperator(directory, site, site.sectors, timeout_s).bootstrap_sectors()
+    count = HistoryOperator(directory, site, site.sectors, timeout_s).bootstrap_sectors()
+    if count:
+        # The nodes also catch up by themselves, but one could fail before the others have done so.
+        with contextlib.suppress(ClusterError):
+            initialize_votes(ClusterClient(directory, "admin"), list_voters(site)[0])
+    return count
 
 
 def list_interrupted_sectors(directory: SiteDirectory, site: Site) -> list[Sector]:

@@ -10,7 +10,7 @@ from typing import Final
 from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations
 from polefuse.config.site import Node, Site
-from polefuse.config.votes import Proposal, Vote, compute_vote_weights
+from polefuse.config.votes import Proposal, Vote, compute_vote_weights, intersects_every_quorum
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
 
@@ -21,6 +21,22 @@ _BACKOFF_FACTOR: Final = 1.0
 _ADOPTION_TIMEOUT_S: Final = 10.0
 _ADOPTION_RETRY_INTERVAL_S: Final = 0.5
 _LOSS_REMEDY: Final = "needs its data volume, the current site files, or `polefuse site restore`"
+# Lower than the ballot of any change.
+_BOOTSTRAP_BALLOT: Final = (0, 1)
+
+
+def initialize_votes(client: ClusterClient, node: Node) -> None:
+    """Let the voters of node's configuration count, if none of them has accepted a change."""
+    base = client.fetch_configuration(node)
+    voters, checksum = list(compute_vote_weights(base.site)), base.compute_checksum()
+    answers = client.request_votes(voters, Proposal(checksum, _BOOTSTRAP_BALLOT))
+    if all(
+        isinstance(vote, Vote)
+        and (vote.base_checksum, vote.promised) == (checksum, _BOOTSTRAP_BALLOT)
+        and not vote.is_incomplete
+        for vote in answers.values()
+    ):
+        client.request_votes(voters, Proposal(checksum, _BOOTSTRAP_BALLOT, base))
 
 
 class ConfigurationProposer:
@@ -136,6 +152,13 @@ class ConfigurationProposer:
             for node in [node for node, vote in promises.items() if vote.is_incomplete]:
                 del promises[node]
                 self._refusals[node] = f"has lost a later revision and {_LOSS_REMEDY}"
+        if not intersects_every_quorum(self._weights, promises):
+            for node in [node for node, vote in promises.items() if vote.lacks_earlier_votes]:
+                del promises[node]
+                self._refusals[node] = (
+                    "has no record of its earlier votes and counts only once the other nodes have "
+                    "answered, if necessary from empty data directories"
+                )
         if not self._is_quorum(promises) or self._newest != self._base:
             return
         successor = self._select_accepted_change(promises.values(), accepts_loss) or proposed

@@ -95,6 +95,7 @@ def build_application(
     configuration = router.add_resource("/v1/admin/configuration")
     configuration.add_route("GET", require_role({"admin", PEER_ROLE}, node.get_configuration))
     configuration.add_route("PUT", require_role({"admin"}, node.put_configuration))
+    router.add_route("GET", "/v1/admin/vote", require_role({"admin", PEER_ROLE}, node.get_vote))
     router.add_put("/v1/admin/proposal", require_role({"admin"}, node.put_proposal))
     router.add_put("/v1/admin/permits", require_role({"admin"}, results.put_permits))
     router.add_put("/v1/admin/bundles", require_role({"admin"}, bundles.put_bundle))

@@ -129,6 +129,10 @@ class NodeEndpoints:
         site, access = self.configuration.site, self.configuration.access
         return build_json_response(Revisions(site.revision, access.revision))
 
+    async def get_vote(self, request: web.Request) -> web.StreamResponse:
+        """Answer with this node's state in the round on the next configuration."""
+        return await self._send_document(request, await self._submit_request(RequestKind.VOTE, []))
+
     async def put_proposal(self, request: web.Request) -> web.StreamResponse:
         """Answer with this node's vote on the next configuration."""
         vote_json = await self._forward_request(RequestKind.PROPOSAL, request)
@@ -141,6 +145,9 @@ class NodeEndpoints:
             if (byte_count := byte_count + len(chunk)) > request.client_max_size:
                 raise web.HTTPRequestEntityTooLarge(request.client_max_size, byte_count)
             await self._throttle.acquire_slice()
+        return await self._submit_request(kind, chunks)
+
+    async def _submit_request(self, kind: RequestKind, chunks: list[bytes]) -> bytes:
         reply = await self._supervisor.submit_request(kind, chunks)
         if reply.status != HTTPStatus.OK:
             raise ApiError(reply.status, reply.error)

@@ -211,6 +211,13 @@ _OPERATIONS: Final = (
         request_type=Configuration,
     ),
     _Operation(
+        "getVote",
+        "/v1/admin/vote",
+        "This node's vote on the next configuration. Needs an admin token.",
+        Vote,
+        (401, 403, 507),
+    ),
+    _Operation(
         "putProposal",
         "/v1/admin/proposal",
         "Vote on the next configuration. Needs an admin token.",
