@@ -11,6 +11,7 @@ The refusal of a limited token has `site_revision`, and the highest is used. Whi
 
 **Cost.** A third request if the given URL is an alias. A client with one URL waits for a timeout of 3 s if all other nodes are silent, and for two if its node shares a zone.
 
-**Open.** A limited token whose given URLs are all cut off gets the old names, because a refusal lists no nodes. A route request could supply them, for two more rounds of requests; that was not tried.
+**Limited tokens.** One whose given URLs were all cut off still got the old names, because a refusal lists no nodes. The client now requests the route of one of the
+token's intersections, and also asks its replicas. That costs one more round of requests, or two if the route has new URLs.
 
-**Tests.** `tests/client/test_stale_topology.py`; `limited_token_with_one_url` is expected to fail.
+**Tests.** `tests/client/test_stale_topology.py`.

@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from polefuse.cli.client_options import resolve_intersection
 from polefuse.client import Client, RequestError
 from polefuse.client.event_stream import StreamFormat
 from polefuse.config.topology import SectorRoute, build_topology
@@ -115,3 +116,21 @@ def test_shared_stream_learns_a_removal_from_the_node_that_omits_it(monkeypatch)
     monkeypatch.setattr("polefuse.client.shared_streams.READ_TIMEOUT_S", 0.5)
     replicas = TOPOLOGY.sectors[0].replicas
     run_client(lambda is_stale: SectorRoute(0, 0, replicas, not is_stale), wait_for_removal)
+
+
+@pytest.mark.parametrize(("has_peers", "expected"), [(True, 1), (False, 0)])
+def test_limited_token_with_one_url_resolves_current_names(has_peers, expected):
+    async def fetch_body(url):
+        if not url.endswith("/v1/site"):
+            return msgspec.json.encode(SectorRoute(0, 0, TOPOLOGY.sectors[0].replicas))
+        if url.startswith(tuple(URLS[:2])):
+            raise RequestError(403, "limited", {0: "Elm", 1: "Oak"}, 1)
+        if not has_peers:
+            raise ConnectionRefusedError
+        raise RequestError(403, "limited", {0: "Oak", 1: "Elm"}, 2)
+
+    async def resolve_name(client):
+        client.connection.fetch_body = fetch_body
+        return await resolve_intersection(client, "Elm")
+
+    assert run_client(None, resolve_name, URLS[:1]) == expected

@@ -52,9 +52,21 @@ class Client:
         """Return the site's nodes, sectors, intersections and poles.
 
         It is the newest answer of two zones, or else of two nodes, since one may be cut off.
+        A limited token gets a RequestError with the newest names of its intersections.
         """
         urls = self.connection.known_urls
-        first_url, body = await self.connection.fetch_first_answer(urls, "/v1/site")
+        try:
+            first_url, body = await self.connection.fetch_first_answer(urls, "/v1/site")
+        except RequestError as refusal:
+            if not refusal.intersection_names:
+                raise
+            # The refusal lists no nodes, but a route lists three, in different zones.
+            with suppress(RequestError, ServiceUnavailableError):
+                await self.connection.find_route(min(refusal.intersection_names))
+            other_urls = [url for url in self.connection.known_urls if url not in urls]
+            first_url, body = await self.connection.fetch_first_answer(
+                other_urls, "/v1/site", [refusal]
+            )
         answers = {first_url: msgspec.json.decode(body, type=Topology)}
         nodes = answers[first_url].nodes
         urls = list(dict.fromkeys(urls + [node.urls[0] for node in nodes]))

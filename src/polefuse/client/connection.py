@@ -140,14 +140,17 @@ class Connection:
         """Return the first answer for path, asking the next URL when one fails or is slow."""
         return (await self.fetch_first_answer(base_urls, path))[1]
 
-    async def fetch_first_answer(self, base_urls: Sequence[str], path: str) -> tuple[str, bytes]:
+    async def fetch_first_answer(
+        self, base_urls: Sequence[str], path: str, earlier_refusals: Sequence[RequestError] = ()
+    ) -> tuple[str, bytes]:
         """Return the base URL that answers a hedged request first, and its answer.
 
         A refusal is final only if no URL succeeds: a restarted node may have an old configuration.
+        earlier_refusals are those of other URLs, and compete with the new ones.
         """
         remaining_urls = list(base_urls)
         requests: dict[asyncio.Task[bytes], str] = {}
-        failures, refusals = [], []
+        failures, refusals = [], list(earlier_refusals)
         try:
             while remaining_urls or requests:
                 if remaining_urls:
