@@ -82,6 +82,7 @@ class ConfigurationStore:
             another node or an administrator offers a configuration.
         has_lost_revisions: Whether the copy in host_directory follows the configuration in use, as
             after the loss of directory. It is not adopted at once, since a restore may give it up.
+        host_bundle_directory: The directory for the bundles that this copy needs.
     """
 
     def __init__(
@@ -93,6 +94,7 @@ class ConfigurationStore:
         key = bytes(directory.absolute()) + f" {installed.site.compute_identity()} {node}".encode()
         self._host_path = host_directory / "votes" / hash_content(key)
         self._host_copy_path = host_directory / "configurations" / hash_content(key)
+        self.host_bundle_directory = host_directory / "rollouts" / hash_content(key)
         copy = _load_optional_file(self._host_copy_path, StoredConfiguration)
         self._host_copy = copy.configuration if copy and copy.is_intact else None
         self._reserve = DiskReserve(directory)

@@ -135,7 +135,7 @@ class ConfigurationSynchronizer:
     async def load_bundle(self, bundle_hash: str) -> bool:
         """Load a bundle from the disk or from another node, and return whether it was found."""
         bundles = self._bundles
-        await asyncio.to_thread(bundles.load_archive, bundle_hash)
+        await asyncio.to_thread(bundles.load_archive, bundle_hash, is_decided=True)
         for node in self._choose_nodes():
             if bundle_hash not in bundles:
                 _, content = await self._fetch_document(

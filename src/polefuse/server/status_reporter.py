@@ -47,6 +47,7 @@ class StatusReporter:
         self._peer_public_keys = peer_public_keys
         self.sector_problems: dict[int, str] = {}  # by sector ID
         self._failures: dict[int, tuple[float, str]] = {}  # time and description, by sector ID
+        self.lacks_bundle = False  # A running replica continues, but could not start again.
         self._failure_count = 0
         self._is_ready = False
         self._expired_s = 0.0  # The workers with earlier reports have left a request unanswered.
@@ -108,6 +109,7 @@ class StatusReporter:
             bool(checksum)
             and has_credentials
             and not outdated_reason
+            and not self.lacks_bundle
             and all(
                 item.id in statuses and not statuses[item.id].replication.unready_reason
                 for item in site.sectors

@@ -268,7 +268,7 @@ def run_node(
     configuration = store.configuration
     local_node = _select_node(configuration, installed_node)
     site_bundle = directory.resolve_bundle(configuration.site)
-    bundles = BundleStore(site_bundle, data_directory, site_directory)
+    bundles = BundleStore(site_bundle, data_directory, site_directory, store.host_bundle_directory)
     context = NodeContext(
         node=local_node,
         listen_host=get_listen_host(local_node, listen_host),

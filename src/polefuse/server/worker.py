@@ -249,6 +249,7 @@ class _Worker:
             missing_hashes = {
                 item for item in hashes if not await self._synchronizer.load_bundle(item)
             }
+            self._reporter.lacks_bundle = bool(missing_hashes)
             for sector in site.sectors:
                 if time.monotonic() >= self._restart_times_s.get(sector.id, 0):
                     problem = ""
