@@ -13,6 +13,6 @@
 
 **Cost.** Keys are rotated after `site restore`, not before.
 
-**Open.** A command that is not refused still sends a later access list, also one that a restore gave up. That keeps revocations, but also repeats rotations.
+A command that was not refused still sent a later access list, until [given-up-rotation-repeated](bug-given-up-rotation-repeated.md) was fixed.
 
 **Tests.** `test_later_site_file_allows_only_revocations_before_the_restore` and `test_added_node_carries_no_other_change_below_the_mount_points`.

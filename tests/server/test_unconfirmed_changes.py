@@ -3,7 +3,9 @@
 import shutil
 
 import pytest
+import typer
 
+from polefuse.cli import keys
 from polefuse.codec.bundle_archive import pack_bundle
 from polefuse.config import site_edits
 from polefuse.config.configuration import Configuration
@@ -11,6 +13,7 @@ from polefuse.config.revisions import seal_revision
 from polefuse.config.votes import Proposal
 from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
+from polefuse.server.admin.proposer import ConfigurationProposer
 from polefuse.server.admin.rollout import roll_out_bundle
 from tests.server.cluster import Cluster, find_free_port
 
@@ -43,6 +46,17 @@ def test_copy_without_the_new_root_key_refuses_or_says_that_its_change_applies(c
     completed = cluster.run_command("keys", "add-token", "cabinet", *options, expected_status=2)
     assert "the running site has the change" in completed.stderr
     headers = {"Authorization": f"Bearer {completed.stdout.strip()}"}
+    assert cluster.fetch(cluster.get_urls()[0], "/v1/site", headers)[0] == 200
+
+
+def test_decided_token_is_printed_although_its_adoption_times_out(cluster, monkeypatch, capsys):
+    def raise_timeout(*_):
+        raise ClusterError("too few nodes have adopted it")
+
+    monkeypatch.setattr(ConfigurationProposer, "wait_for_adoption", raise_timeout)
+    with pytest.raises(typer.Exit):
+        keys.add_token("unconfirmed", site=cluster.directory.path)
+    headers = {"Authorization": f"Bearer {capsys.readouterr().out.strip()}"}
     assert cluster.fetch(cluster.get_urls()[0], "/v1/site", headers)[0] == 200
 
 

@@ -43,11 +43,15 @@ def exit_on_cluster_error() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def connect_administrator(site_directory: Path) -> Iterator[Administrator]:
+def connect_administrator(
+    site_directory: Path, *, is_restore: bool = False
+) -> Iterator[Administrator]:
     """Connect to the running site, within exit_on_cluster_error."""
     try:
         with exit_on_cluster_error():
-            yield Administrator(SiteDirectory(site_directory), report_progress)
+            yield Administrator(
+                SiteDirectory(site_directory), report_progress, is_restore=is_restore
+            )
     except OSError as error:
         raise InputError(
             f"cannot write to {site_directory}: {error.strerror}; the running site has the change, "

@@ -65,7 +65,7 @@ def restore_history(
     site: SiteOption = Path(),
 ) -> None:
     """Resume service on nodes that were started from copies of their data directories."""
-    with connect_administrator(site) as administrator:
+    with connect_administrator(site, is_restore=True) as administrator:
         require_confirmation("Results that no running node holds are declared lost for good", yes)
         administrator.restore_site(without_data)
         report_progress(f"The site is restored, at revision {administrator.site.revision}.")

@@ -76,7 +76,7 @@ def _changes_keys(current: AccessList, target: AccessList) -> bool:
     """Return whether target does more than change tokens and revoke poles."""
     revoked_poles = current.revoked_poles | target.revoked_poles
     expected = replace(current, tokens=target.tokens, revoked_poles=revoked_poles)
-    return target != seal_revision(expected, current)
+    return target != replace(expected, revision=target.revision, lineage=target.lineage)
 
 
 def _omit_placement(site: Site) -> Site:
@@ -87,14 +87,20 @@ def _omit_placement(site: Site) -> Site:
 
 
 class Administrator:
-    """Keeps directory and the running nodes at the same configuration. report prints progress."""
+    """Keeps directory and the running nodes at the same configuration. report prints progress.
 
-    def __init__(self, directory: SiteDirectory, report: Callable[[str], None]) -> None:
+    is_restore allows directory to hold changes of keys that a serving site lacks.
+    """
+
+    def __init__(
+        self, directory: SiteDirectory, report: Callable[[str], None], *, is_restore: bool = False
+    ) -> None:
         self.directory = directory
         self._report = report
         self._client = ClusterClient(directory, "admin")
-        # It is read before the nodes answer, so no concurrent command makes it later than they are.
+        # These are read first, so no concurrent command makes them later than the nodes' answers.
         self._initial_header = directory.load_header()
+        local_access = self._load_local_access()
         view = ClusterView(self._client.fetch_statuses(self._initial_header.nodes))
         if not view.statuses:
             raise ClusterError(f"no node answered: {next(iter(view.failures.values())).message}")
@@ -103,16 +109,39 @@ class Administrator:
         self._initial_access = running.access
         self._client.destroyed_ids = self.site.destroyed_node_ids
         self.down_ids = {node.id for node in view.failures}
-        self._adopt_local_access()
+        self._adopt_local_access(local_access)
+        if not is_restore:
+            self._require_known_keys(view)
 
-    def _adopt_local_access(self) -> None:
+    def _require_known_keys(self, view: ClusterView) -> None:
+        """Raise InputError if access.json would change the keys of a site that awaits no restore.
+
+        A restore may have given up those changes, and the poles then use the nodes' keys.
+        """
+        sectors = (item for status in view.statuses.values() for item in status.sectors)
+        if (
+            self.access.revision > self._initial_access.revision
+            and _changes_keys(self._initial_access, self.access)
+            and any(item.replication.is_confirmed for item in sectors)
+        ):
+            raise InputError(
+                f"{self.directory.access_path} has revision {self.access.revision}, with changes "
+                f"of keys that the nodes at revision {self._initial_access.revision} lack. To use "
+                "those keys, run `polefuse site restore`. Otherwise move it elsewhere, run "
+                "`polefuse site pull`, and repeat the revocations that it holds"
+            )
+
+    def _load_local_access(self) -> AccessList | None:
+        return self.directory.load_access() if self.directory.access_path.exists() else None
+
+    def _adopt_local_access(self, local: AccessList | None) -> None:
         """Keep a key revoked even if all nodes were started from earlier copies of their disks.
 
         Raise InputError if rewriting access.json could erase the only record of a revocation.
         """
-        if not self.directory.access_path.exists():
+        if local is None:
             return
-        local = seal_released_revision(self.directory.load_access(), self.access, self.site)
+        local = seal_released_revision(local, self.access, self.site)
         older, newer = sorted((local, self.access), key=lambda access: access.revision)
         if is_decided(local) and (descends_from(newer, older) or older.revision == 1):
             self.access = newer
@@ -233,15 +262,21 @@ class Administrator:
     def change_access(
         self, access: AccessList, report_decision: Callable[[], None] = lambda: None
     ) -> None:
-        """Make access the next revision. report_decision is called before any file is written."""
+        """Make access the next revision. report_decision is called as soon as it is decided."""
         access, view = seal_revision(access, self.access), self.fetch_view()
         self._require_data_volume(view)
         if _changes_keys(self.access, access):  # Keys are issued by the lists of poles and nodes.
             self._require_known_revision(self._initial_header)
-        self._commit_configuration(Configuration(self.site, access), view)
-        report_decision()
+        self._commit_configuration(Configuration(self.site, access), view, report_decision)
+        running, has_later_file = self.site, self._is_later_revision(self._initial_header)
         with _report_as_applied(), self._lock_directory():
-            save_credentials(self.directory, self.site, self.access)
+            saved = self._load_local_access()
+            if has_later_file and saved and not _changes_keys(saved, self.access):
+                self.directory.save_access(self.access)  # The pole files may await a restore.
+            else:
+                save_credentials(
+                    self.directory, running if has_later_file else self.site, self.access
+                )
 
     def change_site(self, target: Site, vacated_ids: Collection[int] = ()) -> None:
         """Move the running site to target, and update the site file and the pole files.
@@ -323,7 +358,7 @@ class Administrator:
             with contextlib.suppress(InputError):
                 if self.directory.load_header().revision > self.site.revision:
                     self.site = choose_revision(self.site, self.directory.load_site())
-            self._adopt_local_access()
+            self._adopt_local_access(self._load_local_access())
             yield
 
     def describe_deletion(self, target: Site) -> str | None:
@@ -470,7 +505,7 @@ class Administrator:
                 self.access = self._initial_access  # A refused pull sends none of its files.
                 self._settle_interrupted_change()
                 self.require_no_later_revision()
-                self._adopt_local_access()
+                self._adopt_local_access(self._load_local_access())
             self._settle_interrupted_change()
         else:
             self._report("The nodes' data directories are empty, so they may lack later changes")
@@ -590,7 +625,12 @@ class Administrator:
             self._report("The change of an interrupted or concurrent command has taken effect")
         return decided != base
 
-    def _commit_configuration(self, proposed: Configuration, view: ClusterView) -> None:
+    def _commit_configuration(
+        self,
+        proposed: Configuration,
+        view: ClusterView,
+        report_decision: Callable[[], None] = lambda: None,
+    ) -> None:
         # Revocations that an old site directory lacks are repeated on the copies, before a restore.
         proposer = self._create_proposer(view, list_copy_ids(view))
         decided = proposer.decide_successor(proposed)
@@ -598,6 +638,7 @@ class Administrator:
         failures = self._client.push_configuration(list(view.statuses), decided)
         if not proposer.was_applied(proposed, decided):
             raise _OvertakenError(decided)
+        report_decision()
         if len(failures) == len(view.statuses):
             raise ClusterError(
                 f"no node saved the decided change ({next(iter(failures.values())).message}); "

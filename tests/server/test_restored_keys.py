@@ -5,14 +5,14 @@ import shutil
 
 import pytest
 
-from tests.known_issues.marks import mark_known_issue
+from polefuse.config.pole_edits import record_removals, remove_poles
+from polefuse.config.revisions import seal_revision
 from tests.server.cluster import Cluster
 from tests.server.test_histories import NAMES
 from tests.server.test_lost_changes import create_copies, install_copies, replace_directory
 
 
 @pytest.mark.processes
-@mark_known_issue("a later access list is adopted as a whole, to keep its revocations")
 def test_pull_repeats_no_rotation_that_a_restore_gave_up(tmp_path):
     cluster = Cluster(tmp_path, 1, 1)
     cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
@@ -27,3 +27,19 @@ def test_pull_repeats_no_rotation_that_a_restore_gave_up(tmp_path):
         with contextlib.suppress(AssertionError):
             cluster.run_command("site", "pull")
         assert cluster.fetch_status("n0")["access_revision"] == 1
+        refusal = cluster.run_command("keys", "revoke-pole", "id:1", expected_status=2).stderr
+        assert "with changes of keys" in refusal
+        cluster.run_command("site", "restore", "--yes")
+        assert cluster.fetch_status("n0")["access_revision"] == 3
+
+
+@pytest.mark.processes
+def test_revocation_writes_no_pole_file_from_a_given_up_site_file(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        cluster.run_command("keys", "add-token", "cabinet")
+        expected = {path: path.read_bytes() for path in (tmp_path / "site/poles").iterdir()}
+        given_up = record_removals(cluster.site, remove_poles(cluster.site, {0}))
+        cluster.directory.save_site(seal_revision(given_up, cluster.site))
+        cluster.run_command("keys", "revoke-token", "cabinet")
+        assert {path: path.read_bytes() for path in (tmp_path / "site/poles").iterdir()} == expected
+        assert cluster.directory.load_access().revision == 3
