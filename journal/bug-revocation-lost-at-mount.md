@@ -18,6 +18,12 @@ a restore may need a dead node replaced. If the volumes return instead, the next
 **unmount-guard-skipped-by-early-copy.** The next tester model used a directory that was copied before `site bootstrap`. `site pull` now removes its bootstrap markers.
 It stayed open without that pull (`test_revocation_from_an_early_directory_survives_a_mount`), and as **unmount-guard-skipped-by-leftover**, where one mount point hides an old history
 that passes for a copy awaiting its restore. Both need the nodes to apply the change in their cache directories by themselves.
-The [copy of the configuration in the cache directory](bug-revocation-forgotten-with-cache-intact.md) does that, and the test passes. The second case was not rerun.
+The [copy of the configuration in the cache directory](bug-revocation-forgotten-with-cache-intact.md) does that, and the test passes.
+The second case still failed if the site had changed since the hidden history: the copy then had an older site beside a later access list, and was recovered only as a whole.
+Each document is now recovered by itself (`test_revocation_on_a_hidden_history_survives_a_mount`).
+
+**Open** if the site directory also lacks a revision of the access list (`hidden_history` in `tests/known_issues/`). The nodes and the command then see what they see in a restore
+with an old site directory, in which the revocation must succeed, and it gets a revision number that has other content on the volumes. The next command in that directory reports the conflict.
+Closing it needs a rule for merging two lines of access lists, which was not attempted.
 
 **Tests.** `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`.

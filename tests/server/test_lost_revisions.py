@@ -1,6 +1,8 @@
 """Decided revisions outlive the data directory of the only running node that had them."""
 
+import errno
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -74,6 +76,20 @@ def test_only_a_voter_recovers_lost_revisions(tmp_path, node, expected):
 def test_revisions_that_a_round_gave_up_are_not_recovered(tmp_path, successor):
     cluster = lose_revisions(tmp_path, MEMBERS[0])
     assert ConfigurationProposer(cluster, INITIAL, MEMBERS).decide_successor(successor) == successor
+    cluster.restart_node(MEMBERS[0])
+    cluster.stores[MEMBERS[0]].recover_lost_revisions()
+    assert cluster.stores[MEMBERS[0]].configuration == INITIAL
+
+
+def test_given_up_copy_that_cannot_be_deleted_is_not_recovered(tmp_path, monkeypatch):
+    def fail_deletion(path, missing_ok=False, unlink=Path.unlink):
+        if path.parent.name == "configurations":
+            raise OSError(errno.EROFS, "Read-only file system")
+        unlink(path, missing_ok)
+
+    cluster = lose_revisions(tmp_path, MEMBERS[0])
+    monkeypatch.setattr(Path, "unlink", fail_deletion)
+    assert ConfigurationProposer(cluster, INITIAL, MEMBERS).decide_successor(INITIAL) == INITIAL
     cluster.restart_node(MEMBERS[0])
     cluster.stores[MEMBERS[0]].recover_lost_revisions()
     assert cluster.stores[MEMBERS[0]].configuration == INITIAL

@@ -7,7 +7,7 @@ import pytest
 
 from tests.server.cluster import Cluster, find_free_port
 from tests.server.test_key_accidents import add_token, fetch_token_statuses
-from tests.server.test_lost_changes import unmount_volumes
+from tests.server.test_lost_changes import create_copies, install_copies, unmount_volumes
 
 
 @pytest.mark.processes
@@ -35,3 +35,24 @@ def test_two_nodes_added_during_an_unmount_block_no_revocation(tmp_path):
         with contextlib.suppress(AssertionError):
             cluster.run_command("site", "pull")
         cluster.run_command("keys", "revoke-pole", "id:1")
+
+
+def revoke_pole_on_hidden_history(tmp_path, has_old_site_directory):
+    """Return the revoked poles after a mount hides the old history on which one was revoked."""
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        create_copies(cluster)
+        cluster.run_command("site", "set-budget", 0, 5)
+        for name in ("first", "second"):
+            add_token(cluster, name)
+        with unmount_volumes(cluster):
+            install_copies(cluster, ("n0", "site") if has_old_site_directory else ("n0",))
+            cluster.run_command("keys", "revoke-pole", "id:1")
+        client = ClusterClient(cluster.directory, "admin")
+        return client.fetch_configuration(cluster.site.nodes[0]).access.revoked_poles
+
+
+@pytest.mark.processes
+def test_revocation_on_a_hidden_history_survives_a_mount(tmp_path):
+    assert revoke_pole_on_hidden_history(tmp_path, has_old_site_directory=False) == {1}

@@ -13,6 +13,7 @@ from polefuse.config.files import read_file, replace_file
 from polefuse.config.revisions import (
     Document,
     choose_revision,
+    descends_from,
     hash_content,
     is_decided,
     seal_released_revision,
@@ -80,8 +81,8 @@ class ConfigurationStore:
     Attributes:
         is_verified: False from a start with a damaged file, which may have held revocations, until
             another node or an administrator offers a configuration.
-        has_lost_revisions: Whether the copy in host_directory follows the configuration in use, as
-            after the loss of directory. It is not adopted at once, since a restore may give it up.
+        has_lost_revisions: Whether a document in host_directory follows the one in use, as after
+            the loss of directory. It is not adopted at once, since a restore may give it up.
         host_bundle_directory: The directory for the bundles that this copy needs.
     """
 
@@ -115,6 +116,9 @@ class ConfigurationStore:
         if self._is_vote_unsaved:
             self._vote = Vote("", lacks_earlier_votes=_is_copied_file(self._path))
         self._host_vote = _load_optional_file(self._host_path, HostVote) or HostVote()
+        self._discarded_path = directory / "configuration-discarded.json"
+        if copy and copy.checksum == _load_optional_file(self._discarded_path, str):
+            self._host_copy, self._host_vote = None, HostVote(self._host_vote.vote)
         self._use_configuration(self.configuration)
         try:
             self.save_configuration()
@@ -154,10 +158,10 @@ class ConfigurationStore:
 
         Only voters learn that a restore has given up a revision, so other nodes discard the copy.
         """
-        if not (self._host_copy and self.has_lost_revisions):
+        if not self.has_lost_revisions:
             return
         if any(node.id == self._node for node in list_voters(self.configuration.site)):
-            self._use_configuration(self._host_copy)
+            self._use_configuration(self._recovered)
         else:
             self._discard_host_copy()
 
@@ -210,7 +214,7 @@ class ConfigurationStore:
             self.is_verified = True  # The proposer's base is the newest configuration it knows.
             self._save_vote(vote, has_accepted=proposal.successor is not None)
             # The proposer has had its promises, so it may give up the revisions after its base.
-            if self.has_lost_revisions and proposal.successor not in (None, self._host_copy):
+            if self.has_lost_revisions and proposal.successor not in (None, self._recovered):
                 self._discard_host_copy()
         # Only a promise has to report the accepted proposal, which is as large as the site.
         return vote if proposal.successor is None else Vote(vote.base_checksum, vote.promised)
@@ -234,18 +238,23 @@ class ConfigurationStore:
 
     def _use_configuration(self, configuration: Configuration) -> None:
         self.configuration, self._checksum = configuration, configuration.compute_checksum()
-        copy = self._host_copy
-        self.has_lost_revisions: bool = (
-            copy is not None and copy != configuration and copy.descends_from(configuration)
+        copy = self._host_copy or configuration
+        # A revocation on a copy combines an older site with a later access list.
+        self._recovered: Configuration = Configuration(
+            _choose_descendant(configuration.site, copy.site),
+            _choose_descendant(configuration.access, copy.access),
         )
+        self.has_lost_revisions: bool = self._recovered != configuration
 
     def _discard_host_copy(self) -> None:
-        self._host_copy, self.has_lost_revisions = None, False
         try:
             self._host_copy_path.unlink(missing_ok=True)
             sync_directory(self._host_copy_path.parent)
         except OSError as error:
             log_error("host_record_not_saved", error)
+            if copy := _load_optional_file(self._host_copy_path, StoredConfiguration):
+                self._replace_file(self._discarded_path, copy.checksum)
+        self._host_copy, self.has_lost_revisions = None, False
 
     def _load_configuration(self, installed: Configuration) -> Configuration | None:
         if (stored := _load_optional_file(self._path, StoredConfiguration)) is None:
@@ -265,9 +274,13 @@ class ConfigurationStore:
         self._saved = stored.configuration if stored.checksum else None
         return stored.configuration.seal_documents()
 
-    def _replace_file(self, path: Path, value: Record) -> None:
+    def _replace_file(self, path: Path, value: Record | str) -> None:
         self._reserve.release_if_needed()
         replace_file(path, msgspec.json.encode(value).decode())
+
+
+def _choose_descendant(current: Document, copy: Document) -> Document:
+    return copy if descends_from(copy, current) else current
 
 
 def _choose_installed(stored: Document, installed: Document) -> Document:
