@@ -265,6 +265,16 @@ def test_revision_from_another_line_of_changes_is_refused():
         merge_configurations(change_budget(INITIAL, 5), other)
 
 
+@pytest.mark.parametrize("change_count", [17, 100])
+def test_distant_revision_is_accepted_only_from_the_same_line_of_changes(change_count):
+    other = first = change_budget(INITIAL, 6)
+    for index in range(change_count):
+        other = change_budget(other, 7 + index)
+    assert merge_configurations(first, other) == other
+    with pytest.raises(InputError, match="does not follow from the revision in use, 2"):
+        merge_configurations(change_budget(INITIAL, 5), other)
+
+
 def test_acceptor_refuses_a_step_that_replaces_two_members():
     successor = replace(INITIAL, site=seal_revision(replace_two_members(SITE), SITE))
     with pytest.raises(InputError, match="only one replica"):

@@ -12,7 +12,6 @@ from polefuse.errors import InputError
 
 Document = TypeVar("Document", Site, AccessList)
 
-_MAX_LINEAGE_LENGTH: Final = 16
 # 48 bits, which a Prometheus gauge holds exactly.
 _CHECKSUM_DIGITS: Final = 12
 
@@ -46,7 +45,7 @@ def seal_revision(document: Document, predecessor: Document | None = None) -> Do
     ancestors: tuple[str, ...] = ()
     if predecessor is not None:
         document = replace(document, revision=predecessor.revision + 1)
-        ancestors = _get_lineage(predecessor)[1 - _MAX_LINEAGE_LENGTH :]
+        ancestors = _get_lineage(predecessor)
     # Decoding converts an int in a float field, as every reader of document will.
     document = msgspec.json.decode(msgspec.json.encode(document), type=type(document))
     return replace(document, lineage=(*ancestors, compute_checksum(document)))
@@ -67,7 +66,10 @@ def seal_released_revision(document: Document, running: Document, site: Site) ->
 
 
 def descends_from(document: Document, ancestor: Document) -> bool:
-    """Return whether document is ancestor or follows it, as far as its lineage reaches."""
+    """Return whether document is ancestor or follows it, as far as its lineage reaches.
+
+    Only the revisions of versions up to 0.2.0 can be missing from a lineage.
+    """
     lineage, distance = _get_lineage(document), document.revision - ancestor.revision
     if not 0 <= distance < len(lineage):
         return distance > 0

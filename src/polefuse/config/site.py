@@ -214,7 +214,7 @@ class Site(Record, frozen=True):
     # The removed nodes whose disks are declared lost for good; epochs do not wait for their votes.
     destroyed_node_ids: tuple[int, ...] = ()
     revision: Annotated[int, Meta(ge=1, le=MAX_ID)] = 1
-    # The checksums of the newest revisions, ending with this one; see polefuse.config.revisions.
+    # The checksums of all revisions, ending with this one; see polefuse.config.revisions.
     lineage: tuple[str, ...] = ()
     id: str = ""  # random; empty in a site that version 0.1.0 created
     format_version: Literal[1] = 1
