@@ -68,3 +68,16 @@ def test_name_of_two_sectors_is_refused():
     with pytest.raises(InputError, match="matches 2 sectors"):
         site_edits.set_budget(site, "Town", 5)
     assert site_edits.set_budget(site, "id:1", 5).sectors[1].budget_mbit_s == 5
+
+
+@pytest.mark.parametrize("cell", ["id: 0", "ID : 0", "id:0.0"])
+def test_survey_accepts_other_spellings_of_an_id(tmp_path, cell):
+    expected = survey_poles(tmp_path, SITE, ("id:0", "id:0"))
+    assert survey_poles(tmp_path, SITE, (cell, "Crossing 0")) == expected
+    assert survey_poles(tmp_path, SITE, ("P0-0", cell)) == expected
+
+
+@pytest.mark.parametrize("cell", ["id:", "id:-1", "id:O"])
+def test_survey_adds_no_pole_for_a_malformed_id(tmp_path, cell):
+    with pytest.raises(InputError, match="no pole with this ID"):
+        survey_poles(tmp_path, SITE, (cell, "Crossing 0"))

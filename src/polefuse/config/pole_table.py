@@ -47,7 +47,7 @@ _ALIASES: Final = {
 }
 _CONTROL_CHARACTER: Final = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _WHOLE_NUMBER: Final = re.compile(r"([0-9]+)([.,]0{1,2})?")
-_EXPLICIT_ID: Final = re.compile(r"id:([0-9]+)")
+_EXPLICIT_ID: Final = re.compile(r"id ?: ?(.*)")
 _MAX_FILE_BYTES: Final = 64 << 20
 # Limits within which poles count as standing around their mean.
 _MAX_ASYMMETRY_M: Final = 5.0
@@ -110,7 +110,8 @@ def apply_survey(sectors: Sequence[Sector], path: Path) -> tuple[Sector, ...]:
     surveyed_ids: set[int] = set()
     for key, rows in _group_rows(_read_names(table, "intersection")).items():
         ids = [existing[index].id for index in indices_by_name.get(key, ())]
-        if not ids and (number := _parse_id(key.removeprefix("id:"))) in by_id:
+        explicit_id = _EXPLICIT_ID.fullmatch(key)
+        if not ids and (number := _parse_id(explicit_id[1] if explicit_id else key)) in by_id:
             ids = [number]
         if len(ids) != 1:
             problem = "expected the ID or the unique name of an intersection of the site"
@@ -142,7 +143,7 @@ def _match_pole(
     name = _normalize_name(surveyed.name)
     if explicit_id := _EXPLICIT_ID.fullmatch(name):
         for pole in intersection.poles:
-            if pole.id == int(explicit_id[1]):
+            if pole.id == _parse_id(explicit_id[1]):
                 return replace(surveyed, id=pole.id, name=pole.name)
     ids = [pole.id for pole in intersection.poles if _normalize_name(pole.name) == name]
     if len(ids) > 1:
