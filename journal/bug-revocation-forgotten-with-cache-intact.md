@@ -21,7 +21,6 @@ tokens would leave node 2 serving them. The vote alone does not show that a chan
 
 **Cost.** One more durable write of the configuration per change and node, and that file in the cache directory.
 
-**Limit.** The peer that missed the revocation uses its old list until it hears of the new one, as after a partition: 3 s after both had started, in
-one run. Nothing is recovered if the cache directory is lost too.
+**Limit.** The peer that missed the revocation uses its old list until it hears of the new one, as [after a partition](bug-old-access-list-in-use.md). Nothing is recovered if the cache directory is lost too.
 
 **Test.** `tests/server/test_lost_revisions.py`. Its first version also waited for the two replicas to be ready, which needs poles to confirm the time.

@@ -1,7 +1,9 @@
 """Decided revisions outlive the data directory of the only running node that had them."""
 
+import contextlib
 import errno
 import shutil
+import sys
 from pathlib import Path
 
 import pytest
@@ -47,6 +49,46 @@ def test_revocation_outlives_a_data_directory(tmp_path, has_later_change):
 
         wait_until(is_revoked)
         assert cluster.fetch_status("n2")["site_revision"] == cluster.site.revision
+
+
+# No node recovers its lost revisions, and a newer list is overdue later. A worker that has
+# evaluated an announcement creates the file NODE.informed.
+NODE_PROGRAM = """
+import runpy, sys
+from pathlib import Path
+from polefuse.server import worker
+
+def run_checks(gossip, run=worker.ConfigurationGossip.run_checks):
+    run(gossip)
+    if gossip._announcements:
+        Path(sys.argv[sys.argv.index("--data") + 1] + ".informed").touch()
+
+worker.ConfigurationGossip.run_checks = run_checks
+worker._Worker._check_lost_revisions = lambda _: None
+worker._MAX_OUTDATED_CHECKS *= 3
+runpy.run_module("polefuse", run_name="__main__")
+"""
+
+
+@pytest.mark.processes
+def test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token(tmp_path):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        token = add_token(cluster, "cabinet")
+        cluster.kill_node("n2")
+        cluster.run_command("keys", "revoke-token", "cabinet")
+        for name in ("n0", "n1"):
+            cluster.processes[name].terminate()
+            cluster.processes.pop(name).wait()
+        shutil.rmtree(tmp_path / "n1")
+        cluster.node_command = (sys.executable, "-c", NODE_PROGRAM, "serve")
+        cluster.start_node("n2")
+        wait_until(lambda: cluster.fetch_status("n2").get("sectors"))
+        cluster.start_node("n1")
+        wait_until((tmp_path / "n2.informed").exists)
+        with contextlib.suppress(ConnectionError):
+            assert fetch_token_statuses(cluster, "n2", token) == {503}
 
 
 def lose_revisions(path, node):

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from polefuse.server.admin.cluster_client import ClusterClient
 from tests.server.cluster import Cluster, find_free_port
 from tests.server.test_key_accidents import add_token, fetch_token_statuses
 from tests.server.test_lost_changes import create_copies, install_copies, unmount_volumes

@@ -40,6 +40,7 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True, tag=0):
     access_revision: int
     checksum: str
     missed_decisions: list[Decision]
+    lost_access_revision: int = 0  # which only the sender's cache directory has
 
 
 class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -87,6 +88,7 @@ class ConfigurationGossip:
         self._announcements: dict[Replica, tuple[Announcement, float]] = {}
         self._announcement_s = self._fetch_s = 0.0  # the earliest time of the next one
         self._announced_decisions = frozenset[Decision]()
+        self._connected_peers: set[Replica] = set()  # at the previous run_checks
         self._fetch_tasks: dict[_Source, asyncio.Task[None]] = {}
         self._pending_chunks: dict[tuple[Replica, int], asyncio.Future[Chunk]] = {}  # by offset
 
@@ -126,6 +128,9 @@ class ConfigurationGossip:
         missed_decisions = self._synchronizer.list_missed_decisions()
         if self._announced_decisions != frozenset(missed_decisions):
             self._announced_decisions, self._announcement_s = frozenset(missed_decisions), 0.0
+        connected_peers = set(filter(self._links.is_connected, self._peers))
+        if connected_peers != self._connected_peers:
+            self._connected_peers, self._announcement_s = connected_peers, 0.0
         if configuration.checksum and now_s >= self._announcement_s:
             self._announcement_s = now_s + _ANNOUNCEMENT_INTERVAL_S
             announcement = Announcement(
@@ -134,13 +139,16 @@ class ConfigurationGossip:
                 access.revision,
                 configuration.checksum,
                 missed_decisions,
+                configuration.lost_access_revision,
             )
-            for peer in filter(self._links.is_connected, self._peers):
+            for peer in connected_peers:
                 self._queue_message(peer, announcement)
         revisions: dict[int, int] = {}  # by node ID
         sources: list[_Source] = [frozenset(missed_decisions)] if missed_decisions else []
         for peer, (item, received_s) in self._announcements.items():
-            revisions[peer.node] = max(revisions.get(peer.node, 0), item.access_revision)
+            revisions[peer.node] = max(
+                revisions.get(peer.node, 0), item.access_revision, item.lost_access_revision
+            )
             if self._has_newer_revision(peer) and now_s - received_s < 3 * _ANNOUNCEMENT_INTERVAL_S:
                 sources.append(peer)
         self._context.announced_access_revisions[self._links.local.worker] = (

@@ -160,7 +160,7 @@ class ConfigurationStore:
         """
         if not self.has_lost_revisions:
             return
-        if any(node.id == self._node for node in list_voters(self.configuration.site)):
+        if self._is_voter:
             self._use_configuration(self._recovered)
         else:
             self._discard_host_copy()
@@ -182,6 +182,14 @@ class ConfigurationStore:
             if configuration != self._saved:
                 self._replace_file(self._path, stored)
         self._saved = configuration
+
+    def get_lost_access_revision(self) -> int:
+        """Return the access revision that recover_lost_revisions would adopt, or 0."""
+        return self._recovered.access.revision if self.has_lost_revisions and self._is_voter else 0
+
+    @property
+    def _is_voter(self) -> bool:
+        return any(node.id == self._node for node in list_voters(self.configuration.site))
 
     def get_vote(self) -> Vote:
         """Return this node's state in the round that follows the configuration in use."""

@@ -111,6 +111,7 @@ class _Supervisor:
             worker._replace(
                 outdated_reason=reason,
                 has_lost_revisions=has_lost_revisions,
+                lost_access_revision=self._store.get_lost_access_revision(),
                 lacks_earlier_votes=self._store.get_vote().lacks_earlier_votes,
             )
             for worker in workers

@@ -101,6 +101,7 @@ class _Worker:
             self._supervisor,
             self._throttle,
             lambda: context.served_access_revision.value,
+            lambda: self._is_behind,
         )
         self._synchronizer = ConfigurationSynchronizer(
             context, self._tls, self._supervisor, lambda: self._node.configuration

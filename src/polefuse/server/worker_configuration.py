@@ -28,6 +28,7 @@ class WorkerConfiguration(NamedTuple):
     documents: tuple[SharedDocument, ...]
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
     has_lost_revisions: bool = False  # see ConfigurationStore
+    lost_access_revision: int = 0  # likewise
     lacks_earlier_votes: bool = False  # see Vote
 
     @property

@@ -21,6 +21,7 @@ SCOPE_KEY: Final = web.RequestKey[set[str]]("scope")
 # The handlers of these routes call require_scope themselves.
 SECTOR_STREAM_PATH: Final = "/v1/sectors/{sector}/results"
 SITE_PATH: Final = "/v1/site"
+_INVALID_TOKEN_MESSAGE: Final = "missing or invalid bearer token"
 
 
 def require_scope(scope: set[str], intersections: Collection[str | None], **fields: object) -> None:
@@ -84,7 +85,7 @@ class Authorizer:
             if (proof := request.headers.get(NODE_PROOF_HEADER)) and self._verify_node_proof(proof):
                 role = PEER_ROLE
             if role is None or scheme.lower() != "bearer":
-                raise ApiError(HTTPStatus.UNAUTHORIZED, "missing or invalid bearer token")
+                raise ApiError(HTTPStatus.UNAUTHORIZED, _INVALID_TOKEN_MESSAGE)
             if role not in roles:
                 raise ApiError(HTTPStatus.FORBIDDEN, f"a {role} token may not use this endpoint")
             scope, resource = self._scopes.get(digest, set()), request.match_info.route.resource
@@ -99,6 +100,8 @@ class Authorizer:
             try:
                 if role != PEER_ROLE and not self._has_root_key(request):
                     await verify_list()
+                    if digest not in self._roles:  # The list has changed during the wait.
+                        raise ApiError(HTTPStatus.UNAUTHORIZED, _INVALID_TOKEN_MESSAGE)
                 return await handler(request)
             finally:
                 self._open_requests.pop(transport, None)

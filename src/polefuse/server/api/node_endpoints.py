@@ -1,5 +1,6 @@
 """The endpoints that describe, monitor and reconfigure a node."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable
 from http import HTTPStatus
@@ -23,6 +24,7 @@ ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"
 CONFIGURATION_TAG_HEADER: Final = "Polefuse-Configuration-Tag"
 # Present in such an answer if the node serves tokens with that revision.
 SERVING_HEADER: Final = "Polefuse-Serving"
+_ADOPTION_POLL_INTERVAL_S: Final = 0.1
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
 
@@ -36,7 +38,8 @@ def format_configuration_tag(configuration: WorkerConfiguration) -> str:
 class NodeEndpoints:
     """Every worker answers for its whole node.
 
-    get_served_revision returns NodeContext.served_access_revision.
+    get_served_revision returns NodeContext.served_access_revision, and is_behind whether a peer
+    has a newer access list.
     """
 
     def __init__(
@@ -46,13 +49,21 @@ class NodeEndpoints:
         supervisor: SupervisorChannel,
         throttle: BackgroundThrottle,
         get_served_revision: Callable[[], int],
+        is_behind: Callable[[], bool],
     ) -> None:
         self.configuration = configuration
         self._status = status
         self._supervisor = supervisor
         self._throttle = throttle
         self._get_served_revision = get_served_revision
+        self._is_behind = is_behind
         self._is_access_list_current = False
+
+    async def wait_for_access_list(self) -> None:
+        """Call verify_access_list once a peer's newer list has arrived, or is overdue."""
+        while self._is_behind() and not self.configuration.outdated_reason:
+            await asyncio.sleep(_ADOPTION_POLL_INTERVAL_S)
+        await self.verify_access_list()
 
     async def verify_access_list(self) -> None:
         """Refuse while the access list may predate a revocation, as that of a copy may."""
