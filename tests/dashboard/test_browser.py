@@ -395,12 +395,14 @@ LOST_FRAMES_SCRIPT = """async ({ lostRanges, discardedLineCount }) => {
   const { IntersectionFeed } = await import(new URL("intersection_feed.js", directory));
   const { renderHazards } = await import(new URL("hazard_list.js", directory));
   const findLoss = (frame) => lostRanges.find(([first, stop]) => frame >= first && frame < stop);
+  const isUnknown = (frame) => window.unknownFrames?.includes(frame);
   window.fetch = async (url) => {
     const [first, last] = [...new URL(url).searchParams.values()].map(Number);
     const loss = findLoss(first);
     if (loss) return Response.json({ error: "lost", next_frame: loss[1] }, { status: 410 });
+    if (isUnknown(first)) return Response.json({ error: "unknown" }, { status: 503 });
     const lines = [];
-    for (let frame = first; frame <= last && !findLoss(frame); frame++) {
+    for (let frame = first; frame <= last && !findLoss(frame) && !isUnknown(frame); frame++) {
       lines.push(JSON.stringify({ frame, objects: [], hazards: [], tokens: [] }) + "\\n");
     }
     const isComplete = lines.length > last - first;
@@ -420,7 +422,7 @@ LOST_FRAMES_SCRIPT = """async ({ lostRanges, discardedLineCount }) => {
     feed.scanEarlierFrames();
     while (feed.isScanning && !feed.scanError) await new Promise((resolve) => setTimeout(resolve));
   }
-  feed.close();
+  Object.assign(window, { feed, renderHazards });
   renderHazards(feed, 0);
   return [...feed.summaries.keys()];
 }"""
@@ -440,6 +442,24 @@ def test_hazard_scan_reads_every_frame_around_lost_frames(
     assert set(frames) == expected
     assert page.text_content("#scan-range").endswith(f", {1800 - len(expected)} frames lost")
     assert page.is_enabled("#scan-earlier")
+
+
+@pytest.mark.parametrize("unknown_frames", [[1800], [2000, 2001, 2002, 2399]])
+def test_hazard_scan_reads_past_unknown_frames_and_retries_them(page, cluster, unknown_frames):
+    def expect_scan(frames, heading):
+        page.wait_for_function(f"() => feed.summaries.size === {len(frames)}")
+        assert set(page.evaluate("[...feed.summaries.keys()]")) == frames
+        page.evaluate("renderHazards(feed, 0)")
+        expect(page.locator("#scan-range")).to_have_text(re.compile(heading))
+        assert page.is_enabled("#scan-earlier")
+
+    page.goto(cluster.urls[0])
+    page.evaluate("(frames) => { window.unknownFrames = frames; }", unknown_frames)
+    page.evaluate(LOST_FRAMES_SCRIPT, {"lostRanges": [], "discardedLineCount": 7})
+    frames = set(range(600, 2400))
+    expect_scan(frames - set(unknown_frames), f", {len(unknown_frames)} frames? not read yet$")
+    page.evaluate("unknownFrames.length = 0")
+    expect_scan(frames, r"^since [^,]+$")
 
 
 @pytest.mark.parametrize("width", [320, 430])

@@ -3,11 +3,13 @@
 import { fillStatusRow, getElement, setText, updateRows } from "./dom.js";
 import { formatFrameTime, formatIdentifier } from "./format.js";
 
-function describeScan({ isScanning, scanError, firstScannedFrame, lostFrameCount }) {
+const describeCount = (count, state) => count ? `, ${count} ${count === 1 ? "frame" : "frames"} ${state}` : "";
+
+function describeScan({ isScanning, scanError, firstScannedFrame, lostFrameCount, deferredFrameCount }) {
   if (scanError) return `retrying a read: ${scanError.message}`;
   if (isScanning) return "reading saved frames…";
-  const loss = lostFrameCount ? `, ${lostFrameCount} ${lostFrameCount === 1 ? "frame" : "frames"} lost` : "";
-  return firstScannedFrame === null ? "" : `since ${formatFrameTime(firstScannedFrame)}${loss}`;
+  const omissions = describeCount(lostFrameCount, "lost") + describeCount(deferredFrameCount, "not read yet");
+  return firstScannedFrame === null ? "" : `since ${formatFrameTime(firstScannedFrame)}${omissions}`;
 }
 
 export function renderHazards(feed, displayedFrame) {

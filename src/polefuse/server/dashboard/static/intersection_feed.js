@@ -11,6 +11,11 @@ const STALE_TIMEOUT_MS = 1000;
 const CONNECT_TIMEOUT_MS = 3000;
 const SCAN_FRAME_COUNT = 600;
 const RETRY_INTERVAL_MS = 2000;
+const BISECTION_INTERVAL_MS = 100;
+
+const countFrames = ([firstFrame, lastFrame]) => lastFrame - firstFrame + 1;
+/** Whether a replica has answered, but none could supply the first requested frame. */
+const isFrameError = (error) => error.status === 503 || error instanceof TruncatedResponseError;
 
 export class IntersectionFeed {
   newestResult = null;
@@ -22,6 +27,8 @@ export class IntersectionFeed {
   scanError = null;
   #scanCount = 0;
   #lostFrames = new Set();
+  /** The first and last frame of each range that a scan has left to #readDeferredRanges. */
+  #deferredRanges = [];
   /** The sector's newest decided frame when performance.now() was 0, extrapolated from its status. */
   #frameOffset = -Infinity;
   #reportedFrame = null;
@@ -58,6 +65,11 @@ export class IntersectionFeed {
   /** The number of frames since firstScannedFrame that the replicas report as lost. */
   get lostFrameCount() {
     return [...this.#lostFrames].filter((frame) => frame >= this.firstScannedFrame).length;
+  }
+
+  /** The number of frames that scans have deferred, and that are not read yet. */
+  get deferredFrameCount() {
+    return this.#deferredRanges.reduce((sum, range) => sum + countFrames(range), 0);
   }
 
   get canScanEarlier() {
@@ -119,12 +131,39 @@ export class IntersectionFeed {
         frame = await this.#scanPrefix(Math.max(frame, this.firstRetainedFrame), lastFrame);
         this.scanError = null;
       } catch (error) {
-        this.scanError = error;
+        this.scanError = isFrameError(error) ? null : error;
+        if (!this.scanError) {
+          this.#deferredRanges.push([frame, lastFrame]);
+          if (this.#deferredRanges.length === 1) this.#readDeferredRanges();
+          break;
+        }
         await sleepFor(RETRY_INTERVAL_MS);
       }
     }
     this.#scanCount -= 1;
     this.handleChange();
+  }
+
+  /** Bisect the longest range until only unavailable frames remain, and retry those in turn. */
+  async #readDeferredRanges() {
+    const ranges = this.#deferredRanges;
+    while (ranges.length && !this.#lifetime.signal.aborted) {
+      ranges.sort((first, second) => countFrames(second) - countFrames(first));
+      const firstFrame = Math.max(ranges[0][0], this.firstRetainedFrame);
+      const lastFrame = ranges[0][1];
+      let remainder = [[firstFrame, lastFrame]];
+      try {
+        remainder = [[await this.#scanPrefix(firstFrame, lastFrame), lastFrame]];
+      } catch (error) {
+        const isBisected = isFrameError(error) && firstFrame < lastFrame;
+        const middleFrame = Math.floor((firstFrame + lastFrame) / 2);
+        if (isBisected) remainder = [[middleFrame + 1, lastFrame], [firstFrame, middleFrame]];
+        await sleepFor(isBisected ? BISECTION_INTERVAL_MS : RETRY_INTERVAL_MS);
+      }
+      ranges.shift();
+      ranges.push(...remainder.filter((range) => countFrames(range) > 0));
+      this.handleChange();
+    }
   }
 
   /** Record at least firstFrame as read or as lost, and return the first frame that remains. */
