@@ -187,6 +187,23 @@ def test_writes_follow_the_address_of_the_controller_s_name(monkeypatch):
     asyncio.run(move_name())
 
 
+def test_writes_reach_a_controller_at_its_second_address(monkeypatch):
+    async def resolve_host(_):
+        return ["127.0.0.2", HOST]
+
+    async def drive_second_address():
+        controller = await start_controller()
+        silent = await start_controller("127.0.0.2", controller.port)
+        silent.lost_request_count = 10**6
+        async with drive_controller(controller, "cabinet"):
+            remaining_count = silent.lost_request_count
+            await asyncio.sleep(3)
+            assert silent.lost_request_count == remaining_count
+
+    monkeypatch.setattr("polefuse.adapters.controller_link.resolve_host", resolve_host)
+    asyncio.run(drive_second_address())
+
+
 def test_malformed_host_affects_only_its_controller(monkeypatch):
     async def drive_both():
         controller = await start_controller()

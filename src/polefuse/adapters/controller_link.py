@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import secrets
 import socket
 import time
@@ -22,7 +23,9 @@ _ACTUATION_OIDS: Final[dict[str, ObjectId]] = {
 _MAX_GROUPS_PER_REQUEST: Final = 16
 _REQUEST_ID_MODULUS: Final = 2**31
 _MAX_UNANSWERED_COUNT: Final = 128
-_LOOKUP_INTERVAL_S: Final = 5.0
+_LOOKUP_INTERVAL_S: Final = 0.5  # resolve_host caches the addresses for longer
+# After this time without an answer to its writes, the link tries the host's next address.
+_ADDRESS_TIMEOUT_S: Final = 2.0
 
 
 @dataclass(slots=True, eq=False)
@@ -48,6 +51,7 @@ class ControllerLink(asyncio.DatagramProtocol):
         self._settings, self._report_answer = settings, report_answer
         self._transport: asyncio.DatagramTransport | None = None
         self._address = ""
+        self._address_deadline_s = math.inf
         self._request_ids = itertools.count(secrets.randbelow(_REQUEST_ID_MODULUS))
         self._requests: dict[int, tuple[Write, GroupBits]] = {}  # by ID, oldest first
 
@@ -56,20 +60,30 @@ class ControllerLink(asyncio.DatagramProtocol):
         return self._transport is not None
 
     async def maintain_socket(self, report_open: Callable[[], None]) -> NoReturn:
-        """Keep a socket for the controller's current address until cancelled."""
+        """Keep a socket for an address at which the controller answers, until cancelled."""
+        address = ""
         try:
             while True:
                 try:
-                    address = (await resolve_host(self._settings.host))[0]
+                    address = self._select_address(await resolve_host(self._settings.host), address)
                     if address != self._address:
                         await self._open_socket(address)
                         report_open()
                 except OSError as error:
                     self.error = str(error)
-                await asyncio.sleep(_LOOKUP_INTERVAL_S if self.is_open else _LOOKUP_INTERVAL_S / 10)
+                await asyncio.sleep(_LOOKUP_INTERVAL_S)
         finally:
             if self._transport is not None:
                 self._transport.close()
+
+    def _select_address(self, addresses: list[str], previous: str) -> str:
+        """Return previous unless it has failed, or is not one of addresses."""
+        if previous not in addresses:
+            return addresses[0]
+        if previous == self._address and time.monotonic() < self._address_deadline_s:
+            return previous
+        # A name server may vary the order of its answer.
+        return min((item for item in addresses if item > previous), default=min(addresses))
 
     async def _open_socket(self, address: str) -> None:
         transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
@@ -78,11 +92,13 @@ class ControllerLink(asyncio.DatagramProtocol):
         if self._transport is not None:
             self._transport.close()
         self._transport, self._address = transport, address
+        self._address_deadline_s = math.inf
 
     def send_write(self, bits: GroupBits) -> Write:
         """Send the requests that set all groups. The link must be open."""
         assert self._transport is not None
         write, groups, self.error = Write(bits, time.monotonic()), list(bits.items()), ""
+        self._address_deadline_s = min(self._address_deadline_s, write.sent_s + _ADDRESS_TIMEOUT_S)
         for start in range(0, len(groups), _MAX_GROUPS_PER_REQUEST):
             part = dict(groups[start : start + _MAX_GROUPS_PER_REQUEST])
             request_id = next(self._request_ids) % _REQUEST_ID_MODULUS
@@ -109,6 +125,7 @@ class ControllerLink(asyncio.DatagramProtocol):
             write, part = self._requests.pop(response.request_id)
         except (ValueError, KeyError):
             return
+        self._address_deadline_s = math.inf
         error = response.error
         if error and 0 < response.error_index <= len(part):
             # An agent that refuses one value applies none of the request's others.
