@@ -108,6 +108,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [mqtt-stopped-car-heading](bug-mqtt-stopped-car-heading.md),
 [ntcip-call-dropped-after-outage](bug-ntcip-call-dropped-after-outage.md),
 [ntcip-lost-reply-misses-vehicle](bug-ntcip-lost-reply-misses-vehicle.md),
+[mqtt-writer-on-closed-socket](bug-mqtt-writer-on-closed-socket.md),
 [ntcip-first-address-only](bug-ntcip-first-address-only.md),
 [ntcip-waiting-user-below-score-084](bug-ntcip-waiting-user-below-score-084.md),
 [numeric-name-reads-other-intersection](bug-numeric-name-reads-other-intersection.md),

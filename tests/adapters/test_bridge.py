@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import json
+import socket
 import time
 
 import aiomqtt
@@ -157,3 +158,19 @@ def test_bridge_for_many_intersections_comes_online_over_a_distant_link(port):
         return state
 
     assert asyncio.run(read_first_state()) == b"online"
+
+
+def test_connection_that_ends_just_after_a_publication_logs_no_traceback(port, monkeypatch, caplog):
+    async def lose_connection(broker, *_):
+        connection = broker._client
+        connection.publish("test/bridge", "online")
+        connection.socket().shutdown(socket.SHUT_RD)
+        connection.loop_read()
+        await asyncio.sleep(0.1)
+        raise InterruptedError
+
+    monkeypatch.setattr("polefuse.adapters.mqtt._reset_statuses", lose_connection)
+    settings = BridgeSettings(HOST, port, "test", 0.3, None, None, None)
+    with pytest.raises(InterruptedError):
+        asyncio.run(publish_results(build_client(generate_results), [0], settings))
+    assert "Bad file descriptor" not in caplog.text

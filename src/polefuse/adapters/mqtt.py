@@ -9,7 +9,7 @@ import time
 from collections.abc import Sequence, Set
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
-from typing import Final
+from typing import Any, Final
 
 import aiomqtt
 import msgspec
@@ -42,6 +42,27 @@ class BridgeSettings:
     username: str | None
     password: str | None = field(repr=False)
     message_format: MessageFormat = MessageFormat.JER
+
+
+class _BrokerClient(aiomqtt.Client):
+    """Registers no writer for a socket that was closed while the registration was queued.
+
+    aiomqtt queues only the descriptor, which may be invalid or another socket's by then.
+    """
+
+    def _on_socket_register_write(self, client: Any, userdata: Any, sock: Any) -> None:
+        def write_packets() -> None:
+            try:
+                client.loop_write()
+            except Exception as error:
+                if not self._disconnected.done():
+                    self._disconnected.set_exception(error)
+
+        def register_writer() -> None:
+            if sock.fileno() >= 0:
+                self._loop.add_writer(sock.fileno(), write_packets)
+
+        self._loop.call_soon_threadsafe(register_writer)
 
 
 async def _publish_state(broker: aiomqtt.Client, topic: str, state: str) -> None:
@@ -129,7 +150,7 @@ async def _run_session(
     clock: SiteClock,
 ) -> None:
     will = aiomqtt.Will(f"{settings.topic_prefix}/bridge", "offline", _STATE_QOS, retain=True)
-    async with aiomqtt.Client(
+    async with _BrokerClient(
         settings.host,
         settings.port,
         identifier=client_id,
