@@ -11,5 +11,6 @@ scrape_configs:
     static_configs:
       - targets: ["alpha:7400", "beta:7400", "gamma:7400"]
   - job_name: polefuse-ntcip
+    authorization: {credentials_file: ntcip.token}
     static_configs:
       - targets: ["alpha:7390", "beta:7390"]

@@ -8,11 +8,14 @@ A host source of a Content-Security-Policy cannot name an IPv6 address, so the p
 `Connection-Allowlist` header, whose URL patterns can. Chromium 156 enforces it; a browser that does not is as open as before. It costs nothing.
 The test is `tests/dashboard/test_connections.py`.
 
-## The adapter's `/metrics` needs no token (open)
+## The adapter's `/metrics` needed no token (fixed)
 
-It tells anyone on the signal network the controllers' addresses and whether each is in fail-safe. The listener has no certificate, so asking for
-the subscriber token would send a secret that reads every result in clear text, which is worse than the leak. A separate token would stop every
-existing Prometheus from scraping the adapters, and with it their alerts, to hide less than the SNMPv1 packets on that network show. It was left as it is.
+It told anyone on the signal network the controllers' addresses and whether each is in fail-safe. The listener has no certificate, so asking for
+the subscriber token would send a secret that reads every result in clear text. It therefore has its own token, from `--listen-token-file`, and answers 401 without one.
+The cost is an upgrade step: a released Prometheus configuration sends no token, so `PolefuseAdapterDown` fires until it does.
+
+The list that a standby reads also has the addresses, and needs the same token. It stays open if no token is set, since a refused standby would write beside the primary
+after every upgrade. The test is `test_adapter_metrics_need_a_token`.
 
 ## Every node can derive every pole key (open)
 

@@ -2,17 +2,21 @@ import asyncio
 import contextlib
 
 import aiohttp
+import pytest
+from aiohttp import test_utils
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.controllers import HOST, start_mock_controllers
 from polefuse.adapters.detectors import ControllerSettings, Zone
-from polefuse.adapters.fleet import drive_controllers
+from polefuse.adapters.fleet import _build_application, drive_controllers
 from polefuse.adapters.snmp import encode_set_request, parse_response
 from polefuse.client import RequestError
 from tests.adapters.fixtures import build_client, build_result
 from tests.server.cluster import find_free_port
 
+TOKEN = "listener-token"
+HEADERS = {"Authorization": f"Bearer {TOKEN}"}
 ZONES = [Zone("vehicle", 1, [(0, 0), (1, 0), (0, 1)])]
 REMOVED_INTERSECTION = 2
 
@@ -46,7 +50,9 @@ async def replace_primary():
             ControllerSettings(key, HOST, community, ZONES, mock.port)
             for key, mock in enumerate(mocks)
         ]
-        return asyncio.create_task(drive_controllers(client, controllers, **options))
+        return asyncio.create_task(
+            drive_controllers(client, controllers, listen_token=TOKEN, **options)
+        )
 
     async def wait_for_only_writer(community):
         """Wait until the newest six writes to each controller have community and its calls."""
@@ -59,7 +65,7 @@ async def replace_primary():
     primary = start_adapter("primary", listen_address=(HOST, port))
     standby = start_adapter("standby", primary_url=url)
     await wait_for_only_writer(b"primary")
-    async with aiohttp.request("GET", f"{url}/metrics") as response:
+    async with aiohttp.request("GET", f"{url}/metrics", headers=HEADERS) as response:
         metrics = await response.text()
     for name, key in (("fail_safe", 2), ("writing", 0)):
         labels = f'controller="{HOST}:{mocks[key].port}",groups="vehicle-1",intersection="{key}"'
@@ -89,7 +95,9 @@ async def take_over_second_file():
             ControllerSettings(0, HOST, community, zones, mock.port)
             for community, zones in zip(communities, (pedestrian_zones, ZONES), strict=True)
         ]
-        return asyncio.create_task(drive_controllers(client, controllers, **options))
+        return asyncio.create_task(
+            drive_controllers(client, controllers, listen_token=TOKEN, **options)
+        )
 
     def list_recent_writers():
         names = (b"primary", b"duplicate", b"standby")
@@ -102,7 +110,7 @@ async def take_over_second_file():
     async with asyncio.timeout(30):
         while list_recent_writers() != [b"primary", b"standby"]:
             await asyncio.sleep(0.05)
-    async with aiohttp.request("GET", f"{url}/metrics") as response:
+    async with aiohttp.request("GET", f"{url}/metrics", headers=HEADERS) as response:
         metrics = await response.text()
     labels = f'controller="{HOST}:{mock.port}",groups="vehicle-1",intersection="0"'
     assert f"writing{{{labels}}} 0.0" in metrics
@@ -111,3 +119,16 @@ async def take_over_second_file():
 
 def test_two_files_of_one_controller_have_their_own_metrics_and_leases():
     asyncio.run(take_over_second_file())
+
+
+@pytest.mark.parametrize(
+    ("path", "token"), [("/metrics", None), ("/metrics", TOKEN), ("/v2/controllers", TOKEN)]
+)
+@pytest.mark.parametrize("authorization", ["", "Bearer", "Bearer other", f"Basic {TOKEN}"])
+def test_adapter_metrics_need_a_token(path, token, authorization):
+    async def fetch_status():
+        server = test_utils.TestServer(_build_application([], token))
+        async with test_utils.TestClient(server) as client:
+            return (await client.get(path, headers={"Authorization": authorization})).status
+
+    assert asyncio.run(fetch_status()) == 401

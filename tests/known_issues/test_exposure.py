@@ -1,10 +1,5 @@
-"""Secrets and endpoints that are open to more parties than need them."""
+"""Secrets that are open to more parties than need them."""
 
-import asyncio
-
-from aiohttp import test_utils
-
-from polefuse.adapters.fleet import _build_application
 from polefuse.config.access import derive_pole_keys
 from polefuse.config.site_directory import write_site_directory
 from tests.config.sites import build_nodes, build_test_site
@@ -18,12 +13,3 @@ def test_node_cannot_derive_the_pole_keys_of_a_sector_that_it_does_not_host(tmp_
     (spare,) = (node for node in site.nodes if node.id not in site.sectors[0].node_ids)
     (root_key,) = directory.load_root_keys(spare)
     assert derive_pole_keys(root_key, directory.load_access(), [0]) != directory.load_pole_keys([0])
-
-
-@mark_known_issue("the adapter's listener has no authentication")
-def test_adapter_metrics_need_a_token():
-    async def fetch_status():
-        async with test_utils.TestClient(test_utils.TestServer(_build_application([]))) as client:
-            return (await client.get("/metrics")).status
-
-    assert asyncio.run(fetch_status()) == 401

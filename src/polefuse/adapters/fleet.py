@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Iterator, Sequence
+from http import HTTPStatus
 from typing import Final
 
 import aiohttp
@@ -17,6 +19,7 @@ from polefuse.adapters.events import follow_intersection
 from polefuse.adapters.ntcip import DetectorActuator
 from polefuse.adapters.site_clock import SiteClock
 from polefuse.client import Client
+from polefuse.config.access import hash_token
 from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
 
@@ -25,6 +28,8 @@ _POLL_INTERVAL_S: Final = 0.1
 _LEASE_S: Final = 0.5
 # Lists the intersection, the address, the name and the remaining lease of each driven group.
 _LEASES_PATH: Final = "/v2/controllers"
+
+_logger = logging.getLogger(__name__)
 
 
 class _FleetCollector(Collector):
@@ -52,14 +57,25 @@ class _FleetCollector(Collector):
         yield from (writing, fail_safe)
 
 
-def _build_application(actuators: Sequence[DetectorActuator]) -> web.Application:
+def _require_token(request: web.Request, token: str | None) -> None:
+    scheme, _, offered = request.headers.get("Authorization", "").partition(" ")
+    if not token or scheme.lower() != "bearer" or hash_token(offered.strip()) != hash_token(token):
+        raise web.HTTPUnauthorized(text="expected the bearer token of --listen-token-file")
+
+
+def _build_application(
+    actuators: Sequence[DetectorActuator], token: str | None = None
+) -> web.Application:
     registry = CollectorRegistry()
     registry.register(_FleetCollector(actuators))
 
-    async def get_metrics(_: web.Request) -> web.Response:
+    async def get_metrics(request: web.Request) -> web.Response:
+        _require_token(request, token)
         return web.Response(body=generate_latest(registry), content_type="text/plain")
 
-    async def list_controllers(_: web.Request) -> web.Response:
+    async def list_controllers(request: web.Request) -> web.Response:
+        if token:  # A refused standby would write to the controllers too.
+            _require_token(request, token)
         leases = [
             (*key, item.remaining_lease_s) for item in actuators for key in item.settings.keys
         ]
@@ -72,17 +88,27 @@ def _build_application(actuators: Sequence[DetectorActuator]) -> web.Application
     return application
 
 
-async def _follow_primary(primary_url: str, actuators: Sequence[DetectorActuator]) -> None:
+async def _follow_primary(
+    primary_url: str, actuators: Sequence[DetectorActuator], token: str | None
+) -> None:
     """Keep the actuators suspended whose controllers accept the primary's writes."""
     timeout = aiohttp.ClientTimeout(total=_LEASE_S)
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(resolver=HostResolver()),
         timeout=timeout,
-        raise_for_status=True,
+        headers={"Authorization": f"Bearer {token}"} if token else None,
     ) as session:
+        status = 0
         while True:
             with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
                 async with session.get(primary_url + _LEASES_PATH) as response:
+                    if status != response.status == HTTPStatus.UNAUTHORIZED:
+                        _logger.warning(
+                            "%s has another --listen-token-file, so both processes write",
+                            primary_url,
+                        )
+                    status = response.status
+                    response.raise_for_status()
                     body = await response.read()
                 leases = msgspec.json.decode(body, type=list[tuple[int, str, str, float]])
                 leases_s = {lease[:-1]: lease[-1] for lease in leases}
@@ -97,13 +123,17 @@ async def drive_controllers(
     controllers: Sequence[ControllerSettings],
     listen_address: tuple[str, int] | None = None,
     primary_url: str | None = None,
+    listen_token: str | None = None,
 ) -> None:
-    """Drive controllers until cancelled; with primary_url, only those that it does not drive."""
+    """Drive controllers until cancelled; with primary_url, only those that it does not drive.
+
+    listen_token is the bearer token of listen_address and of primary_url.
+    """
     clock = SiteClock()
     actuators = [DetectorActuator(settings, clock.get_time_s) for settings in controllers]
     async with contextlib.AsyncExitStack() as stack:
         if listen_address:
-            runner = web.AppRunner(_build_application(actuators), access_log=None)
+            runner = web.AppRunner(_build_application(actuators, listen_token), access_log=None)
             await runner.setup()
             stack.push_async_callback(runner.cleanup)
             try:
@@ -114,7 +144,7 @@ async def drive_controllers(
         tasks = await stack.enter_async_context(asyncio.TaskGroup())
         tasks.create_task(clock.follow_site(client, [item.intersection for item in controllers]))
         if primary_url:
-            tasks.create_task(_follow_primary(primary_url, actuators))
+            tasks.create_task(_follow_primary(primary_url, actuators, listen_token))
         for actuator in actuators:
             actuator.suspend_writes(_LEASE_S if primary_url else 0)
             events = follow_intersection(client, actuator.settings.intersection)
