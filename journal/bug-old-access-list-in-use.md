@@ -9,7 +9,9 @@
 **Fix.** A voter announces the access revision of its cache copy too, and announces with the first check after a link comes up. While a peer has a newer list, a new request waits for it and is checked again.
 The window is now two checks of 250 ms after the link comes up. Open streams still last until the list arrives, or for 2 s.
 
-**Cost.** One more field in an announcement. On a node that a command did not reach, new requests wait for about 0.5 s.
+The first version deadlocked, as an existing test showed: the peer recovered its copy only while this node served tokens. A separate header now says that a node awaits no restore.
+
+**Cost.** That header, and one more field in an announcement. On a node that a command did not reach, new requests wait for about 0.5 s.
 
 **Open while the node reaches no peer that knows** (`isolated_node` in `tests/known_issues/`). No general fix exists. On a site of five voters, cut off two that share a sector: that is a single fault
 for the sector, so they must deliver its results, while the other three may decide a revocation. The two receive the same messages whether or not that happens.

@@ -51,8 +51,8 @@ def test_revocation_outlives_a_data_directory(tmp_path, has_later_change):
         assert cluster.fetch_status("n2")["site_revision"] == cluster.site.revision
 
 
-# No node recovers its lost revisions, and a newer list is overdue later. A worker that has
-# evaluated an announcement creates the file NODE.informed.
+# A node recovers its lost revisions only once the file NODE.recover exists, and a newer list is
+# overdue later. A worker that has evaluated an announcement creates the file NODE.informed.
 NODE_PROGRAM = """
 import runpy, sys
 from pathlib import Path
@@ -63,8 +63,14 @@ def run_checks(gossip, run=worker.ConfigurationGossip.run_checks):
     if gossip._announcements:
         Path(sys.argv[sys.argv.index("--data") + 1] + ".informed").touch()
 
+def check_lost_revisions(instance, check=worker._Worker._check_lost_revisions):
+    if Path(sys.argv[sys.argv.index("--data") + 1] + ".recover").exists():
+        check(instance)
+    else:
+        instance._synchronizer._served_tag = None
+
 worker.ConfigurationGossip.run_checks = run_checks
-worker._Worker._check_lost_revisions = lambda _: None
+worker._Worker._check_lost_revisions = check_lost_revisions
 worker._MAX_OUTDATED_CHECKS *= 3
 runpy.run_module("polefuse", run_name="__main__")
 """
@@ -89,6 +95,9 @@ def test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token(tmp_path
         wait_until((tmp_path / "n2.informed").exists)
         with contextlib.suppress(ConnectionError):
             assert fetch_token_statuses(cluster, "n2", token) == {503}
+        wait_until(lambda: fetch_token_statuses(cluster, "n2", token) == {503})
+        (tmp_path / "n1.recover").touch()
+        wait_until(lambda: fetch_token_statuses(cluster, "n2", token) == {401})
 
 
 def lose_revisions(path, node):

@@ -18,6 +18,7 @@ from polefuse.name_resolution import HostResolver
 from polefuse.server.api.node_endpoints import (
     ACCESS_REVISION_HEADER,
     CONFIGURATION_TAG_HEADER,
+    CONFIRMED_HEADER,
     SERVING_HEADER,
     format_configuration_tag,
 )
@@ -71,11 +72,11 @@ class ConfigurationSynchronizer:
         self._access_revisions: dict[int, int] = {}  # by node ID, as last reported
         self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
         self._decisions: set[Decision] = set()
-        self._served_tag: str | None = None  # of the latest peer that answered as serving tokens
+        self._served_tag: str | None = None  # of the latest peer that awaited no restore
 
     @property
     def has_serving_peer(self) -> bool:
-        """Whether a peer serves tokens with this node's configuration, and so awaits no restore."""
+        """Whether a peer has this node's configuration, and awaits no restore."""
         return self._served_tag == format_configuration_tag(self._get_configuration())
 
     def record_decisions(self, decisions: Iterable[Decision]) -> None:
@@ -200,6 +201,7 @@ class ConfigurationSynchronizer:
                 self.record_decisions([Decision(int(site_revision), int(revision), checksum)])
             if SERVING_HEADER in headers:
                 self._context.served_access_revision.value = int(revision)
+            if CONFIRMED_HEADER in headers:
                 self._served_tag = tag
             self._publish_revision()
 

@@ -24,6 +24,8 @@ ACCESS_REVISION_HEADER: Final = "Polefuse-Access-Revision"
 CONFIGURATION_TAG_HEADER: Final = "Polefuse-Configuration-Tag"
 # Present in such an answer if the node serves tokens with that revision.
 SERVING_HEADER: Final = "Polefuse-Serving"
+# Present if the node awaits no restore, although it may await a newer access list.
+CONFIRMED_HEADER: Final = "Polefuse-Confirmed"
 _ADOPTION_POLL_INTERVAL_S: Final = 0.1
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
@@ -69,6 +71,9 @@ class NodeEndpoints:
         """Refuse while the access list may predate a revocation, as that of a copy may."""
         if reason := self.configuration.outdated_reason:
             raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, f"this node is behind: {reason}")
+        await self._verify_confirmation()
+
+    async def _verify_confirmation(self) -> None:
         if not self._is_access_list_current:
             status = await self._status.read_node_status()
             is_confirmed = any(sector.replication.is_confirmed for sector in status.sectors)
@@ -91,6 +96,8 @@ class NodeEndpoints:
             tag = format_configuration_tag(self.configuration)
             response.headers[CONFIGURATION_TAG_HEADER] = tag
             with contextlib.suppress(ApiError):
+                await self._verify_confirmation()
+                response.headers[CONFIRMED_HEADER] = "1"
                 await self.verify_access_list()
                 response.headers[SERVING_HEADER] = "1"
 
