@@ -9,7 +9,7 @@
 
 **Test.** `test_road_users_far_from_the_only_pole_are_published_or_flagged` in `tests/pole/test_sensors.py`.
 
-**Still open.** An object that only a pole over 150 m away sees [is missing without a flag](bug-distant-pole-omits-objects-unflagged.md) if another pole is near.
+**Fixed later, with the limits below.** An object that only a pole over 150 m away sees [was missing without a flag](bug-distant-pole-omits-objects-unflagged.md) if another pole is near.
 
 **Limits.** At 120 m, the shipped codec adds
 a median error of 0.7 m at 5 bytes, and 6 m at 3.

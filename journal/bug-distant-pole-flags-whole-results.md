@@ -8,4 +8,4 @@
 
 **Test.** `test_distant_pole_sets_no_flag_for_a_car_that_near_poles_report`.
 
-**Cost.** The known issue [`beyond_150_m`](bug-distant-pole-omits-objects-unflagged.md) is open again.
+**Cost.** The known issue [`beyond_150_m`](bug-distant-pole-omits-objects-unflagged.md) was open again, until it got another fix.

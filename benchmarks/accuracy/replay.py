@@ -120,6 +120,7 @@ def get_grant(plan: Plan, pole_row: int) -> Grant:
         plan.token_rates[pole_row],
         plan.hints[pole_row, : plan.hint_lengths[pole_row]],
         replaces_hello=bool(plan.replaces_hello[pole_row]),
+        is_long_range=bool(plan.is_long_range[pole_row]),
     )
 
 

@@ -9,14 +9,13 @@ from tests.pole.test_omissions import (
     replace_truncated_crowd,
     run_with_distant_pole,
 )
-from tests.pole.test_sensors import WAITING_USERS
 
 
-@mark_known_issue("results are flagged only if all poles are distant")
+@mark_known_issue("fusion discards a token if abs(x) + abs(y) exceeds 300 m")
 @pytest.mark.parametrize("options", [{}, {"rate_hz": 2, "score": 0.55}])
 @pytest.mark.parametrize(
     ("distance_m", "users"),
-    [(190, WAITING_USERS), (130, [RoadUser("car", -30j)]), (200, [RoadUser("car", -39j)])],
+    [(200, [RoadUser("car", -39j)])],
 )
 def test_road_users_that_only_a_pole_beyond_150_m_sees_are_published_or_flagged(
     distance_m, users, options

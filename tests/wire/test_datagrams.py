@@ -131,6 +131,7 @@ def test_largest_grant_round_trips_in_one_datagram():
     for array in plan:
         array[:] = rng.integers(1, 250, array.shape)
     plan.hint_lengths[:], plan.is_repeatable[:] = MAX_HINT_BYTES, False
+    plan.protections[:] = 63  # the two bits above are flags
     content, _ = pack_grants(plan, [0])
     np.testing.assert_equal(unpack_grants(content, [0], 1), plan)
     np.testing.assert_equal(parse_grant(content), get_grant(plan, 0))

@@ -89,7 +89,7 @@ class MarginalPolicy(Policy):
         prior = read_parameters(SensorPrior, bundle.planner_parameters)
         self._rates, self._rate_table = _tabulate_rates(bundle, rules)
         self._decays, self._hint_header = tabulate_decays(prior), _build_hint_header(prior, 0.0)
-        self._token_price, self._ranges_m = _INITIAL_TOKEN_PRICE, compute_ranges_m(layout)
+        self._token_price, self._ranges_m = _INITIAL_TOKEN_PRICE, compute_ranges_m(layout, bundle)
 
         rate = int(bundle.rates[_select_rates(bundle, rules.window_retained_information)][0])
         self._window_rate, self._window_price = rate, rules.get_min_token_value(rate)

@@ -9,9 +9,11 @@ from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import MAX_POLES_PER_INTERSECTION
 from polefuse.planner.baselines import EqualSharePolicy, list_tuned_settings, select_settings
+from polefuse.planner.centres import write_centres
 from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.policy import PlanRequest
 from polefuse.planner.probes import add_probes, select_probes
+from polefuse.planner.ranges import compute_ranges_m, extend_ranges, find_long_range_poles
 from polefuse.planner.value import Records
 from polefuse.wire.hello import compute_bundle_tag
 from polefuse.wire.plan import Plan
@@ -28,6 +30,7 @@ def add_other_grants(
     users: BundleUsers,
     links: Records,
     is_seeing: NDArray[np.bool_],
+    centres_m: NDArray[np.complex128],
 ) -> Plan:
     """Return plan with grants for users, who take turns within their share of the budget.
 
@@ -54,10 +57,13 @@ def add_other_grants(
                 budget_bytes=token_bytes, arrival_probabilities=probabilities * ~is_idle
             )
         )
+        extend_ranges(part, compute_ranges_m(layout, bundle))
+        write_centres(part, centres_m)
         poles = np.arange(len(rows))
         pace_uploads(part.send_offsets_ns, poles, rows, expected_bytes, share_bytes, request.frame)
         add_probes(part, links, probes, request.frame, (rate, probe_bytes), share_bytes)
         part.bundle_tags[:] = compute_bundle_tag(bundle.hash)
+        part.is_long_range[:] = find_long_range_poles(layout, bundle)
         for name in Plan._fields:
             getattr(merged, name)[is_user] = getattr(part, name)[is_user]
     return merged

@@ -5,13 +5,18 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.codec.bundle import ModelBundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import SCORED_RADIUS_M
 from polefuse.planner.hints import get_hint_headers
+from polefuse.wire.long_range import MAX_LONG_RANGE_M, has_long_range_code
 from polefuse.wire.plan import Plan
 
-# The codec of detections clips longer ranges, which misplaces objects by tens of metres.
+# Beyond the first range, a bundle's own code is coarser than the long-range code. It clips ranges
+# beyond the second, which misplaces objects by tens of metres.
+_MAX_FITTED_RANGE_M: Final = 100
 _MAX_CODED_RANGE_M: Final = 150
+_MAX_FUSED_RANGE_M: Final = 212  # at every bearing
 _TRACKING_MARGIN_M: Final = 10.0
 
 
@@ -20,19 +25,53 @@ def _compute_far_edges_m(layout: SectorLayout) -> NDArray[np.float64]:
     return np.asarray(np.hypot(*offsets_xy_m.T) + SCORED_RADIUS_M)
 
 
-def compute_ranges_m(layout: SectorLayout) -> NDArray[np.uint8]:
+def find_long_range_poles(layout: SectorLayout, bundle: ModelBundle) -> NDArray[np.bool_]:
+    """Return, per pole, whether its grants for bundle have is_long_range."""
+    return (_compute_far_edges_m(layout) > _MAX_FITTED_RANGE_M) & has_long_range_code(bundle)
+
+
+def compute_ranges_m(layout: SectorLayout, bundle: ModelBundle) -> NDArray[np.uint8]:
     """Return each pole's lowest max_range_m."""
     ranges_m = _compute_far_edges_m(layout) + _TRACKING_MARGIN_M
-    return np.minimum(ranges_m, _MAX_CODED_RANGE_M).astype(np.uint8)
-
-
-def find_uncovered_intersections(layout: SectorLayout) -> NDArray[np.bool_]:
-    """Return, per intersection, whether each of its poles is too far away to code all of it."""
-    rows = layout.pole_intersection_rows[_compute_far_edges_m(layout) <= _MAX_CODED_RANGE_M]
-    return np.isin(np.arange(layout.intersection_count), rows, invert=True)
+    limit_m = MAX_LONG_RANGE_M if has_long_range_code(bundle) else _MAX_CODED_RANGE_M
+    return np.minimum(ranges_m, limit_m).astype(np.uint8)
 
 
 def extend_ranges(plan: Plan, ranges_m: NDArray[np.uint8]) -> None:
     """Raise max_range_m in the hints of plan to ranges_m."""
     limits_m = get_hint_headers(plan.hints)["max_range_m"]
     np.maximum(limits_m, ranges_m, out=limits_m, where=plan.hint_lengths > 0)
+
+
+def remove_long_ranges(plan: Plan, is_legacy: NDArray[np.bool_]) -> Plan:
+    """Return plan without the long-range code for is_legacy [pole], whose agents lack it."""
+    rows = np.flatnonzero(is_legacy & plan.is_long_range)
+    if not len(rows):
+        return plan
+    hints = plan.hints.copy()
+    limits_m = get_hint_headers(hints)["max_range_m"]
+    limits_m[rows] = np.minimum(limits_m[rows], _MAX_CODED_RANGE_M)
+    return plan._replace(hints=hints, is_long_range=plan.is_long_range & ~is_legacy)
+
+
+class RangeCoverage:
+    """Tracks which poles can code their whole intersection under their newest grant.
+
+    Attributes:
+        is_uncovered: [intersection], none of its poles can.
+    """
+
+    def __init__(self, layout: SectorLayout) -> None:
+        is_near = _compute_far_edges_m(layout) <= _MAX_CODED_RANGE_M
+        self._rows, self._distant_poles = layout.pole_intersection_rows, np.flatnonzero(~is_near)
+        self._is_covering = is_near
+        self._is_fused = _compute_far_edges_m(layout) <= _MAX_FUSED_RANGE_M
+        self.is_uncovered = np.zeros(layout.intersection_count, np.bool_)
+
+    def record_plan(self, plan: Plan) -> None:
+        """Update is_uncovered with the decided grants of a frame."""
+        if len(self._distant_poles):
+            poles = self._distant_poles[plan.byte_limits[self._distant_poles] > 0]
+            self._is_covering[poles] = plan.is_long_range[poles] & self._is_fused[poles]
+            self.is_uncovered[self._rows] = True
+            self.is_uncovered[self._rows[self._is_covering]] = False

@@ -32,6 +32,7 @@ from polefuse.planner.pacing import pace_uploads
 from polefuse.planner.policy import Feedback, PlanRequest, Policy
 from polefuse.planner.probes import add_probes, select_probes
 from polefuse.planner.radio import RadioEstimate
+from polefuse.planner.ranges import find_long_range_poles
 from polefuse.planner.reachability import compute_arrival_probabilities, record_hellos
 from polefuse.planner.standing_grants import StandingGrants
 from polefuse.planner.summaries import Summaries, decode_summaries, mark_earlier_tokens
@@ -107,6 +108,7 @@ class SectorPlanner:
         self._intersection_rows = layout.pole_intersection_rows
         self._layout, self._bundle_tag = layout, compute_bundle_tag(bundle.hash)
         self._bundle, self._centres_m = bundle, fusion.compute_centres_m()
+        self._is_long_range = find_long_range_poles(layout, bundle)
         self.tracked_tokens = create_tracked_tokens(layout)
         self.radio = RadioEstimate(layout.pole_intersection_rows)
         self._standing_grants: StandingGrants | None = None
@@ -145,18 +147,28 @@ class SectorPlanner:
                 )
         if not other_bundles:
             plan = self._plan_own_poles(frame, budget_bytes, link_bytes, is_reachable, mode)
-            plan.bundle_tags.fill(self._bundle_tag)
+            self._write_codecs(plan)
             return plan
         is_own = ~np.any(list(other_bundles.values()), axis=0)
         own_bytes, own_link_bytes = (
             total * int(is_own.sum()) // len(is_reachable) for total in (budget_bytes, link_bytes)
         )
         plan = self._plan_own_poles(frame, own_bytes, own_link_bytes, is_reachable & is_own, mode)
-        plan.bundle_tags.fill(self._bundle_tag)
+        self._write_codecs(plan)
         request = self._build_request(frame, budget_bytes, is_reachable.astype(np.float64))
         return add_other_grants(
-            plan, self._layout, request, other_bundles, self.radio.links, self.is_seeing
+            plan,
+            self._layout,
+            request,
+            other_bundles,
+            self.radio.links,
+            self.is_seeing,
+            self._centres_m,
         )
+
+    def _write_codecs(self, plan: Plan) -> None:
+        plan.bundle_tags.fill(self._bundle_tag)
+        plan.is_long_range[:] = self._is_long_range
 
     def _plan_own_poles(
         self,

@@ -130,7 +130,8 @@ class StandingGrants:
     ) -> None:
         self._layout, self._radio = layout, radio
         self._terms = [_build_terms(bundle, mode, extra_header_bytes) for mode in PlanMode]
-        self._plan, self._ranges_m = allocate_plan(layout.pole_count), compute_ranges_m(layout)
+        self._plan = allocate_plan(layout.pole_count)
+        self._ranges_m = compute_ranges_m(layout, bundle)
         # The inputs of _plan, and the sum of its byte limits.
         self._mode = PlanMode.NORMAL
         self._copy_counts = np.zeros(layout.pole_count, np.int8)

@@ -19,7 +19,6 @@ from polefuse.codec.detection_tokens import (
     build_detection_tokens,
 )
 from polefuse.codec.sensor_calibration import (
-    MAX_DETECTION_RANGE_M,
     SensorSettings,
     calibrate_detections,
     read_sensor_settings,
@@ -35,6 +34,7 @@ from polefuse.pole.encoder import (
     NoView,
     SensorOutput,
 )
+from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
 _LOG_INTERVAL_S: Final = 10.0
 _INVALID_SENSOR_FRAMES: Final = 10
@@ -92,7 +92,7 @@ def _convert_detections(items: Sequence[Mapping[str, Any]]) -> Detections:
 def calibrate_image(settings: SensorSettings, pole: int, image: SensorImage) -> SensorImage:
     """Return the calibrated detections of image that are within range, with their true time."""
     calibration = settings.get_calibration(pole, image.sensor)
-    is_near = np.abs(image.detections["position_m"]) <= MAX_DETECTION_RANGE_M
+    is_near = np.abs(image.detections["position_m"]) <= MAX_LONG_RANGE_M
     detections = image.detections[is_near & (not calibration.is_excluded)]
     capture_ns = image.capture_ns - round(max(calibration.latency_s, 0) * SECOND_NS)
     return SensorImage(image.sensor, capture_ns, calibrate_detections(calibration, detections))

@@ -19,6 +19,7 @@ from polefuse.pole.tracker import TrackedView
 from polefuse.pole.views import ViewMonitor
 from polefuse.wire.body import EMPTY_BODY, assign_datagrams, write_bodies
 from polefuse.wire.grant import Grant, GrantLimits, pack_grants, parse_grant
+from polefuse.wire.long_range import derive_long_range_bundle
 from polefuse.wire.plan import allocate_plan
 from polefuse.wire.sizes import (
     DATAGRAM_OVERHEAD_BYTES,
@@ -67,6 +68,7 @@ class UploadBuilder:
 
     def __init__(self, bundle: ModelBundle) -> None:
         self._bundle, self.selector = bundle, TokenSelector()
+        self._long_range_bundle = derive_long_range_bundle(bundle)
 
     def build_bodies(
         self, frame: int, view: TrackedView | None, grant: Grant, has_summary: bool = True
@@ -111,7 +113,7 @@ class UploadBuilder:
         self, view: TrackedView, indices: NDArray[np.int64], summary: bytes, grant: Grant
     ) -> list[bytes]:
         buffer, offsets = _encode_bodies(
-            self._bundle.reference,
+            (self._long_range_bundle if grant.is_long_range else self._bundle).reference,
             view.token_bits,
             indices,
             np.frombuffer(bytearray(summary), np.uint8),

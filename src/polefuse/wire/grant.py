@@ -28,8 +28,10 @@ _HEADER_BYTES: Final = _HEADER.itemsize
 _NAMED_TOKEN: Final = np.dtype([("index", "u1"), ("rate", "<u2")])
 _NAMED_TOKEN_BYTES: Final = _NAMED_TOKEN.itemsize
 _MAX_GRANT_BYTES: Final = _HEADER_BYTES + TOKENS_PER_POLE * _NAMED_TOKEN_BYTES + MAX_HINT_BYTES
-# In the field "protection". An agent of LEGACY_POLE_PROTOCOL_VERSION must not get it.
+# In the field "protection". An agent of LEGACY_POLE_PROTOCOL_VERSION must not get them.
 _REPLACES_HELLO_FLAG: Final = 0x80
+_LONG_RANGE_FLAG: Final = 0x40
+_PROTECTION_MASK: Final = 0x3F
 
 GrantLimits = tuple[int, int, int, int, int]
 
@@ -47,6 +49,7 @@ class Grant(NamedTuple):
     hint: NDArray[np.uint8]
     extra_header_bytes: int = 0  # not transmitted: the pole sets it for its own route
     replaces_hello: bool = False
+    is_long_range: bool = False
 
     @property
     def limits(self) -> GrantLimits:
@@ -82,7 +85,9 @@ def _write_grants(
         header["wildcard_rate"] = plan.wildcard_rates[row]
         header["send_offset_ns"] = plan.send_offsets_ns[row]
         header["protection"] = (
-            plan.protections[row] | plan.replaces_hello[row] * _REPLACES_HELLO_FLAG
+            plan.protections[row]
+            | plan.replaces_hello[row] * _REPLACES_HELLO_FLAG
+            | plan.is_long_range[row] * _LONG_RANGE_FLAG
         )
         header["bundle_tag"] = plan.bundle_tags[row]
         tokens, named_count = _view_named_tokens(content[end:], TOKENS_PER_POLE), 0
@@ -115,8 +120,9 @@ def _read_grants(content: NDArray[np.uint8], pole_rows: NDArray[np.int64], plan:
         plan.wildcard_counts[row] = header["wildcard_count"]
         plan.wildcard_rates[row] = header["wildcard_rate"]
         plan.send_offsets_ns[row] = header["send_offset_ns"]
-        plan.protections[row] = header["protection"] % _REPLACES_HELLO_FLAG
-        plan.replaces_hello[row] = header["protection"] >= _REPLACES_HELLO_FLAG
+        plan.protections[row] = header["protection"] & _PROTECTION_MASK
+        plan.replaces_hello[row] = header["protection"] & _REPLACES_HELLO_FLAG != 0
+        plan.is_long_range[row] = header["protection"] & _LONG_RANGE_FLAG != 0
         plan.bundle_tags[row] = header["bundle_tag"]
         named_count = int(np.int64(header["named_count"]))
         _read_token_rates(content[start:], named_count, plan.token_rates[row])
@@ -148,7 +154,7 @@ def _convert_rows(pole_rows: Sequence[int], pole_count: int) -> NDArray[np.int64
 def parse_grant(body: bytes) -> Grant:
     """Return the grant in body, which comes from pack_grants."""
     *scalars, flags, bundle_tag, named_count, hint_length = _HEADER_STRUCT.unpack_from(body)
-    replaces_hello, protection = divmod(flags, _REPLACES_HELLO_FLAG)
+    options = flags & _REPLACES_HELLO_FLAG != 0, flags & _LONG_RANGE_FLAG != 0
     hint_start = _HEADER_BYTES + named_count * _NAMED_TOKEN_BYTES
     if len(body) != hint_start + hint_length:
         raise ValueError(f"grant has {len(body)} bytes, expected {hint_start + hint_length}")
@@ -157,4 +163,4 @@ def parse_grant(body: bytes) -> Grant:
     token_rates = np.zeros(TOKENS_PER_POLE, np.uint16)
     _read_token_rates(content, named_count, token_rates)
     arrays = token_rates, content[hint_start:]
-    return Grant._make((*scalars, protection, bundle_tag, *arrays, 0, bool(replaces_hello)))
+    return Grant._make((*scalars, flags & _PROTECTION_MASK, bundle_tag, *arrays, 0, *options))

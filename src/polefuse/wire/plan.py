@@ -27,6 +27,7 @@ class Plan(NamedTuple):
     is_repeatable: NDArray[np.bool_]  # [pole], the row also suits the following frames
     bundle_tags: NDArray[np.int64]  # [pole], of the bundle that encodes and decodes its tokens
     replaces_hello: NDArray[np.bool_]  # [pole], the upload takes the place of the frame's hello
+    is_long_range: NDArray[np.bool_]  # [pole], see polefuse.wire.long_range
 
 
 def allocate_plan(pole_count: int) -> Plan:
@@ -43,6 +44,7 @@ def allocate_plan(pole_count: int) -> Plan:
         is_repeatable=np.zeros(pole_count, np.bool_),
         bundle_tags=np.zeros(pole_count, np.int64),
         replaces_hello=np.zeros(pole_count, np.bool_),
+        is_long_range=np.zeros(pole_count, np.bool_),
     )
 
 

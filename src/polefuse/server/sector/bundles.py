@@ -10,6 +10,7 @@ from polefuse.codec.decoding import decode_measurements
 from polefuse.codec.measurements import Measurements
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.wire.hello import compute_bundle_tag
+from polefuse.wire.long_range import derive_long_range_bundle
 from polefuse.wire.upload_batch import UploadBatch
 
 
@@ -34,26 +35,27 @@ class SectorBundles:
         return next((item for item in bundles if compute_bundle_tag(item.hash) == tag), None)
 
     def decode_uploads(
-        self, uploads: UploadBatch, bundle_tags: NDArray[np.int64]
+        self, uploads: UploadBatch, bundle_tags: NDArray[np.int64], is_long_range: NDArray[np.bool_]
     ) -> tuple[UploadBatch, Measurements]:
-        """Decode each pole's tokens with the bundle that its grant named in bundle_tags.
+        """Decode each pole's tokens as its grant said in bundle_tags and is_long_range.
 
         Return uploads in the order of the measurements, without poles whose bundle is missing.
         """
-        tags = set(bundle_tags[uploads.has_body].tolist())
-        if len(tags) == 1 and (bundle := self.find_bundle(*tags)):
+        codec_keys = 2 * bundle_tags + is_long_range
+        keys = set(codec_keys[uploads.has_body].tolist())
+        if len(keys) == 1 and (bundle := self._find_codec(*keys)):
             tokens = uploads.log, uploads.payload_offsets, uploads.rates
             return uploads, decode_measurements(bundle, *tokens)
         has_body, order = uploads.has_body.copy(), np.zeros(0, np.int64)
         parts = [decode_measurements(self._site_bundle, uploads.log, order, order)]
-        for tag in sorted(tags):
-            if bundle := self.find_bundle(tag):
-                rows = np.flatnonzero(bundle_tags[uploads.pole_rows] == tag)
+        for key in sorted(keys):
+            if bundle := self._find_codec(key):
+                rows = np.flatnonzero(codec_keys[uploads.pole_rows] == key)
                 offsets, rates = uploads.payload_offsets[rows], uploads.rates[rows]
                 parts.append(decode_measurements(bundle, uploads.log, offsets, rates))
                 order = np.append(order, rows)
             else:
-                has_body &= bundle_tags != tag
+                has_body &= codec_keys != key
         ordered = uploads._replace(
             pole_rows=uploads.pole_rows[order],
             token_indices=uploads.token_indices[order],
@@ -64,3 +66,8 @@ class SectorBundles:
             is_complete=uploads.is_complete & has_body,
         )
         return ordered, Measurements._make(map(np.concatenate, zip(*parts, strict=True)))
+
+    def _find_codec(self, codec_key: int) -> ModelBundle | None:
+        tag, is_long_range = divmod(codec_key, 2)
+        bundle = self.find_bundle(tag)
+        return derive_long_range_bundle(bundle) if bundle and is_long_range else bundle

@@ -15,7 +15,7 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
-from polefuse.planner.ranges import find_uncovered_intersections
+from polefuse.planner.ranges import RangeCoverage, find_long_range_poles
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.results.packing import pack_abstain, pack_outcome
 from polefuse.results.tables import (
@@ -31,6 +31,7 @@ from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.resumption import Resumptions
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
+from polefuse.wire.long_range import derive_long_range_bundle
 from polefuse.wire.plan import Plan
 from polefuse.wire.upload_batch import UploadBatch
 
@@ -81,7 +82,9 @@ class SectorPipeline:
         self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
         self._resumptions = Resumptions(layout)
-        self._is_uncovered = find_uncovered_intersections(layout)
+        self._range_coverage = RangeCoverage(layout)
+        if find_long_range_poles(layout, bundle).any():
+            derive_long_range_bundle(bundle)  # fills its cache before the first frame
         self._bundle, self._bundles = bundle, bundles or SectorBundles(bundle)
         # It outlives a planner: its state is dated, and rebuilding it would delay a takeover.
         self._policy = create_policy(policy, layout, bundle, self.fusion.slot_count)
@@ -120,7 +123,9 @@ class SectorPipeline:
         uploads, measurements = self._bundles.decode_uploads(
             self._take_uploads(collection, plan),
             np.where(self.is_departed | self.views.is_duplicate, _NO_BUNDLE_TAG, plan.bundle_tags),
+            plan.is_long_range,
         )
+        self._range_coverage.record_plan(plan)
         self.views.record_uploads(frame, uploads)
         self.upload_frames[uploads.has_body] = frame
         batch = FrameBatch(
@@ -255,7 +260,7 @@ class SectorPipeline:
             is_incomplete=evidence.is_truncated
             | fused.is_incomplete
             | is_resuming
-            | self._is_uncovered,
+            | self._range_coverage.is_uncovered,
             objects=fused.objects,
             hazards=fused.hazards,
             tokens=TokenTable(

@@ -9,6 +9,7 @@ from polefuse.constants import GRANT_WINDOW_FRAMES
 from polefuse.planner.centres import remove_centres
 from polefuse.planner.hints import SKIP_PERIOD_FRAMES
 from polefuse.planner.modes import PlanMode
+from polefuse.planner.ranges import remove_long_ranges
 from polefuse.planner.thinning import exclude_skipping_poles
 from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 from polefuse.server.sector.collection import FrameCollection
@@ -44,6 +45,7 @@ class _Draft:
         self.plan, self.settings, self.roster = plan, settings, roster
         self.served_count = served_count
         served_plan = exclude_shed_frames(plan, settings.layout.phase_ns, served_count)
+        served_plan = remove_long_ranges(served_plan, roster.is_legacy)
         self._granted_plan = remove_centres(served_plan, roster.is_legacy)
         self._byte_limits: list[int] = plan.byte_limits.tolist()
         self._rows = {row for row in roster.boots if self._byte_limits[row] > 0}
