@@ -37,4 +37,4 @@ This fix also [flagged complete results](bug-complete-results-flagged-incomplete
 ## Still open
 
 If a grant holds 8 tokens for 49 objects, a few of them stay unconfirmed for seconds, and only some of those results are flagged
-(`tests/known_issues/test_small_grants.py`). Giving stale, improbable slots level 0 in the hint did not close that gap, and was dropped.
+([fixed later](bug-small-grants-omit-objects-unflagged.md)). Giving stale, improbable slots level 0 in the hint did not close that gap, and was dropped.

@@ -1,14 +1,53 @@
 """Budgets that hold a small fraction of a pole's objects."""
 
+import numpy as np
+
+from polefuse.constants import SECOND_NS
+from polefuse.results.packing import unpack_outcome
 from tests.known_issues.marks import mark_known_issue
-from tests.known_issues.test_incomplete_results import list_missed_users
-from tests.pole.detectors import Detector, DetectorCluster
-from tests.pole.test_small_grants import WAITING_CARS, list_cars
+from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_pedestrians
+from tests.pole.test_omissions import list_missed_users
+from tests.pole.test_small_grants import assert_waiting_cars_published_or_flagged, list_cars
+from tests.sector.cluster import START_NS
 
 
-@mark_known_issue("a slot counts as missing only 0.7 s after each token, if a summary reports it")
-def test_waiting_cars_are_published_or_flagged_with_8_tokens_for_49_objects():
-    cluster = DetectorCluster([[Detector(list_cars, rate_hz=2)]], budget_mbit_s=0.008)
-    for outcome in cluster.run_frames(150):
-        is_flagged = outcome.abstain_reasons[0] or outcome.is_incomplete[0]
-        assert is_flagged or not list_missed_users(outcome, WAITING_CARS)
+def list_queues(time_s):
+    """Return pedestrians and four queues, each of which waits for 10 s and drives for 10 s."""
+    users, starts_m = list_pedestrians(time_s), np.array([-12, -19, -26, -33, -68, -75, -82, -89])
+    for index, direction in enumerate((1, 1j, -1, -1j)):
+        cycle, cycle_s = divmod(time_s + 10 * (index % 2), 20)
+        distance_m = 56 * cycle + 28 * (1 - np.cos(max(cycle_s - 10, 0) / 10 * np.pi))
+        positions_m = (starts_m + distance_m + 70) % 112 - 70
+        users += [RoadUser("car", direction * complex(x_m, -2)) for x_m in positions_m]
+    return users
+
+
+def list_flags_and_misses(cluster, scene, frame_count=250):
+    """Run frame_count frames. Return each result's is_incomplete, and whether it lacks a user."""
+    cluster.run_frames(frame_count)
+    pairs = []
+    for frame, packed in list(cluster.outcomes.items())[-frame_count:]:
+        time_s = (cluster.settings.layout.get_capture_ns(frame) - START_NS) / SECOND_NS
+        users = [user for user in scene(time_s) if abs(user.position_m) < 37]
+        if not (outcome := unpack_outcome(packed)).abstain_reasons[0]:
+            pairs.append((outcome.is_incomplete[0], bool(list_missed_users(outcome, users))))
+    return pairs
+
+
+@mark_known_issue("only the candidates that stand are compared with the result")
+def test_moving_cars_are_published_or_flagged_with_8_tokens_for_30_objects():
+    detector = Detector(list_queues, rate_hz=5, noise_m=0.2)
+    cluster = DetectorCluster([[detector]], budget_mbit_s=0.008)
+    assert (False, True) not in list_flags_and_misses(cluster, list_queues)
+
+
+@mark_known_issue("a pole cannot know whether another has sent an object that it has never sent")
+def test_complete_results_have_no_flag_with_a_dozen_tokens_for_four_poles():
+    detector = Detector(list_cars, rate_hz=4, noise_m=0.2)
+    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.011)
+    assert (True, False) not in list_flags_and_misses(cluster, list_cars)
+
+
+@mark_known_issue("calibration shifts the pole by one row of waiting cars")
+def test_healthy_pole_stays_in_place_with_8_tokens_for_49_objects():
+    assert_waiting_cars_published_or_flagged(pole_count=1, rate_hz=5, budget_mbit_s=0.008)

@@ -11,6 +11,7 @@ from polefuse.pole.views import ViewMonitor
 from polefuse.wire.grant import pack_grants, parse_grant
 from polefuse.wire.plan import allocate_plan
 from tests.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars, list_nothing
+from tests.pole.test_omissions import list_missed_users
 from tests.pole.test_sensors import assert_correct
 from tests.sector.cluster import get_bundle, list_overruns
 
@@ -68,3 +69,15 @@ def test_likely_candidate_is_resent_whatever_its_level(query_mask, max_gap_frame
         monitor.add_output(encoder.encode_frame(frame), frame * FRAME_PERIOD_NS)
         is_sent[frame, selector.select_tokens(frame, monitor.newest.view, grant).indices] = True
     assert np.diff([0, *np.flatnonzero(is_sent[:, 0]), 100]).max() <= max_gap_frames
+
+
+def assert_waiting_cars_published_or_flagged(pole_count, rate_hz, budget_mbit_s):
+    detectors = pole_count * [[Detector(list_cars, rate_hz=rate_hz)]]
+    for outcome in DetectorCluster(detectors, budget_mbit_s=budget_mbit_s).run_frames(150):
+        is_flagged = outcome.abstain_reasons[0] or outcome.is_incomplete[0]
+        assert is_flagged or not list_missed_users(outcome, WAITING_CARS)
+
+
+@pytest.mark.parametrize("options", [(1, 2, 0.008), (1, 10, 0.007), (2, 2, 0.009)])
+def test_waiting_cars_are_published_or_flagged_with_8_tokens_for_49_objects(options):
+    assert_waiting_cars_published_or_flagged(*options)

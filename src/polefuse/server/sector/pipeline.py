@@ -15,6 +15,7 @@ from polefuse.fusion.sector_fusion import SectorFusion
 from polefuse.jit import kernel
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.observations import FrameBatch
+from polefuse.planner.omissions import OmissionMonitor
 from polefuse.planner.ranges import RangeCoverage, find_long_range_poles
 from polefuse.planner.sector_planner import SectorPlanner, create_policy
 from polefuse.results.packing import pack_abstain, pack_outcome
@@ -82,6 +83,7 @@ class SectorPipeline:
         self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
         self._resumptions = Resumptions(layout)
+        self._omissions = OmissionMonitor(layout, bundle, self.fusion)
         self._range_coverage = RangeCoverage(layout)
         if find_long_range_poles(layout, bundle).any():
             derive_long_range_bundle(bundle)  # fills its cache before the first frame
@@ -151,6 +153,7 @@ class SectorPipeline:
             uploads.lags_s,
         )
         self._planner.observe_frame(plan, batch, fused.token_slots)
+        self._omissions.mark_omissions(batch, coverage, fused)
         self._fused_frame = frame
         self._closed.append((collection, plan))
         self._counters.granted_bytes += int(plan.byte_limits.sum())

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from polefuse.codec.bundle import SHIPPED_NAMES, ModelBundle, load_bundle
+from polefuse.codec.bundle import BUILT_IN_NAMES, ModelBundle, load_bundle
 from polefuse.config.layout import SectorLayout
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
@@ -30,7 +30,7 @@ _AMPLE_BUDGET_BYTES = 1_000_000
 def compile_kernels(bundle: ModelBundle, policy: str = "marginal") -> None:
     """Compile every kernel that bundle, or one that is rolled out later, can reach."""
     # Which kernels run depends on the token sizes: only large ones make the budget bind.
-    loaded = {item.hash: item for item in (bundle, *map(load_bundle, SHIPPED_NAMES))}
+    loaded = {item.hash: item for item in (bundle, *map(load_bundle, BUILT_IN_NAMES))}
     for model in loaded.values():
         _run_pipeline(model, loaded, policy)
 

@@ -1,0 +1,28 @@
+# Waiting cars were missing from complete results under very small grants
+
+**Found by** a developer model, as the rest of [an earlier bug](bug-slow-camera-small-budget-loses-waiting-cars.md). With 8 tokens a frame
+for 49 objects, one waiting car was absent for 15 s, and a quarter of the results lacked a car without `is_incomplete`.
+
+**Cause.** A pole resends an object without a slot every second, but fusion joins two first sightings only within 0.7 s. Each token
+started a slot that ended again. The pole had sent the token, so it reported no omission, and fusion's own rule lost its evidence with the slot.
+
+**Fix.** With a bundle of detections, the server keeps each pole's likely candidates by token index, apart from the slots. A result is
+incomplete if a candidate has stood for 0.7 s, is still reported, and has no published object: neither its own nor one within 2 m.
+
+**Attempts.** Counts of results, from runs of 250 frames with 1 to 4 poles at 2 to 10 Hz.
+
+| Rule | Waiting cars missing without a flag | Other effects |
+|---|--:|---|
+| Before | 117 | |
+| The pole sends an object's second token first, within 0.7 s | 298 | Absences fell from 16,548 to 11,715 in total, but rose fourfold in one run, where a row of cars became moving traffic. Dropped. |
+| The server follows all candidates, also moving ones | Not counted apart | With 15% missed detections and clutter, up to 29 of 250 complete results were flagged. Dropped. |
+| The server follows standing candidates | 0 | No further complete result was flagged in 24 runs, 7 of them with misses and clutter. |
+
+**Cost.** One pass over each pole's standing candidates and its result's objects per frame. The cars are flagged, not published.
+
+**Still open.** Under such grants, moving cars can be absent or over 2 m off without a flag; the third row was the attempt. With several poles,
+[complete results can be flagged](bug-complete-results-flagged-incomplete.md).
+At 5 Hz, calibration moved the healthy pole by one row of cars, which this rule cannot see; no fix was tried.
+`tests/known_issues/test_small_grants.py` shows all three.
+
+**Test.** `test_waiting_cars_are_published_or_flagged_with_8_tokens_for_49_objects` in `tests/pole/test_small_grants.py`.

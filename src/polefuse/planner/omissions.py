@@ -1,0 +1,132 @@
+"""Finds the standing objects that a pole keeps detecting, and that the result lacks.
+
+Under small grants, an object's tokens can be too rare to confirm a slot. Each then starts a slot
+that ends again, so the evidence for the object is kept here, by pole and token index.
+"""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.codec.bundle import ModelBundle
+from polefuse.codec.measurements import XX
+from polefuse.config.layout import SectorLayout
+from polefuse.constants import SCORED_RADIUS_M, TOKENS_PER_POLE
+from polefuse.fusion.interface import NO_SLOT, Coverage, FusedFrame
+from polefuse.fusion.sector_fusion import SectorFusion
+from polefuse.jit import internal_kernel, kernel
+from polefuse.planner.observations import FrameBatch
+from polefuse.planner.value import Record, Records
+from polefuse.results.tables import ObjectTable
+
+# A candidate stands if its tokens have stayed within _MATCH_DISTANCE_M for this long.
+_STANDING_FRAMES: Final = 7
+# A report holds for this long. After that, its pole resends the token or reports an omission.
+_REPORT_FRAMES: Final = 15
+_MAX_GAP_FRAMES: Final = 60  # between two reports of one candidate
+_MATCH_DISTANCE_M: Final = 2.0
+_MIN_PUBLISHED_SCORE: Final = 0.5
+_NO_OBJECT: Final = -1
+
+_CANDIDATE: Final = np.dtype(
+    [
+        ("position_m", "c16"),  # from the centre, of its newest token
+        ("object_id", "i8"),
+        ("first_m", "c16"),  # of the first of its consecutive tokens at one position
+        ("first_frame", "i8"),
+        ("token_frame", "i8"),
+        ("report_frame", "i8"),  # the newest with its token, or with a summary that has it
+        ("is_present", "?"),
+    ],
+    align=True,
+)
+
+
+@kernel
+def _record_tokens(
+    candidates: Records,
+    frame: int,
+    pole_rows: NDArray[np.int64],
+    token_indices: NDArray[np.int64],
+    positions_m: NDArray[np.complex128],
+    object_ids: NDArray[np.int64],
+    is_likely: NDArray[np.bool_],
+) -> None:
+    for row, pole in enumerate(pole_rows):
+        candidate = candidates[pole, token_indices[row]]
+        position_m = positions_m[row]
+        is_standing = abs(position_m - candidate["first_m"]) < _MATCH_DISTANCE_M
+        if not (candidate["is_present"] and is_standing):
+            candidate["first_frame"], candidate["first_m"] = frame, position_m
+        candidate["position_m"], candidate["object_id"] = position_m, object_ids[row]
+        candidate["token_frame"] = frame
+        candidate["report_frame"], candidate["is_present"] = frame, is_likely[row]
+
+
+@internal_kernel
+def _match_object(candidate: Record, objects: ObjectTable, intersection_row: int) -> bool:
+    """Return whether the object of candidate or an adjacent one is published.
+
+    If its object has moved away, candidate no longer counts as standing.
+    """
+    is_published = False
+    for row in range(objects.offsets[intersection_row], objects.offsets[intersection_row + 1]):
+        offset_m = complex(objects.position_xy_m[row, 0], objects.position_xy_m[row, 1])
+        offset_m -= candidate["position_m"]
+        is_adjacent = offset_m.real**2 + offset_m.imag**2 < _MATCH_DISTANCE_M**2
+        is_own = objects.object_ids[row] == candidate["object_id"]
+        if objects.scores[row] >= _MIN_PUBLISHED_SCORE:
+            is_published |= is_adjacent or is_own
+            candidate["is_present"] &= is_adjacent or not is_own
+    return is_published
+
+
+@kernel
+def _mark_omissions(
+    candidates: Records,
+    frame: int,
+    coverage: Coverage,
+    pole_weights: NDArray[np.float32],
+    intersection_rows: NDArray[np.int64],
+    objects: ObjectTable,
+    is_incomplete: NDArray[np.bool_],
+) -> None:
+    for pole, row in enumerate(intersection_rows):
+        for index, candidate in enumerate(candidates[pole]):
+            candidate["is_present"] &= not coverage.absent_tokens[pole, index]
+            if coverage.is_token_alive[pole, index]:
+                candidate["report_frame"] = frame
+            age = frame - candidate["report_frame"]
+            candidate["is_present"] &= pole_weights[pole] > 0 and age <= _MAX_GAP_FRAMES
+            has_stood = candidate["token_frame"] - candidate["first_frame"] >= _STANDING_FRAMES
+            is_reported = candidate["is_present"] and has_stood and age <= _REPORT_FRAMES
+            if is_reported and abs(candidate["position_m"]) < SCORED_RADIUS_M - _MATCH_DISTANCE_M:
+                is_incomplete[row] |= not _match_object(candidate, objects, row)
+
+
+class OmissionMonitor:
+    """Compares each result with the candidates of its own poles."""
+
+    def __init__(self, layout: SectorLayout, bundle: ModelBundle, fusion: SectorFusion) -> None:
+        self._bundle, self._fusion, self._rows = bundle, fusion, layout.pole_intersection_rows
+        self._centres_m = layout.intersection_xy_m[self._rows] @ np.array([1, 1j])
+        self._candidates = np.zeros((layout.pole_count, TOKENS_PER_POLE), _CANDIDATE)
+
+    def mark_omissions(self, batch: FrameBatch, coverage: Coverage, fused: FusedFrame) -> None:
+        """Record batch, and set fused.is_incomplete for each result that lacks a candidate."""
+        fusion, measurements, poles = self._fusion, batch.measurements, batch.pole_rows
+        if not self._bundle.sensor_parameters:
+            return  # a likely feature token can be clutter, which fusion rightly omits
+        origins_m, headings_rad = fusion.compute_pole_poses()
+        positions_m = measurements.position_xy_m @ np.array([1, 1j])
+        positions_m *= np.exp(1j * headings_rad)[poles]
+        positions_m += (origins_m - self._centres_m)[poles]
+        object_ids = fusion.slots.object_ids[fused.token_slots].astype(np.int64)
+        object_ids[fused.token_slots == NO_SLOT] = _NO_OBJECT
+        is_likely = measurements.objectness_log_ratio + self._bundle.object_log_odds > 0
+        is_likely &= measurements.position_covariance_m2[:, XX] < np.inf
+        tokens = poles, batch.token_indices, positions_m, object_ids, is_likely
+        _record_tokens(self._candidates, batch.frame, *tokens)
+        reports = batch.frame, coverage, fusion.pole_weights, self._rows
+        _mark_omissions(self._candidates, *reports, fused.objects, fused.is_incomplete)
