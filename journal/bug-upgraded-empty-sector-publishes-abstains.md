@@ -8,10 +8,10 @@ Also, `/centres` listed that intersection at 0, 0.
 **Cause.** After [the previous fix](bug-empty-sector-serves-abstains.md), served frames had no rows, but the stored epoch kept an outage outcome with one.
 The centres included the placeholder of `fill_empty_sector`.
 
-**Fix.** If an epoch has the target's revision and payload, a replica proposes the target's outage outcome, which the running release built. An empty sector has no centres.
+**Fix.** A replica builds the outage outcome of an empty sector again from the epoch's own settings, which such an epoch keeps however old it is. An empty sector has no centres.
 
 **Cost.** None.
 
-**Still open: `upgraded_empty_sector`.** An outage that is filled while the first site change after the upgrade is pending still gets the stored outcome.
+**What failed.** The first fix took the target's outcome for an epoch of the same revision. An outage that was filled after the next site change still got the stored one.
 
 **Tests.** `tests/sector/test_empty_sector_epochs.py`.

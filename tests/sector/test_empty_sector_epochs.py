@@ -1,11 +1,12 @@
 """The epoch of an empty sector states nothing about its removed intersection."""
 
-from msgspec.structs import replace
+import pytest
 
-from polefuse.replication.membership import Membership
-from polefuse.replication.values import Owner
+from polefuse.results.packing import pack_abstain, unpack_outcome
 from polefuse.server.sector.centres import find_centre_period
+from polefuse.server.sector.settings import SectorSettings
 from tests.client.test_replay import ScriptedDriver
+from tests.sector.cluster import start_cluster
 
 
 def build_empty_epoch():
@@ -19,15 +20,33 @@ def test_empty_sector_has_no_centres():
     assert find_centre_period(lambda _: epoch, 110, 110).centres == {}
 
 
-def test_outage_outcome_of_an_earlier_release_is_replaced_for_the_same_settings():
-    epoch = build_empty_epoch()
-    target = epoch.configuration
-    membership = Membership(Owner(0, 1), target, None)
-    stored = replace(target, outage_outcome=b"with a row")
-    for configuration, expected in [
-        (stored, target),
-        (replace(stored, revision=stored.revision + 1), stored),
-        (replace(stored, payload=b"other settings"), stored),
-    ]:
-        outcome = membership.get_outage_outcome(replace(epoch, configuration=configuration))
-        assert outcome == expected.outage_outcome
+def build_abstain_with_rows(settings, model_hash, reason):
+    """Return the abstain that version 0.2.0 built."""
+    layout = settings.layout
+    return pack_abstain(model_hash, layout.phase_ns, layout.intersection_ids, reason)
+
+
+@pytest.mark.parametrize("change_count", [0, 1, 4])
+def test_upgraded_empty_sector_has_no_outage_rows(monkeypatch, change_count):
+    cluster = start_cluster()
+    ids = tuple(item.id for item in cluster.all_intersections)
+    with monkeypatch.context() as patch:
+        patch.setattr(SectorSettings, "build_abstain", build_abstain_with_rows)
+        cluster.change_sector(
+            intersections=cluster.all_intersections[:1], removed_intersection_ids=ids
+        )
+    cluster.run_frames(50)
+    cluster.replicas.clear()
+    cluster.run_frames(30)
+    frames = range(cluster.frame - 20, cluster.frame)
+    # The outage is filled only once node 2 has returned.
+    for node in (0, 1):
+        cluster.start_replica(node, disk=cluster.disks[node])
+    for index in range(change_count):
+        cluster.change_sector(budget_mbit_s=2.0 + index)
+        cluster.run_frames(70)
+    assert cluster.get_status(0).replica.revision == cluster.site.revision
+    cluster.start_replica(2, disk=cluster.disks[2])
+    cluster.run_frames(60)
+    outcomes = [unpack_outcome(*answer.outcomes) for answer in cluster.read_frames(frames)]
+    assert {len(outcome.intersection_ids) for outcome in outcomes} == {0}

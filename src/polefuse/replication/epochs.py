@@ -2,7 +2,7 @@
 
 import zlib
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Final
 
 import msgspec
@@ -14,7 +14,7 @@ from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.storage_requests import EpochsRecord
 from polefuse.replication.values import NO_FRAME, NO_HISTORY, Configuration, Epoch, Span
 
-# Older epochs drop their application payload, which only live frames need.
+# Older epochs drop their application payload, unless build_outage needs it.
 _PAYLOAD_EPOCH_COUNT: Final = 3
 _CHECKSUM_COUNT: Final = 4
 
@@ -24,10 +24,16 @@ def compute_checksum(value: object) -> int:
     return zlib.crc32(msgspec.msgpack.encode(value)) + 1
 
 
+def get_stored_outage(configuration: Configuration) -> bytes:
+    """Return the outage outcome of configuration as it was decided."""
+    return configuration.outage_outcome
+
+
 class EpochList:
     """items holds the founding epoch and the unexpired ones, ordered by first_frame.
 
     Attributes:
+        build_outage: Returns a configuration's outage outcome by the rules of this release.
         checksum: 0 while items is empty.
         expiry_frame: The highest Epoch.expiry_frame.
         paused_frame: See Learner.learn_epochs.
@@ -35,7 +41,8 @@ class EpochList:
         stale_frames: The frames that a quorum may have decided without knowing their epoch.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, build_outage: Callable[[Configuration], bytes] = get_stored_outage) -> None:
+        self.build_outage = build_outage
         self.items: list[Epoch] = []
         self.checksum = 0
         self.history_id = NO_HISTORY
@@ -126,7 +133,8 @@ class EpochList:
         if keys == [_get_key(epoch) for epoch in self.items]:
             return False
         for index, epoch in enumerate(items[:-_PAYLOAD_EPOCH_COUNT]):
-            items[index] = replace(epoch, configuration=replace(epoch.configuration, payload=b""))
+            if self.build_outage(stored := epoch.configuration) == stored.outage_outcome:
+                items[index] = replace(epoch, configuration=replace(stored, payload=b""))
         self.history_id = items[0].history_id
         self.items, self.checksum = items, compute_checksum((self.history_id, keys))
         self._newest_first = items[expired_count > 0 :][::-1]

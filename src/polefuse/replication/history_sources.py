@@ -127,8 +127,7 @@ class HistorySources:
         epochs = self._membership.epochs
         # See Membership.get_outage_outcome.
         unserved = {LOST_OUTCOME, *(item.configuration.outage_outcome for item in epochs.items)}
-        if not self._membership.is_change_pending:
-            unserved.add(self._membership.target.outage_outcome)
+        unserved.update(epochs.build_outage(item.configuration) for item in epochs.items)
         for entry in entries:
             if epochs.get_epoch(entry.start) and entry.outcome not in unserved:
                 self._learner.service.frames.add_range(entry.start, entry.stop)

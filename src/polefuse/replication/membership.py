@@ -42,12 +42,14 @@ class Peer(msgspec.Struct, frozen=True, gc=False):
 class Membership:
     """What the roles of a replica read. Only the Learner may change epochs."""
 
-    def __init__(self, identity: Owner, target: Configuration, timeline: Timeline) -> None:
+    def __init__(
+        self, identity: Owner, target: Configuration, timeline: Timeline, epochs: EpochList
+    ) -> None:
         self.identity = identity
         self.node = identity.node
         self.target = target
         self.configuration_checksum = 0  # of target
-        self.epochs = EpochList()
+        self.epochs = epochs
         self.had_history = False  # The host record shows that this sector was started before.
         self.peers: Mapping[int, Peer] = {}
         self.destruction_times_ns: dict[int, int] = {}  # by which each node had stopped for good
@@ -63,9 +65,8 @@ class Membership:
     def get_outage_outcome(self, epoch: Epoch) -> bytes:
         """Return the outage outcome of epoch, or that of restored_target if it is later."""
         own, restored = epoch.configuration, self.epochs.restored_target
-        if (own.revision, own.payload) == (self.target.revision, self.target.payload):
-            own = self.target  # In an epoch of 0.2.0, the outcome of an empty sector has a row.
-        return (restored if restored and restored.revision > own.revision else own).outage_outcome
+        later = restored if restored and restored.revision > own.revision else own
+        return self.epochs.build_outage(later)
 
     @property
     def destroyed_nodes(self) -> tuple[int, ...]:

@@ -11,6 +11,7 @@ from polefuse.replication.acceptor import Acceptor
 from polefuse.replication.checkpoints import build_checkpoint, restore_records
 from polefuse.replication.commits import CommitReceiver
 from polefuse.replication.disk_losses import DiskLosses
+from polefuse.replication.epochs import EpochList, get_stored_outage
 from polefuse.replication.fence import Fence
 from polefuse.replication.heartbeats import Heartbeats
 from polefuse.replication.history_repair import HistoryCopier, Scrubber
@@ -69,8 +70,8 @@ class Replica:
 
     identity.incarnation must be a new random 63-bit number on every start. A new sector begins at
     site_first_frame, once all members run with the same target, the same Permit and empty disks.
-    The replicas of one worker share worker_load. OutageWitnesses describes pole_timeout_ns, and
-    OverloadRecord convert_outage.
+    The replicas of one worker share worker_load. OutageWitnesses describes pole_timeout_ns,
+    OverloadRecord convert_outage, and EpochList build_outage.
     """
 
     def __init__(
@@ -83,11 +84,13 @@ class Replica:
         worker_load: WorkerLoad | None = None,
         pole_timeout_ns: int = 0,
         convert_outage: Callable[[bytes], bytes] = bytes,
+        build_outage: Callable[[Configuration], bytes] = get_stored_outage,
     ) -> None:
         self.identity = identity
         self._timeline = timeline = Timeline(phase_ns, now)
         self.clock_offset_ns = timeline.clock.offset_ns  # the group's Unix time minus monotonic
-        self._membership = membership = MutableMembership(identity, target, timeline)
+        epochs = EpochList(build_outage)
+        self._membership = membership = MutableMembership(identity, target, timeline, epochs)
         self._site_first_frame = site_first_frame
         membership.set_target(target, site_first_frame)
         self._outbox = outbox = Outbox(identity.node, membership.epochs)

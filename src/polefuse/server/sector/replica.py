@@ -43,7 +43,7 @@ from polefuse.server.sector.pole_calibration import (
 from polefuse.server.sector.proposer import FrameProposer
 from polefuse.server.sector.relay import Relay, RelayMessage, decode_relay, encode_relay
 from polefuse.server.sector.sessions import SessionTable
-from polefuse.server.sector.settings import SectorSettings
+from polefuse.server.sector.settings import SectorSettings, build_outage
 from polefuse.server.sector.shedding import RELEASE_SLACK_NS, EarlyAbstains, convert_outage
 from polefuse.server.sector.status import SectorCounters, SectorStatus
 from polefuse.wire.drops import DropReason
@@ -91,6 +91,7 @@ class SectorReplica:
             load,
             _POLE_TIMEOUT_NS,
             convert_outage,
+            build_outage,
         )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable()

@@ -13,7 +13,7 @@ from polefuse.config.placement import choose_hello_period
 from polefuse.config.pole_file import ReplicaAddress, list_replica_addresses
 from polefuse.config.site import Sector, Site
 from polefuse.replication.values import Configuration, Epoch
-from polefuse.results.packing import pack_abstain
+from polefuse.results.packing import pack_abstain, unpack_outcome
 from polefuse.results.tables import AbstainReason
 from polefuse.wire.hello import KEEPALIVE_STRIDE, compute_hello_bytes
 from polefuse.wire.sizes import compute_extra_header_bytes
@@ -166,3 +166,12 @@ def build_sector_settings(site: Site, sector: Sector) -> SectorSettings:
 def decode_settings(configuration: Configuration) -> SectorSettings:
     """Invert SectorSettings.build_configuration."""
     return msgspec.msgpack.decode(configuration.payload, type=SectorSettings)
+
+
+@functools.lru_cache
+def build_outage(configuration: Configuration) -> bytes:
+    """Return its outage outcome, without the row that version 0.2.0 gave an empty sector."""
+    if not (configuration.payload and (settings := decode_settings(configuration)).is_empty):
+        return configuration.outage_outcome
+    model_hash = unpack_outcome(configuration.outage_outcome).model_hash
+    return settings.build_abstain(model_hash, AbstainReason.OUTAGE)
