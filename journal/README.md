@@ -275,6 +275,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [survey-half-applied-node-down](bug-survey-half-applied-node-down.md),
 [survey-updates-namesake-pole](bug-survey-updates-namesake-pole.md),
 [pull-exits-0-without-quorum](bug-pull-exits-0-without-quorum.md),
+[replacement-results-declared-lost](bug-replacement-results-declared-lost.md),
 [restart-during-restore-revives-layout](bug-restart-during-restore-revives-layout.md),
 [restore-abstains-until-node-returns](bug-restore-abstains-until-node-returns.md),
 [restore-disables-announcements](bug-restore-disables-announcements.md),

@@ -9,7 +9,7 @@ from polefuse.simulation.schedules.compound_accidents import (
     draw_destroyed_node,
     generate_compound_accident,
 )
-from polefuse.simulation.schedules.schedule import DiskState, FaultKind
+from polefuse.simulation.schedules.schedule import FaultKind
 from polefuse.simulation.schedules.trace import get_frame
 from tests.known_issues.marks import check_precondition, mark_known_issue
 from tests.replication.scripted_schedules import build_fault
@@ -79,23 +79,3 @@ def test_result_expires_on_time_after_an_outage():
     cluster = build_cluster(*faults, is_single_fault=False, retention_frames=300)
     run_until(cluster, 115)
     assert read_frame(cluster, 0, get_frame(3 * SECOND_NS)).status is ReadStatus.EXPIRED
-
-
-@mark_known_issue("no remaining disk or host record knows that a replacement has served")
-def test_results_of_a_replacement_disk_are_not_declared_lost_without_a_restore():
-    cluster = build_cluster(
-        build_fault(3, 11, FaultKind.ISOLATE, 2),
-        build_fault(5, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
-        *(build_fault(13, 1, FaultKind.CRASH, node) for node in (0, 1)),
-        is_single_fault=False,
-    )
-    run_until(cluster, 5.5)
-    original, fingerprint = cluster.disks[0].take_snapshot(), cluster.disks[0].get_times("")
-    run_until(cluster, 13.5)
-    outcomes = list_outcomes(cluster, 10, 11)
-    # The original disk returns on a new machine, and the replacement's witness loses its disk.
-    cluster.disks[0].roll_back_machine(original)
-    cluster.disks[0].get_times = lambda _: fingerprint
-    cluster.disks[1].restore_snapshot({})
-    run_until(cluster, 60)
-    assert {read_frame(cluster, 2, frame).status for frame in outcomes} == {ReadStatus.UNKNOWN}

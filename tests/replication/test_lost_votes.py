@@ -18,6 +18,7 @@ from tests.replication.test_clock_steps import (
     take_backups,
 )
 from tests.replication.test_recovery import build_cluster, corrupt_outcome, read_frame
+from tests.replication.test_site_changes import accept_losses
 
 NODES = (0, 1, 2)
 
@@ -187,3 +188,43 @@ def test_repeated_restore_keeps_the_frames_of_a_former_member(monkeypatch):
     assert cluster.processes[0].get_status().members == (0, 1, 3)
     run_until(cluster, 55)
     assert [read_frame(cluster, node, frame).outcomes for node in (0, 1, 3)] == [[outcome]] * 3
+
+
+@pytest.mark.parametrize("remedy", ["disk", "restore"])
+def test_results_of_a_replacement_disk_are_not_declared_lost_without_a_restore(remedy):
+    cluster = build_cluster(
+        build_fault(3, 11, FaultKind.ISOLATE, 2),
+        build_fault(5, 1, FaultKind.CRASH, 0, disk=DiskState.EMPTY),
+        *(build_fault(13, 1, FaultKind.CRASH, node) for node in (0, 1)),
+        *([build_fault(71, 1, FaultKind.CRASH, 1)] if remedy == "disk" else []),
+        is_single_fault=False,
+    )
+    run_until(cluster, 5.5)
+    original, fingerprint = cluster.disks[0].take_snapshot(), cluster.disks[0].get_times("")
+    run_until(cluster, 13.5)
+    outcomes = list_outcomes(cluster, 10, 11)
+    # The original disk returns on a new machine, and the replacement's witness loses its disk.
+    witness_files = cluster.disks[1].take_snapshot()
+    cluster.disks[0].roll_back_machine(original)
+    cluster.disks[0].get_times = lambda _: fingerprint
+    cluster.disks[1].restore_snapshot({})
+    run_until(cluster, 60)
+    assert {read_frame(cluster, 2, frame).status for frame in outcomes} == {ReadStatus.UNKNOWN}
+    for process in cluster.processes.values():
+        assert process.get_status().is_ready
+        assert process.get_status().uncertain_frame_count >= len(outcomes)
+    run_until(cluster, 71.5)
+    if remedy == "disk":
+        cluster.disks[1].restore_snapshot(witness_files)
+    else:
+        accept_losses(cluster)
+    run_until(cluster, 85)
+    for frame, outcome in outcomes.items():
+        answer = read_frame(cluster, 2, frame)
+        assert (
+            answer.outcomes == [outcome] if remedy == "disk" else answer.status is ReadStatus.LOST
+        )
+    accept_losses(cluster)  # A copy of a disk does not settle the frames after its last result.
+    run_until(cluster, 100)
+    for process in cluster.processes.values():
+        assert process.get_status().missing_frame_count == 0

@@ -8,6 +8,7 @@ from polefuse.replication.epochs import EpochList
 from polefuse.replication.interface import Permit, ReadStatus
 from polefuse.replication.limits import EPOCH_HORIZON_FRAMES
 from polefuse.replication.values import Configuration, Epoch
+from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.checkers import (
     check_agreement,
     find_violations,
@@ -16,6 +17,7 @@ from polefuse.simulation.schedules.checkers import (
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind
 from polefuse.simulation.schedules.trace import FIRST_FRAME, get_frame
 from tests.replication.scripted_schedules import build_change, build_fault
+from tests.replication.test_clock_steps import build_restart
 from tests.replication.test_recovery import (
     build_cluster,
     get_status_at,
@@ -64,6 +66,18 @@ def test_two_nodes_resume_after_a_crash_during_a_site_change(members, down_node,
         )
         assert is_serving(cluster, 10), f"crash at {crash_s} s"
         run_cluster(cluster)
+
+
+def test_restart_during_a_move_without_a_witness_resumes_within_seconds(monkeypatch):
+    # Poles of 0.1.0 and rebooted poles do not report their last grant.
+    monkeypatch.setattr(OutageWitnesses, "add_ungranted_range", lambda *_: None)
+    for offset_ms in range(0, 2000, 200):
+        stop_s, changes = 4 + offset_ms / 1000, (build_change(4, (3, 1, 2)),)
+        cluster = build_cluster(*build_restart(stop_s), changes=changes, is_single_fault=False)
+        cluster.environment.run_until(round((stop_s + 0.5) * SECOND_NS))
+        for disk in cluster.disks:
+            disk.write_host_record(b"")
+        assert is_serving(cluster, 13), f"stop at {stop_s} s"
 
 
 def test_node_that_was_rebuilt_long_ago_resumes_with_one_empty_peer():

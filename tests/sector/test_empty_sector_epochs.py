@@ -42,6 +42,7 @@ def test_upgraded_empty_sector_has_no_outage_rows(monkeypatch, change_count):
     # The outage is filled only once node 2 has returned.
     for node in (0, 1):
         cluster.start_replica(node, disk=cluster.disks[node])
+    cluster.run_frames(30)
     for index in range(change_count):
         cluster.change_sector(budget_mbit_s=2.0 + index)
         cluster.run_frames(70)

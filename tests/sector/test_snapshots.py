@@ -2,6 +2,7 @@
 
 import pytest
 
+from polefuse.config.site import Replica
 from polefuse.replication.interface import ReadStatus
 from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
@@ -97,4 +98,19 @@ def test_member_that_returns_late_gets_the_reports_of_the_poles():
     assert {answer.status for answer in cluster.read_frames(frames)} == {ReadStatus.UNKNOWN}
     cluster.start_replica(primary, disk=cluster.disks[primary])
     cluster.run_frames(60)
+    assert read_abstain_reasons(cluster, frames) == {AbstainReason.OUTAGE}
+
+
+def test_poles_confirm_an_outage_that_begins_with_a_sealed_frame():
+    cluster = start_cluster()
+    cluster.change_sector(replicas=tuple(Replica(node, 0) for node in (0, 1, 3)))
+    cluster.start_replica(3)
+    while cluster.replicas[1]._replica._acceptor.get_sealed_frame() is None:
+        cluster.run_frames(0.5)
+    cluster.replicas.clear()
+    cluster.run_frames(40)
+    frames, cluster.boot_ns = range(cluster.frame - 39, cluster.frame), cluster.now_ns
+    for node, disk in list(cluster.disks.items()):
+        cluster.start_replica(node, disk=disk)
+    assert list_fused_poles(cluster.run_frames(100)[-10:]) == set(cluster.agents)
     assert read_abstain_reasons(cluster, frames) == {AbstainReason.OUTAGE}

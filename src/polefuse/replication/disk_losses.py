@@ -43,6 +43,8 @@ class DiskLosses:
         self, timeline: Timeline, membership: Membership, writer: VoteWriter, damaged: FrameSet
     ) -> None:
         self.record = NO_LOSSES
+        # Frames that were served, and whose votes a second disk has lost without noticing it.
+        self.withheld = FrameSet()
         self._damaged = damaged
         self._timeline = timeline
         self._membership = membership
@@ -236,8 +238,11 @@ class DiskLosses:
         return may_restore and self.has_permit and stop <= self._accepted_stop
 
     def count_uncertain_frames(self, frames: FrameSet) -> int:
-        """Return how many of frames are uncertain or abandoned."""
-        counted = FrameSet()
+        """Return how many of frames are uncertain, abandoned, or withheld by any replica."""
+        others = frames.subtract(self.withheld)
+        for summary in self._membership.get_current_summaries().values():
+            others = others.subtract(FrameSet(summary.withheld_bounds))
+        counted = frames.subtract(others)
         for start, stop in self.list_uncertain_ranges(frames) + self.list_abandoned_ranges(frames):
             counted.add_range(start, stop)
         return counted.count_frames()

@@ -127,4 +127,5 @@ class Heartbeats:
             target_retention_frames=self._membership.target.retention_frames,
             stale_bounds=self._membership.epochs.stale_frames.bounds,
             restored_revision=restored.revision if restored else 0,
+            withheld_bounds=self._losses.withheld.bounds,
         )

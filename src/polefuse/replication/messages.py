@@ -182,6 +182,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     target_retention_frames: int
     stale_bounds: list[int] = []  # of EpochList.stale_frames
     restored_revision: int = 0  # of EpochList.restored_target, while it is pending
+    withheld_bounds: list[int] = []  # of DiskLosses.withheld
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

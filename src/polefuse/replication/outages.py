@@ -66,12 +66,13 @@ class OutageFiller:
                 proposer.start_prepare(start, stop, epoch)
 
     def _split_ranges(self, frames: FrameSet, sealed_frame: int | None) -> list[tuple[int, int]]:
-        """Split frames wherever the voters or their weights change, and after a sealed frame."""
+        """Split frames wherever the voters or their weights change, and around a sealed frame."""
         edges = {epoch.first_frame for epoch in self._membership.epochs.items}
         edges.update(frame + 1 for frame in self._proposer.collect_fence_frames().values())
         edges.update(self._learner.damaged.bounds, self._proposer.losses.list_edges())
         seals = [item.sealed_frame for item in self._membership.get_current_summaries().values()]
-        edges.update(frame + 1 for frame in (sealed_frame, *seals) if frame is not None)
+        for frame in (sealed_frame, *seals):
+            edges.update(() if frame is None else (frame, frame + 1))
         ranges: list[tuple[int, int]] = []
         for start, stop in frames.list_ranges():
             inner_edges = sorted(edge for edge in edges if start < edge < stop)

@@ -100,11 +100,17 @@ class Replica:
         self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
         self._losses = losses = DiskLosses(timeline, membership, writer, learner.damaged)
         self._overloads = OverloadRecord(timeline, membership, worker_load, convert_outage)
-        self._witnesses = OutageWitnesses(
-            timeline, membership, learner, self._overloads, pole_timeout_ns
-        )
         self._acceptor = acceptor = Acceptor(
             timeline, membership, outbox, fence, learner, writer, losses
+        )
+        self._witnesses = OutageWitnesses(
+            timeline,
+            membership,
+            learner,
+            self._overloads,
+            losses,
+            acceptor.list_seals,
+            pole_timeout_ns,
         )
         self._proposer = proposer = Proposer(
             timeline,

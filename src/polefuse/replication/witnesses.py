@@ -5,6 +5,7 @@ absence of votes does not prove that nothing was delivered. Only state that no s
 contains can confirm an outage. journal/snapshot-witnesses.md gives the argument.
 """
 
+from collections.abc import Callable
 from typing import Final
 
 from polefuse.constants import (
@@ -13,18 +14,21 @@ from polefuse.constants import (
     REPLICA_COUNT,
     SECOND_NS,
 )
+from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import WitnessReport
 from polefuse.replication.overloads import OverloadRecord
-from polefuse.replication.storage_requests import AcceptRecord
+from polefuse.replication.storage_requests import AcceptRecord, SealRecord
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import LOST_OUTCOME, Epoch, Span, Value
 
 # Frames that nothing has confirmed as an outage after this time are decided as lost.
 WITNESS_TIMEOUT_NS: Final = 20 * SECOND_NS
+# The same for a sealed frame without votes, since live service waits for its decision.
+_SEALED_TIMEOUT_NS: Final = 3 * SECOND_NS
 # A pole's time without grants may start this much before an outage, and end this much before it.
 _TOLERANCE_FRAMES: Final = 2 * FRAMES_PER_SECOND
 
@@ -42,6 +46,8 @@ class OutageWitnesses:
         membership: Membership,
         learner: Learner,
         overloads: OverloadRecord,
+        losses: DiskLosses,
+        list_seals: Callable[[], list[SealRecord]],
         pole_timeout_ns: int,
     ) -> None:
         # The host record would show a rollback since this frame, or since a later boot.
@@ -50,6 +56,8 @@ class OutageWitnesses:
         self._membership = membership
         self._learner = learner
         self._overloads = overloads
+        self._losses = losses
+        self._list_seals = list_seals
         self._pole_timeout_ns = pole_timeout_ns
         self._start_ns = timeline.now.monotonic_ns
         self._offset_ns = NEVER_NS  # the lowest one of the synchronized group clock
@@ -66,6 +74,7 @@ class OutageWitnesses:
         """Drop the state that concerns only decided frames."""
         known, waits = self._learner.known, self._wait_start_ns.items()
         self._wait_start_ns = {frame: time_ns for frame, time_ns in waits if frame not in known}
+        self._losses.withheld = self._losses.withheld.subtract(known)
         ranges = self._ungranted_ranges.items()
         self._ungranted_ranges = dict(item for item in ranges if self._has_unknown_frames(*item))
 
@@ -129,13 +138,17 @@ class OutageWitnesses:
             if record.span.value.author is not None:
                 served.add_range(record.span.start, record.span.stop)
         is_outage = _evaluate_pole_reports(served.find_absent(start), stop, served.bounds, reports)
-        if is_outage is None:
-            is_outage = _find_majority_frame([item.boot_frame for item in reports]) <= start
         # A member may remember that a frame without any vote was served.
-        is_outage &= has_vote or not self._learner.service.frames.overlaps(start, stop)
-        if is_outage and waited_ns >= self._pole_timeout_ns:
-            return True
-        # A later grant is no reason to hurry: another round may still find the frame of its plan.
+        is_remembered = not has_vote and self._learner.service.frames.overlaps(start, stop)
+        if is_outage is False or is_remembered:
+            # Until the timeout, another round may still find the frame that planned a later grant.
+            if waited_ns >= WITNESS_TIMEOUT_NS and self._losses.has_lost_voter(start, {}):
+                self._losses.withheld.add_range(start, stop)
+                return False if self._losses.has_permit else None
+        elif is_outage or _find_majority_frame([item.boot_frame for item in reports]) <= start:
+            return True if waited_ns >= self._pole_timeout_ns else None
+        elif not has_vote and any(seal.frame == start for seal in self._list_seals()):
+            return False if waited_ns >= _SEALED_TIMEOUT_NS else None
         return False if waited_ns >= WITNESS_TIMEOUT_NS else None
 
     def _list_reports(self, epoch: Epoch) -> list[WitnessReport]:

@@ -47,7 +47,7 @@ from polefuse.server.sector.settings import SectorSettings, build_outage
 from polefuse.server.sector.shedding import RELEASE_SLACK_NS, EarlyAbstains, convert_outage
 from polefuse.server.sector.status import SectorCounters, SectorStatus
 from polefuse.wire.drops import DropReason
-from polefuse.wire.hello import compute_bundle_tag
+from polefuse.wire.hello import Hello, compute_bundle_tag
 
 # Replication's messages are MessagePack, in which this byte is never used.
 _RELAY_PREFIX: Final = b"\xc1"
@@ -119,6 +119,7 @@ class SectorReplica:
             for hello, monotonic_ns in self._ingest.list_verified_hellos(datagrams):
                 pole_count = len(self._sessions.by_pole)
                 self._replica.observe_pole_clock(hello.pole, hello.frame, monotonic_ns, pole_count)
+                self._report_newest_grant(hello)
 
     def receive_message(self, now: Instant, node: int, payload: bytes) -> None:
         """Handle a PeerMessage from node. A malformed payload is dropped."""
@@ -425,12 +426,15 @@ class SectorReplica:
         if hellos := ingest.take_direct_hellos():
             self._plans.receivers.observe_hello(self.identity.node, layout.get_frame(time_ns))
         for hello in hellos:
-            self._replica.add_ungranted_range(hello.frame - hello.grant_age, hello.frame)
+            self._report_newest_grant(hello)
         collections = [*ingest.collections.values()][-_RELAYED_FRAME_COUNT:]
         members = self._settings.members
         self._send_relays(
             self._relay.build_batch(time_ns, collections, self.owner_node, members, hellos)
         )
+
+    def _report_newest_grant(self, hello: Hello) -> None:
+        self._replica.add_ungranted_range(hello.frame - hello.grant_age, hello.frame)
 
     def _send_relays(self, messages: Mapping[int, RelayMessage]) -> None:
         for node, message in messages.items():
