@@ -119,6 +119,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [slow-consumer-gets-only-gaps](bug-slow-consumer-gets-only-gaps.md)
 
 **Storage, backups and clocks:**
+[backup-assumes-time-of-stop](bug-backup-assumes-time-of-stop.md),
 [backup-hides-gap-of-hung-worker-0](bug-backup-hides-gap-of-hung-worker-0.md),
 [backup-of-lagging-stopped-node](bug-backup-of-lagging-stopped-node.md),
 [backup-overwritten-after-snapshot](bug-backup-overwritten-after-snapshot.md),

@@ -12,14 +12,12 @@ before it had copied anything, and a damaged `lock` counted as no record.
 its wall clock is earlier, and only a ready replica can set that time back.
 If the record is unreadable, the command copies everything and exits 1. It does not read a running node's record.
 
-**Open for a node that last ran 0.2.0,** which wrote no record; see `tests/known_issues/test_released_backups.py`.
+**A node that last ran 0.2.0** wrote no record; see the [later fix](bug-backup-assumes-time-of-stop.md).
 In one attempt, the command also took the newest frame of any sector as a bound on the stop. That reported a gap in the fixture of version 0.2.0,
 whose two sectors' known frames end 52 frames apart, and three tests require none. The gap is real, since another node has those frames, so those tests are wrong.
 The change was dropped because no time was left to replace them and have that reviewed.
 
 **Cost.** One thread per worker, which wakes five times a second. After a run with a fast clock and no ready replica, the backup exits 1
 until the node has been ready again.
-
-**Limit.** A node whose workers were all paused until it was killed counts as stopped since the pause.
 
 **Test.** `first_worker_hung` and `wrong_clock` in `tests/server/test_backup_coverage.py`, and `run_record` in `tests/server/test_backup.py`.

@@ -68,6 +68,12 @@ def save_entries(data, entries, stored_bounds=None, expiry_frame=0, logged=(), l
     execute_requests(
         data / "sector-1", checkpoint, WriteHistory(entries), DeleteHistory(expiry_frame)
     )
+    record_stop(data)
+
+
+def record_stop(data):
+    """Write a final run record that requires no frames beyond those that the node has saved."""
+    (data / "lock").write_bytes(b"%20d." % 0)
 
 
 def read_listed_entries(backup):
@@ -331,6 +337,7 @@ def test_only_the_assigned_sectors_are_required(tmp_path):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(tmp_path, filter="data")
     data = tmp_path / "node-0"
+    record_stop(data)
     (data / "sector-9").mkdir()
     (data / "sector-9" / "outages.index").write_bytes(b"left by version 0.1.0")
     assert back_up_node(data, tmp_path / "backup").problems == []
@@ -343,6 +350,7 @@ def test_backup_of_a_node_without_replicas_does_not_block_later_ones(tmp_path, m
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(tmp_path, filter="data")
     data, backup = tmp_path / "node-0", tmp_path / "backup"
+    record_stop(data)
     drained = read_assignment(data)._replace(sectors=[])
     with monkeypatch.context() as patch:
         patch.setattr("polefuse.server.backup.read_assignment", lambda _: drained)
@@ -361,7 +369,8 @@ def test_backup_of_version_0_2_0_is_brought_up_to_date(tmp_path):
         (backup / path.parent.name / "backup-source").write_bytes(source_id)
     [path] = backup.glob("sector-0/history-*.data")
     os.truncate(path, path.stat().st_size // 2)
-    assert back_up_node(data, backup).problems == []
+    [problem] = back_up_node(data, backup).problems
+    assert "no record of when its node stopped" in problem
     for name in ("sector-0", "sector-1"):
         source, copy = (sector_backup.SavedReplica(item / name) for item in (data, backup))
         assert copy.known.bounds == source.known.bounds
@@ -374,6 +383,23 @@ def test_backup_of_version_0_2_0_is_brought_up_to_date(tmp_path):
             for item in (source, copy)
         ]
         assert outcomes[0] == outcomes[1] != {}
+
+
+def test_backup_reports_a_lagging_sector_without_a_run_record(tmp_path):
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    [problem] = back_up_node(tmp_path / "node-0", tmp_path / "backup").problems
+    assert "no record of when its node stopped" in problem
+
+
+@pytest.mark.parametrize("content", [b"", b"%20d\n" % LATER_ENTRIES[-1].stop])
+def test_run_record_that_is_not_final_is_reported_after_the_copy(paths, content):
+    data, backup = paths
+    save_entries(data, LATER_ENTRIES)
+    (data / "lock").write_bytes(content)
+    [problem] = back_up_node(data, backup).problems
+    assert "no record of when its node stopped" in problem
+    assert read_listed_entries(backup) == ALL_ENTRIES
 
 
 @pytest.mark.parametrize("fault", ["open", "read_bytes", "content"])

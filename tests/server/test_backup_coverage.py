@@ -41,6 +41,7 @@ class FaultyCluster(Cluster):
         (["isolated"], signal.SIGKILL, 1),
         (["isolated", "clock_behind"], signal.SIGTERM, 1),
         (["paused_worker"], signal.SIGTERM, 1),
+        (["paused_worker", "paused_supervisor"], signal.SIGKILL, 1),
         (["clock_ahead"], signal.SIGKILL, 0),
         ([], signal.SIGTERM, 0),
     ],
@@ -54,11 +55,16 @@ def test_backup_reports_a_gap_only_if_the_node_stopped_while_behind(
         wait_until(lambda: any(data.path.glob("sector-0/*.index")))
         for fault in faults:
             data.path.with_suffix(f".{fault}").touch()
+        worker_id = cluster.fetch_status("n2")["workers"][0]["pid"]
         if "paused_worker" in faults:
-            os.kill(cluster.fetch_status("n2")["workers"][0]["pid"], signal.SIGSTOP)
+            os.kill(worker_id, signal.SIGSTOP)
+        if "paused_supervisor" in faults:
+            cluster.processes["n2"].send_signal(signal.SIGSTOP)
         cluster.receive_results(url, 0, 50)
         required_frame = time.time_ns() // FRAME_PERIOD_NS - 31  # 3 s before the node stopped
         cluster.processes["n2"].send_signal(stop_signal)
+        if "paused_supervisor" in faults:
+            os.kill(worker_id, signal.SIGKILL)
         wait_until(lambda: not data.is_locked())
         cluster.receive_results(url, 0, 40)  # The frames after the stop are not required.
         options = "--data", data.path, "--output", tmp_path / "backup"

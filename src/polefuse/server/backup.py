@@ -25,6 +25,10 @@ from polefuse.server.sector_backup import SavedReplica, SectorBackup, verify_con
 # A running node gets this long to save a new frame and all earlier ones, as after a restart.
 CATCH_UP_TIMEOUT_S: Final = 30.0
 _POLL_INTERVAL_S: Final = 0.25
+_UNKNOWN_END_ADVICE: Final = (
+    "so it is unknown whether the newest results are absent; back up the other servers, or start "
+    "the node and let it catch up"
+)
 
 
 class BackupSummary(NamedTuple):
@@ -131,12 +135,16 @@ def _back_up_directory(
     paths, problems = source.list_sector_paths(), []
     try:
         is_running = source.is_locked()
-        run_end_frame = 0 if is_running else source.read_run_end_frame()
+        run_end_frame, is_final = (0, True) if is_running else source.read_run_end()
+        if not is_final:
+            problems.append(
+                f"{source.path} has no record of when its node stopped, as after a failure of the "
+                f"machine or with version 0.2.0, {_UNKNOWN_END_ADVICE}"
+            )
     except (OSError, ValueError) as error:
         is_running, run_end_frame = False, 0
         problems.append(
-            f"{source.path / LOCK_FILE_NAME} is unreadable ({error}), so it is unknown whether the "
-            "newest results are absent; back up the other servers"
+            f"{source.path / LOCK_FILE_NAME} is unreadable ({error}), {_UNKNOWN_END_ADVICE}"
         )
     # The directory of a replica that has left the node is of no use to a restore.
     if assignment:

@@ -5,7 +5,7 @@ import fcntl
 import os
 import time
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 from polefuse.durability import sync_directory
 from polefuse.errors import InputError
@@ -19,6 +19,14 @@ LOCK_FILE_NAME: Final = "lock"
 # The workers of a killed predecessor hold the lock until they have exited.
 _LOCK_TIMEOUT_S: Final = 3.0
 _LOCK_RETRY_INTERVAL_S: Final = 0.01
+_FINAL_SUFFIX: Final = b"."
+
+
+class RunEnd(NamedTuple):
+    """The frame until which the latest node ran. Unless is_final, it may have run for longer."""
+
+    frame: int = 0
+    is_final: bool = False
 
 
 class DataDirectory:
@@ -70,19 +78,27 @@ class DataDirectory:
             pass
         return False
 
-    def read_run_end_frame(self) -> int:
-        """Return the frame until which the latest node ran; 0 if it has recorded none.
-
-        Raise OSError or ValueError if the record is unreadable.
-        """
+    def read_run_end(self) -> RunEnd:
+        """Return the latest node's record. Raise OSError or ValueError if it is unreadable."""
         try:
-            return int((self.path / LOCK_FILE_NAME).read_bytes() or b"0")
+            content = (self.path / LOCK_FILE_NAME).read_bytes() or b"0"
         except FileNotFoundError:
-            return 0
+            return RunEnd()
+        return RunEnd(int(content.removesuffix(_FINAL_SUFFIX)), content.endswith(_FINAL_SUFFIX))
 
-    def write_run_end_frame(self, frame: int) -> None:
-        """Store frame durably in the acquired lock file, in place, since the disk may be full."""
-        os.pwrite(self._lock_descriptor, b"%20d\n" % frame, 0)
+    def write_run_end(self, run_end: RunEnd) -> None:
+        """Store run_end durably in the acquired lock file, in place, since the disk may be full."""
+        suffix = _FINAL_SUFFIX if run_end.is_final else b"\n"
+        os.pwrite(self._lock_descriptor, b"%20d%b" % (run_end.frame, suffix), 0)
+
+    def wait_for_release(self) -> None:
+        """In a forked process, close all files, and share the lock once its holders have exited."""
+        assert self._locked is not None
+        descriptor = os.open(LOCK_FILE_NAME, os.O_RDWR | os.O_DSYNC, dir_fd=self._locked.descriptor)
+        os.closerange(0, descriptor)
+        os.closerange(descriptor + 1, max(int(item.name) for item in Path("/dev/fd").iterdir()) + 1)
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        self._locked, self._lock_descriptor = None, descriptor
 
     def verify_lock(self) -> None:
         """Raise InputError if path no longer leads to the directory that acquire_lock locked."""

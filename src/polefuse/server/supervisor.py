@@ -38,7 +38,12 @@ from polefuse.server.logs import configure_logging, log_error, log_info
 from polefuse.server.native_calls import cache_result_types
 from polefuse.server.network_warm_up import compile_network_kernels
 from polefuse.server.node_context import NodeContext
-from polefuse.server.run_record import initialize_group_time, read_group_ns, record_run_end
+from polefuse.server.run_record import (
+    initialize_group_time,
+    read_group_ns,
+    record_run_end,
+    start_exit_recorder,
+)
 from polefuse.server.sector.warm_up import compile_kernels
 from polefuse.server.sockets import WorkerListeners, bind_listeners, bind_socket, get_listen_host
 from polefuse.server.status_exchange import StatusExchange
@@ -98,7 +103,7 @@ class _Supervisor:
             for worker in self._workers.values():
                 worker.process.join(_STOP_TIMEOUT_S)
                 worker.process.kill()
-            record_run_end(self._context, end_ns)  # The workers may have been paused.
+            record_run_end(self._context, end_ns, is_final=True)
 
     def _build_worker_configurations(self) -> list[WorkerConfiguration]:
         configuration, context = self._store.configuration, self._context
@@ -294,6 +299,7 @@ def run_node(
     supervisor = _Supervisor(context, store, listeners)
     # Keeps the collector from visiting, and thereby copying, the pages shared with the workers.
     gc.freeze()
+    start_exit_recorder(context)
     log_info("node_started", url=local_node.get_api_url(), workers=local_node.workers)
     supervisor.run_workers()
 
