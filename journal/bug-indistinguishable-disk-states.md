@@ -22,6 +22,9 @@ costs one more small record and no fsync. In twelve power failures, only the las
 K42 could be narrowed: a process that ran through an outage knows its length. We did not build that. A node that is cut off could not
 predict its peers' expiry, and would serve results that they had called expired.
 
+A second model checked these pairs. For K16, a change time could reveal a copied cache directory, but not one whose volume returns to a snapshot, or a run with another
+cache directory in between. For K8, all 16 failures in 400 schedules had a single vote, and were delivered at most 0.2 s before the copies.
+
 **What failed.** For K3 we withheld a lone vote whenever a later frame was remembered as served and had no vote. That changed none of five
 failing schedules. In three, the poles' reports match a true outage. In the other two, machines are back within 0.13 s: one accepts a proposal that
 was sent before its rollback, and two set their fences from each other's old disks.
