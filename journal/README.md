@@ -318,6 +318,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [shared-stream-never-learns-removal](bug-shared-stream-never-learns-removal.md),
 [slow-camera-small-budget-loses-waiting-cars](bug-slow-camera-small-budget-loses-waiting-cars.md),
 [small-grants-omit-objects-unflagged](bug-small-grants-omit-objects-unflagged.md),
+[two-cameras-with-different-delays-lose-cars](bug-two-cameras-with-different-delays-lose-cars.md),
+[invalid-lines-hide-second-sensor](bug-invalid-lines-hide-second-sensor.md),
 [spare-stream-congests-link](bug-spare-stream-congests-link.md),
 [sudden-turn-uncorrected](bug-sudden-turn-uncorrected.md),
 [third-pole-off-disables-history-check](bug-third-pole-off-disables-history-check.md),

@@ -1,5 +1,7 @@
 """An encoder for detectors that report lists of objects instead of feature tokens."""
 
+import contextlib
+import json
 import logging
 import math
 import threading
@@ -137,6 +139,10 @@ def _encode_image(
     return view
 
 
+def _normalize_name(sensor: str) -> str:
+    return sensor.strip().lower() or DEFAULT_SENSOR
+
+
 class DetectionEncoder:
     """An Encoder for the images that other threads submit. pole is the pole's ID in the site."""
 
@@ -180,7 +186,7 @@ class DetectionEncoder:
         for number, text in enumerate(lines, start=1):
             try:
                 if text.strip():
-                    line = msgspec.json.decode(text, type=_Line)
+                    line = self._decode_line(text)
                     capture_ns = None if line.time_s is None else round(line.time_s * SECOND_NS)
                     self._store_image(line.detections, capture_ns, line.sensor, is_line=True)
             except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -213,6 +219,17 @@ class DetectionEncoder:
             return outputs.get(DEFAULT_SENSOR, NoView.BLIND)
         return outputs
 
+    def _decode_line(self, text: bytes) -> _Line:
+        """Decode text. An invalid line counts as an image of its sensor, if it identifies one."""
+        try:
+            return msgspec.json.decode(text, type=_Line)
+        except msgspec.DecodeError:
+            with contextlib.suppress(ValueError):
+                fields = json.loads(text)
+                if isinstance(fields, dict) and fields.keys() & {"sensor", "detections"}:
+                    self._record_invalid_image(_normalize_name(str(fields.get("sensor") or "")))
+            raise
+
     def _store_image(
         self,
         detections: Sequence[Mapping[str, Any]] | None,
@@ -221,7 +238,7 @@ class DetectionEncoder:
         is_line: bool = False,
     ) -> None:
         """An invalid image raises InputError, and leaves the previous one valid."""
-        sensor = sensor.strip().lower() or DEFAULT_SENSOR
+        sensor = _normalize_name(sensor)
         item: SensorImage | NoView = NoView.BLIND
         if detections is not None:
             try:

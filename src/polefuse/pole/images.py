@@ -147,7 +147,7 @@ def take_view(pole_view: PoleView, frame_ns: int) -> tuple[int, TrackedView | No
     code = min(age_codes.values())
     if len(states) > 1:
         view = _select_images(view, states, {key: age - code for key, age in age_codes.items()})
-        _withhold_doubtful_tokens(view, pole_view.sources, frame_ns)
+        _withhold_superseded_tokens(view, pole_view.sources, frame_ns)
     return code | is_truncated * TRUNCATED_FLAG, view
 
 
@@ -170,22 +170,22 @@ def _select_images(
     return view._replace(tokens=tokens, sources=sources)
 
 
-def _withhold_doubtful_tokens(
+def _withhold_superseded_tokens(
     view: TrackedView, images: tuple[Image | ViewState, ...], frame_ns: int
 ) -> None:
-    """Remove from view the doubtful tokens of candidates that another sensor holds as likely.
+    """Remove from view the doubtful or older tokens of candidates that are held as likely.
 
-    Fusion cannot tell two cameras of a pole apart, so such a token would deny the other's.
+    Fusion cannot tell two cameras of a pole apart. A doubtful token would deny the other camera's,
+    and an older one would count as the next step of the object.
     """
     if view.newest_tokens is None:
         return
     tokens, sources = view.newest_tokens.copy(), view.sources.copy()
     is_likely, is_sent = tokens["salience"] >= LIKELY_SALIENCE, view.tokens["source_row"] != NO_ROW
-    is_doubtful = is_sent & ~is_likely
-    tokens["source_row"][~(is_doubtful | sources["is_held"] & is_likely)] = NO_ROW
+    tokens["source_row"][~(is_sent | sources["is_held"] & is_likely)] = NO_ROW
     ages_ns = [frame_ns - item.capture_ns if isinstance(item, Image) else 0 for item in images]
     age_steps = np.clip(ages_ns, 0, MAX_EVIDENCE_AGE_NS) // AGE_STEP_NS
     sources["lag_steps"] = age_steps[sources["sensor"]]
-    is_duplicate = is_doubtful & find_duplicates(tokens, sources)
+    is_duplicate = is_sent & find_duplicates(tokens, sources)
     view.sources["is_held"] |= is_duplicate
     view.tokens["source_row"][is_duplicate], view.tokens["salience"][is_duplicate] = NO_ROW, 0

@@ -12,12 +12,13 @@ from numpy.typing import NDArray
 from polefuse.constants import BUS, SECOND_NS
 from polefuse.jit import internal_kernel, kernel
 from polefuse.planner.value import Record, Records
-from polefuse.pole.tracker import NO_ROW, is_finite
+from polefuse.pole.tracker import LIKELY_SALIENCE, NO_ROW, is_finite
 from polefuse.wire.view_code import AGE_STEP_NS
 
 _AGE_STEP_S: Final = AGE_STEP_NS / SECOND_NS
 _MAX_COST: Final = 3.0  # the squared distance, as a multiple of its expected value
 _SPEED_VARIANCE_M2_S2: Final = 4.0
+_FASTER_VIEW_FACTOR: Final = 2.0
 
 
 @internal_kernel
@@ -44,9 +45,24 @@ def _compute_cost(first: Record, second: Record, lag_s: float) -> float:
     return np.inf
 
 
+@internal_kernel
+def _rank_token(token: Record, source: Record, rival: Record) -> tuple[bool, bool, float, float]:
+    is_faster = token.view_count > _FASTER_VIEW_FACTOR * rival.view_count
+    return (
+        token.salience >= LIKELY_SALIENCE,
+        is_faster,
+        -float(source.lag_steps),
+        float(token.salience),
+    )
+
+
 @kernel
 def find_duplicates(tokens: Records, sources: Records) -> NDArray[np.bool_]:
-    """Return, per index, whether another sensor has a more salient token of its candidate."""
+    """Return, per index, whether another sensor has a better token of its candidate.
+
+    A likely token precedes a doubtful one, then one whose track has over twice as many images,
+    then a newer one, and then a more salient one.
+    """
     count = len(tokens)
     costs, pairs, pair_count = np.empty(count**2 // 2), np.empty(count**2 // 2, np.int64), 0
     for first in range(count):
@@ -65,7 +81,8 @@ def find_duplicates(tokens: Records, sources: Records) -> NDArray[np.bool_]:
     for position in costs[:pair_count].argsort():
         kept, other = groups[pairs[position] // count], groups[pairs[position] % count]
         if not sensor_masks[kept] & sensor_masks[other]:
-            if tokens[other].salience > tokens[kept].salience:
+            kept_rank = _rank_token(tokens[kept], sources[kept], tokens[other])
+            if _rank_token(tokens[other], sources[other], tokens[kept]) > kept_rank:
                 kept, other = other, kept
             sensor_masks[kept] |= sensor_masks[other]
             for index in range(count):
