@@ -17,4 +17,7 @@ The last value passes the test, but only on its seed and for up to 3 points, so 
 abstains. The default stays: in the field world, over three seeds of 30 s, the value 30 removed 38% of the abstains and cost 0.8 points.
 Those runs counted IPv6 headers.
 
+**No complete fix exists.** The budget holds at most about six one-token uploads per intersection in three frames. The radio can lose all of any finite number,
+and a result without them would break P7. A plan can only trade accuracy for a lower rate of abstains.
+
 **Test.** `test_small_budget_causes_no_abstain_without_a_fault` in `tests/known_issues/test_abstains.py`, expected to fail.

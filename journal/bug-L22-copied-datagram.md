@@ -14,5 +14,11 @@ Waiting before a switch was rejected on paper: it delays every real NAT rebindin
 **Still open.** Copies from four or more addresses can fill the table before a pole's new address has entered it. Every bounded
 table has this limit, since a pole behind a NAT cannot authenticate its address. `many_addresses` in `tests/known_issues/test_uplink.py` shows it.
 
+**Failed attempt.** Recording a hello's address before the decision to answer it passes that test. It was dropped: with one more copy after
+each original, none of 8 poles attached, and a replay from any number of addresses would be answered.
+
+**Design, not built.** A reply carries a keyed hash of its destination address, and the pole's next hello repeats it. That proves that the address
+delivers, so it can be kept against copies. Hellos would grow, which raises every site's lowest budget, and replies to unproven addresses need their own limit.
+
 **Tests.** `tests/sector/test_uplink_security.py`. The expected failure demanded that the copier gets no grant, which it cannot read anyway.
 Its replacement demands that the pole gets every grant, and that all outcomes equal those of a run without copies.

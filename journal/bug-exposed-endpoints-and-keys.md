@@ -22,3 +22,7 @@ after every upgrade. The test is `test_adapter_metrics_need_a_token`.
 The keys in the poles' files are derived from one root key, which every node of an existing site has on its disk. No change of the nodes can take that
 knowledge back: it needs another derivation, and a new key file on every pole. With three nodes it would gain nothing, since each hosts every sector. It was not
 attempted. A root rotation ends a stolen node's keys.
+
+A design: the root stays in the site directory, which derives one secret per sector, and the pole keys from that. `access.json` holds each secret encrypted for the
+certificates of the sector's three nodes. Moving a replica adds a recipient, and only a rotation of that sector excludes the former one. Moving an intersection needs new
+keys on its poles. An existing site adopts it with a root rotation.
