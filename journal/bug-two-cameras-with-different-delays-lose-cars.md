@@ -23,6 +23,7 @@ The time alone was not chosen, because it made the last row worse and flagged a 
 
 **Cost.** Fusion gets fewer tokens of an object that both cameras see.
 
-**Limits.** If the prompt camera is the slower one and the other lags by 250 ms or more, 4 to 6% of the cars of a dense column at 15 m/s are still absent or over 1 m off.
+**Still open.** If the prompt camera is the slower one and the other lags by 250 ms or more, 4 to 6% of the cars of a dense column at 15 m/s are still absent or over 1 m off.
+With 10 Hz beside 7 Hz and 300 ms, none is, but 3% of the results are flagged. `tests/known_issues/test_delayed_cameras.py` shows both.
 
 **Test.** `test_cameras_with_different_delays_lose_no_car` in `tests/pole/test_sensor_pairs.py`.

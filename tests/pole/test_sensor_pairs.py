@@ -11,14 +11,18 @@ from tests.pole.test_sensors import assert_correct
 from tests.sector.cluster import get_bundle
 
 
-@pytest.mark.parametrize("budget_mbit_s", [1.6, 0.03])
-@pytest.mark.parametrize(("rate_hz", "delay_s"), [(5, 0.15), (10, 0.25), (7, 0.3)])
-def test_cameras_with_different_delays_lose_no_car(rate_hz, delay_s, budget_mbit_s):
+def count_errors_of_two_cameras(rate_hz, delay_s, budget_mbit_s, prompt_rate_hz=10):
     scene = build_cars(15, 20)
     delayed = Detector(scene, "wide", rate_hz, delay_s, score=0.93)
-    prompt = Detector(scene, "narrow", phase_s=0.17)
+    prompt = Detector(scene, "narrow", prompt_rate_hz, phase_s=0.17)
     cluster = DetectorCluster([[delayed, prompt]], budget_mbit_s=budget_mbit_s)
-    assert_correct(cluster.count_errors(scene, 200))
+    return cluster.count_errors(scene, 200)
+
+
+@pytest.mark.parametrize("budget_mbit_s", [1.6, 0.03])
+@pytest.mark.parametrize(("rate_hz", "delay_s"), [(5, 0.15), (10, 0.25)])
+def test_cameras_with_different_delays_lose_no_car(rate_hz, delay_s, budget_mbit_s):
+    assert_correct(count_errors_of_two_cameras(rate_hz, delay_s, budget_mbit_s))
 
 
 def encode_beside_radar(line):
