@@ -300,3 +300,24 @@ def test_given_up_site_file_with_the_running_revision_needs_force(cluster):
         assert "another line" in cluster.run_command("site", *arguments, expected_status=2).stderr
     cluster.run_command("site", "apply", "--force")
     assert (cluster.site.revision, cluster.site.sectors[0].budget_mbit_s) == (4, 6)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("change_count", [1, 3])
+def test_restore_replaces_an_epoch_that_is_later_than_the_site(cluster, monkeypatch, change_count):
+    early_path = shutil.copytree(cluster.directory.path, cluster.path / "site-early")
+    contents = {name: (cluster.path / name / "configuration.json").read_bytes() for name in NAMES}
+    cluster.run_command("site", "remove-intersections", "id:1")
+    for index in range(1, change_count):
+        cluster.run_command("site", "set-budget", 0, 5 + index)
+    create_copies(cluster)
+    # A backup copies the configuration before the sectors.
+    for name, content in contents.items():
+        (cluster.path / f"{name}-copy/configuration.json").write_bytes(content)
+    replace_directory(cluster, "site", early_path.name)
+    monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
+    install_copies(cluster, NAMES)
+    cluster.run_command("site", "restore", "--yes")
+    replica = cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]
+    assert replica["revision"] == cluster.site.revision
+    assert len(cluster.receive_results(cluster.get_urls()[0], 1, 10)) == 10

@@ -459,7 +459,9 @@ class Administrator:
         """Send the directory's decided revisions to nodes that were started from old copies."""
         site = seal_released_revision(self.local_site, self.site, self.site)
         local = Configuration(site, self.access)
-        newest = merge_configurations(Configuration(self.site, self.access), local)
+        self._push_configuration(merge_configurations(Configuration(self.site, self.access), local))
+
+    def _push_configuration(self, newest: Configuration) -> None:
         nodes = list(ClusterView(self._client.fetch_statuses(newest.site.nodes)).statuses)
         for node, failure in self._client.push_configuration(nodes, newest).items():
             raise ClusterError(f"node {node.name} refused the site directory: {failure.message}")
@@ -483,6 +485,9 @@ class Administrator:
                     with _report_as_applied(), self._lock_directory():
                         self._save_directory()
                     continue
+            if (epoch_revision := operator.fetch_epoch_revision()) > previous.revision:
+                self._skip_lost_revisions(epoch_revision)
+                continue
             if recalled == previous:
                 break
             self.require_no_local_edits()
@@ -496,6 +501,24 @@ class Administrator:
         wait_for_sectors(self._refresh_state, sector_ids, (), self._report)
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
+
+    def _skip_lost_revisions(self, epoch_revision: int) -> None:
+        """Give the site a revision above epoch_revision, since a sector ignores all others.
+
+        It takes one step, because an interruption at epoch_revision would hide the difference.
+        """
+        if self._adopt_revisions(self.fetch_view()):  # A concurrent command may have decided it.
+            return
+        self.require_no_local_edits()
+        site = self.site
+        while site.revision <= epoch_revision:
+            site = seal_revision(site, site)
+        self._push_configuration(Configuration(site, self.access))
+        self._report(
+            f"The changes up to revision {epoch_revision} are given up; repeat them if necessary"
+        )
+        with _report_as_applied(), self._lock_directory():
+            self._save_directory()
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""

@@ -117,6 +117,11 @@ class HistoryOperator:
             for sector, replicas in self._wait_for_replicas(list_unheard_replicas).items()
         }
 
+    def fetch_epoch_revision(self) -> int:
+        """Return the highest site revision that is in force in any replica's copy."""
+        statuses = self._wait_for_replicas(_list_disk_errors).values()
+        return max(item.revision for replicas in statuses for item in replicas.values())
+
     def _fetch_holders(self, statuses: _Statuses) -> dict[int, set[int]]:
         """Return by sector ID the running nodes that store its history, or any if it has none."""
         answers = self._client.fetch_statuses(self._site.trusted_nodes).values()
