@@ -247,6 +247,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [failed-command-takes-effect](bug-failed-command-takes-effect.md),
 [first-name-server-down](bug-first-name-server-down.md),
 [forgotten-configuration-vote](bug-forgotten-configuration-vote.md),
+[pull-trusts-lone-spare-node](bug-pull-trusts-lone-spare-node.md),
 [backup-epoch-outruns-configuration](bug-backup-epoch-outruns-configuration.md),
 [old-access-list-in-use](bug-old-access-list-in-use.md),
 [survey-id-with-space-adds-pole](bug-survey-id-with-space-adds-pole.md),
@@ -295,6 +296,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [apply-accepts-given-up-equal-revision](bug-apply-accepts-given-up-equal-revision.md),
 [buses-merge-in-standard-lanes](bug-buses-merge-in-standard-lanes.md),
 [client-drops-timely-spare-after-reopen](bug-client-drops-timely-spare-after-reopen.md),
+[client-keeps-old-replica-order](bug-client-keeps-old-replica-order.md),
 [commands-ignore-later-site-file](bug-commands-ignore-later-site-file.md),
 [complete-results-flagged-incomplete](bug-complete-results-flagged-incomplete.md),
 [cut-off-node-resolves-stale-names](bug-cut-off-node-resolves-stale-names.md),

@@ -2,7 +2,9 @@
 
 import asyncio
 import itertools
-from contextlib import nullcontext
+import time
+from contextlib import aclosing, asynccontextmanager, nullcontext
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -134,3 +136,36 @@ def test_limited_token_with_one_url_resolves_current_names(has_peers, expected):
         return await resolve_intersection(client, "Elm")
 
     assert run_client(None, resolve_name, URLS[:1]) == expected
+
+
+def test_healthy_subscription_follows_a_new_order_of_the_replicas(monkeypatch):
+    async def iterate_results(_):
+        while True:
+            await asyncio.sleep(0.02)
+            yield int(time.monotonic() * 10), b""
+
+    @asynccontextmanager
+    async def open_response(url, _):
+        open_urls.append(base_url := url.partition("/v1")[0])
+        try:
+            yield
+        finally:
+            open_urls.remove(base_url)
+
+    async def reorder_replicas(client):
+        client.connection.open_response = open_response
+        async with aclosing(client.subscribe(0)) as events:
+            for _ in range(2):
+                while set(open_urls) != {replica.url for replica in replicas[:2]}:
+                    await anext(events)
+                replicas[1:] = replicas[:0:-1]
+
+    def parse_result(_):
+        return SimpleNamespace(capture_time_ms=time.time() * 1000)
+
+    stream_format = StreamFormat("", iterate_results, lambda _: 0, parse_result)
+    monkeypatch.setattr("polefuse.client.client.BINARY_FORMAT", stream_format)
+    monkeypatch.setattr("polefuse.client.subscription._ROUTE_LIFETIME_RANGE_S", (0.5, 1))
+    monkeypatch.setattr("polefuse.client.replica_selection._SPARE_HOLD_S", 0.5)
+    replicas, open_urls = list(TOPOLOGY.sectors[0].replicas), []
+    run_client(lambda _: SectorRoute(0, 0, replicas), reorder_replicas)

@@ -57,3 +57,17 @@ def revoke_pole_on_hidden_history(tmp_path, has_old_site_directory):
 @pytest.mark.processes
 def test_revocation_on_a_hidden_history_survives_a_mount(tmp_path):
     assert revoke_pole_on_hidden_history(tmp_path, has_old_site_directory=False) == {1}
+
+
+@pytest.mark.processes
+def test_lone_spare_node_does_not_pass_for_an_unmounted_site(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        address = f"127.0.0.1:{find_free_port()}"
+        cluster.run_command("site", "add-node", "n3", address, "--workers", 1)
+        cluster.start_node("n3")
+        cluster.wait_until_ready()
+        for name in ("n0", "n1", "n2"):
+            cluster.kill_node(name)
+        cluster.run_command("site", "pull", expected_status=1)
+        refusal = cluster.run_command("keys", "revoke-pole", "id:1", expected_status=1).stderr
+        assert "node n0 is down" in refusal and "--without-data" not in refusal

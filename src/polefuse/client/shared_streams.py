@@ -52,6 +52,8 @@ class SharedStreams:
         self._receivers: dict[int, list[Receiver]] = {}  # by intersection
         self._streams = defaultdict[str, list[_Stream]](list)  # by base URL, oldest first
         self._follower_counts = Counter[str]()  # by base URL
+        self.replica_urls: list[str] = []  # in priority order
+        self.route_expiry_s = math.inf  # the monotonic time at which a subscription renews them
         self.newest_frames: dict[str, int] = {}  # by base URL
         # With independent delays, the shortest would open the spare for all subscriptions.
         self.selection_seed = random.random()

@@ -26,12 +26,16 @@ _DEADLINE_S: Final = DEADLINE_NS / SECOND_NS
 # Two consecutive on-time outcomes are never further apart.
 _SILENCE_TIMEOUT_S: Final = FRAME_PERIOD_S + _DEADLINE_S
 _RECONNECT_INTERVAL_S: Final = 0.5
-# How long one unreachable replica is retried before the others are asked whether it was replaced.
+# How long a route is used. Neither a new order nor the replacement of a dead replica ends a stream.
 _ROUTE_LIFETIME_RANGE_S: Final = (5.0, 10.0)
 # A consumer that is further behind skips to newer frames.
 _MAX_PENDING_COUNT: Final = 5
 # A removed intersection's own stream answers 410, and a sector stream can answer 404.
 _REMOVAL_STATUSES: Final = (HTTPStatus.GONE, HTTPStatus.NOT_FOUND)
+
+
+def _choose_route_expiry_s() -> float:
+    return time.monotonic() + random.uniform(*_ROUTE_LIFETIME_RANGE_S)
 
 
 class Gap(msgspec.Struct, frozen=True):
@@ -78,14 +82,14 @@ class Subscription:
         self._is_removed = self._is_late = False
         self._changed = asyncio.Event()
         self._streams: dict[str, asyncio.Task[None]] = {}
-        self._replica_urls: list[str] = []  # in priority order
+        self._route_renewals: list[asyncio.Task[None]] = []
         self._removal_urls: list[str] = []  # of a replica that has reported the removal
         self._selector: ReplicaSelector[str]
         self._supervisor = asyncio.create_task(self._maintain_streams())
         self._supervisor.add_done_callback(lambda _: self._changed.set())
 
     async def close(self) -> None:
-        tasks = [self._supervisor, *self._streams.values()]
+        tasks = [self._supervisor, *self._route_renewals, *self._streams.values()]
         for task in tasks:
             task.cancel()
         try:
@@ -140,11 +144,12 @@ class Subscription:
                     self._last_error = str(error)
             if self._shared_streams is not None:
                 self._select_streams(self._shared_streams)
+                self._start_route_renewal(self._shared_streams)
             await asyncio.sleep(SELECTION_INTERVAL_S)
 
     def _select_streams(self, streams: SharedStreams) -> None:
         """Open and close streams. That of a replica which left the route stays until it ends."""
-        urls = self._replica_urls
+        urls = streams.replica_urls
         selected = self._selector.select_replicas(
             urls, streams.newest_frames, time.monotonic(), streams.is_congested, self._is_late
         )
@@ -173,9 +178,24 @@ class Subscription:
             self._is_removed, self._last_error = True, str(error)
             await self._switch_streams(None)
             return
-        await self._switch_streams(self._get_shared_streams(route.sector, self._format))
+        await self._switch_streams(streams := self._get_shared_streams(route.sector, self._format))
         self._streams = {url: stream for url, stream in self._streams.items() if not stream.done()}
-        self._replica_urls = [replica.url for replica in route.replicas]
+        streams.replica_urls = [replica.url for replica in route.replicas]
+        streams.route_expiry_s = _choose_route_expiry_s()
+
+    def _start_route_renewal(self, streams: SharedStreams) -> None:
+        """Request an expired route once for the whole sector, without delaying the selection."""
+
+        async def renew_route() -> None:
+            with contextlib.suppress(RequestError, *TRANSIENT_ERRORS):
+                route = await self._connection.find_route(self._intersection)
+                if self._get_shared_streams(route.sector, self._format) is streams:
+                    streams.replica_urls = [replica.url for replica in route.replicas]
+
+        if time.monotonic() >= streams.route_expiry_s:
+            streams.route_expiry_s = _choose_route_expiry_s()
+            pending = (task for task in self._route_renewals if not task.done())
+            self._route_renewals = [*pending, asyncio.create_task(renew_route())]
 
     async def _switch_streams(self, streams: SharedStreams | None) -> None:
         if streams is (previous := self._shared_streams):

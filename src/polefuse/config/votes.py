@@ -67,6 +67,11 @@ def compute_vote_weights(site: Site) -> dict[Node, int]:
     }
 
 
+def is_quorum(weights: Mapping[Node, int], nodes: Iterable[Node]) -> bool:
+    """Return whether nodes have more than half of the sum of weights."""
+    return 2 * sum(weights.get(node, 0) for node in nodes) > sum(weights.values())
+
+
 def intersects_every_quorum(weights: Mapping[Node, int], votes: Mapping[Node, Vote]) -> bool:
     """Return whether votes show every decision of which any voter in weights has a record."""
     known_weight = sum(

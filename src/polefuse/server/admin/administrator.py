@@ -24,6 +24,7 @@ from polefuse.config.revisions import (
 from polefuse.config.site import Intersection, Node, Pole, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.site_file import SiteHeader
+from polefuse.config.votes import compute_vote_weights, is_quorum
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
 from polefuse.server.admin.cluster_view import ClusterView, check_move, list_pending_work
@@ -311,9 +312,18 @@ class Administrator:
         is_empty = bool(statuses) and not any(map(has_history, statuses))
         return is_empty and is_bootstrapped(self.directory, self.site)
 
+    def _list_blocking_voters(self, view: ClusterView) -> list[Node]:
+        """Return the voters that are down in view, unless the others are a quorum."""
+        weights = compute_vote_weights(self.site)
+        down_nodes = [node for node in weights if node.id not in view.reachable_ids]
+        return [] if is_quorum(weights, weights.keys() - down_nodes) else down_nodes
+
     def _require_data_volume(self, view: ClusterView) -> None:
         """Raise ClusterError if mounting the nodes' volumes could hide every copy of a change."""
         if self._lacks_data_volume(view):
+            if down_nodes := self._list_blocking_voters(view):
+                reasons = ", ".join(f"node {node.name} is down" for node in down_nodes[:3])
+                raise ClusterError(f"too few voters answered: {reasons}; nothing was changed")
             raise ClusterError(
                 "the data directories of all nodes that answered are empty, so nothing was "
                 "changed; mount the data volumes and restart the nodes or, if the data is lost "
@@ -522,15 +532,18 @@ class Administrator:
 
     def pull_configuration(self) -> None:
         """Write the configuration in use, also over a site file whose sectors are invalid."""
+        view = self.fetch_view()
+        is_empty = self._lacks_data_volume(view)
+        is_unmounted = is_empty and not self._list_blocking_voters(view)
         # A vote below the mount points would replace the one that the nodes need after the mount.
-        if has_volumes := not self._lacks_data_volume(self.fetch_view()):
+        if not is_empty:
             if self._is_later_revision(self._initial_header):
                 self.access = self._initial_access  # A refused pull sends none of its files.
                 self._settle_interrupted_change()
                 self.require_no_later_revision()
                 self._adopt_local_access(self._load_local_access())
             self._settle_interrupted_change()
-        else:
+        elif is_unmounted:
             self._report("The nodes' data directories are empty, so they may lack later changes")
         self.require_no_later_revision()
         view = self.fetch_view()
@@ -544,8 +557,12 @@ class Administrator:
                 self._report(
                     f"A new sector has not started ({error}); run `polefuse site bootstrap`"
                 )
-        if has_volumes:
+        if not is_empty:
             self._require_adoption(view)
+        elif not is_unmounted:
+            raise ClusterError(
+                f"saved revision {self.site.revision}, but too few voters answered to confirm it"
+            )
 
     def _require_adoption(self, view: ClusterView) -> None:
         """Raise ClusterError unless a quorum is known to use the configuration that was saved."""

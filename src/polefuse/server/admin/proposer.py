@@ -10,7 +10,13 @@ from typing import Final
 from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations
 from polefuse.config.site import Node, Site
-from polefuse.config.votes import Proposal, Vote, compute_vote_weights, intersects_every_quorum
+from polefuse.config.votes import (
+    Proposal,
+    Vote,
+    compute_vote_weights,
+    intersects_every_quorum,
+    is_quorum,
+)
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
 
@@ -138,7 +144,7 @@ class ConfigurationProposer:
         return holders
 
     def _is_quorum(self, nodes: Iterable[Node]) -> bool:
-        return 2 * sum(map(self._weights.__getitem__, nodes)) > sum(self._weights.values())
+        return is_quorum(self._weights, nodes)
 
     def _run_ballot(self, proposed: Configuration) -> None:
         ballot = (self._highest_number + 1, secrets.randbits(52))
