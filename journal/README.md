@@ -247,6 +247,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [failed-command-takes-effect](bug-failed-command-takes-effect.md),
 [first-name-server-down](bug-first-name-server-down.md),
 [forgotten-configuration-vote](bug-forgotten-configuration-vote.md),
+[restore-times-out-during-history-copy](bug-restore-times-out-during-history-copy.md),
 [pull-trusts-lone-spare-node](bug-pull-trusts-lone-spare-node.md),
 [backup-epoch-outruns-configuration](bug-backup-epoch-outruns-configuration.md),
 [old-access-list-in-use](bug-old-access-list-in-use.md),

@@ -18,6 +18,8 @@ from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.durability import sync_directory
 from polefuse.replication.interface import Permit, ReplicaStatus
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Failure
+from polefuse.server.admin.cluster_view import PendingWork
+from polefuse.server.admin.progress import ProgressMeter
 from polefuse.server.admin.proposer import initialize_votes
 from polefuse.server.admin.survival import find_members
 from polefuse.server.bundle_store import read_bundle_archive
@@ -31,7 +33,10 @@ _Statuses = dict[int, dict[str, ReplicaStatus]]
 
 
 class HistoryOperator:
-    """Acts on sectors of the running site. Each wait fails with ClusterError after timeout_s."""
+    """Acts on sectors of the running site.
+
+    Each wait fails with ClusterError after timeout_s in which no sector's lowest lag has fallen.
+    """
 
     def __init__(
         self,
@@ -178,7 +183,8 @@ class HistoryOperator:
                 }
             )
             for sector in self._sectors:
-                replicas, remedy = statuses[sector.id], self._describe_retiring_nodes(sector)
+                replicas = statuses[sector.id]
+                remedy = self._describe_retiring_nodes(sector, replicas.values())
                 for pending in _list_unready_replicas({sector.id: replicas}):
                     yield pending + remedy
                 # A replica counts a missing frame as uncertain only once its peers report the same.
@@ -191,11 +197,13 @@ class HistoryOperator:
         destroyed_ids = self._site.destroyed_node_ids
         return tuple(item.node for item in sector.retiring if item.node not in destroyed_ids)
 
-    def _describe_retiring_nodes(self, sector: Sector) -> str:
+    def _describe_retiring_nodes(self, sector: Sector, replicas: Iterable[ReplicaStatus]) -> str:
+        reachable_ids = {peer.node for item in replicas for peer in item.peers if peer.is_reachable}
         return "".join(
             f"; its former replica on node {self._site.get_node(node).name} must run, or be "
             "removed with `polefuse site remove-node --destroyed`"
             for node in self._list_retiring_nodes(sector)
+            if node not in reachable_ids
         )
 
     def _upload_bundles(self) -> None:
@@ -223,13 +231,15 @@ class HistoryOperator:
 
     def _wait_for_replicas(self, list_pending: Callable[[_Statuses], Iterator[str]]) -> _Statuses:
         """Return the statuses once all replicas run and list_pending yields nothing for them."""
-        deadline_s = time.monotonic() + self._timeout_s
+        deadline_s, meter = time.monotonic() + self._timeout_s, ProgressMeter()
         while True:
             statuses = self._fetch_statuses()
             if isinstance(statuses, Failure):
                 pending = statuses.message
             elif not (pending := next(list_pending(statuses), "")):
                 return statuses
+            elif meter.detect_progress(_list_lowest_lags(statuses)):
+                deadline_s = time.monotonic() + self._timeout_s
             if time.monotonic() > deadline_s:
                 raise ClusterError(f"after {self._timeout_s:g} s, {pending}")
             time.sleep(_POLL_INTERVAL_S)
@@ -331,6 +341,13 @@ def _list_empty_sectors(statuses: _Statuses) -> list[int]:
         sector
         for sector, replicas in statuses.items()
         if all(replica.history_id is None for replica in replicas.values())
+    ]
+
+
+def _list_lowest_lags(statuses: _Statuses) -> list[PendingWork]:
+    return [
+        PendingWork(f"sector {sector}", min(item.missing_frame_count for item in replicas.values()))
+        for sector, replicas in statuses.items()
     ]
 
 

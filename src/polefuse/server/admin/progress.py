@@ -26,7 +26,7 @@ _OBSTACLE_TIMEOUT_S: Final = 10.0
 _MIN_COPIED_FRAME_COUNT: Final = FRAMES_PER_SECOND
 
 
-class _ProgressMeter:
+class ProgressMeter:
     """Progress is a falling lag, or a set of pending work that has not occurred before."""
 
     def __init__(self) -> None:
@@ -57,7 +57,7 @@ def wait_for_sectors(
     after the revision is in force is only reported. Raise ClusterError if a fault stops a move, or
     if nothing progresses.
     """
-    meter, awaited_ids, deferred_count = _ProgressMeter(), set(sector_ids), 0
+    meter, awaited_ids, deferred_count = ProgressMeter(), set(sector_ids), 0
     progress_s = report_s = time.monotonic()
     unobstructed_s = dict.fromkeys(awaited_ids, progress_s)
     while awaited_ids:
