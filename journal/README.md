@@ -281,6 +281,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [survey-updates-namesake-pole](bug-survey-updates-namesake-pole.md),
 [pull-exits-0-without-quorum](bug-pull-exits-0-without-quorum.md),
 [replacement-results-declared-lost](bug-replacement-results-declared-lost.md),
+[restart-complete-before-poles-return](bug-restart-complete-before-poles-return.md),
+[fast-clock-fails-every-backup](bug-fast-clock-fails-every-backup.md),
+[full-disk-primary-hides-pole-faults](bug-full-disk-primary-hides-pole-faults.md),
 [restart-during-restore-revives-layout](bug-restart-during-restore-revives-layout.md),
 [restore-abstains-until-node-returns](bug-restore-abstains-until-node-returns.md),
 [restore-disables-announcements](bug-restore-disables-announcements.md),

@@ -68,7 +68,8 @@ class DetectorCluster(Cluster):
         self.agents = {pole: self.agents[pole] for pole in range(len(detectors))}
         self.encoders = [DetectionEncoder(self.bundle, pole) for pole in self.agents]
         self._image_indices, self.filter_view = {}, self._encode_images
-        self.run_frames(40 if self.settings.sector.hello_period == 5 else 130)
+        # Until then, results are incomplete because they await the poles that do not run.
+        self.run_frames(40 if self.settings.sector.hello_period == 5 else 230)
 
     def count_errors(self, scene, frame_count):
         """Run frame_count frames, and compare the first intersection's results with scene."""

@@ -301,3 +301,13 @@ def test_two_nodes_serve_all_but_two_seconds_after_a_power_failure(failure_s, ab
     assert get_status_at(cluster, failure_s + 6, 1).is_ready
     frame = get_frame(round((failure_s - 2) * SECOND_NS))
     assert read_frame(cluster, 1, frame).status == ReadStatus.FOUND
+
+
+@pytest.mark.parametrize("kind", [FaultKind.FILL_DISK, FaultKind.STALL_DISK])
+def test_owner_that_cannot_write_yields_until_it_can(kind):
+    cluster = build_cluster(build_fault(6, 12, kind, 0, amount=12 * SECOND_NS))
+    for time_s in range(9, 18):
+        assert not get_status_at(cluster, time_s, 0).is_ready
+        assert get_status_at(cluster, time_s, 1).owner_node == 1
+    assert get_status_at(cluster, 25, 1).owner_node == 0
+    run_cluster(cluster)

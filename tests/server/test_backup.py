@@ -289,6 +289,25 @@ def test_running_node_must_save_a_frame_during_the_backup(paths, monkeypatch):
     assert read_listed_entries(backup) == ALL_ENTRIES
 
 
+@pytest.mark.parametrize("is_record_updated", [False, True])
+def test_fast_clock_is_bounded_by_a_new_run_record(paths, monkeypatch, is_record_updated):
+    data, backup = paths
+    stop_frame = LATER_ENTRIES[-1].stop
+    monkeypatch.setattr(DataDirectory, "is_locked", lambda _: True)
+    monkeypatch.setattr(time, "time_ns", lambda: (stop_frame + 600) * FRAME_PERIOD_NS)
+    batches = [LATER_ENTRIES[3:], LATER_ENTRIES[:3]]
+
+    def save_batch(_):
+        save_entries(data, batches.pop())
+        if is_record_updated:
+            (data / "lock").write_bytes(b"%20d\n" % stop_frame)
+
+    monkeypatch.setattr(time, "sleep", save_batch)
+    monkeypatch.setattr(time, "monotonic", lambda: -len(batches))
+    assert (back_up_node(data, backup, timeout_s=2).problems == []) == is_record_updated
+    assert read_listed_entries(backup) == ALL_ENTRIES
+
+
 @pytest.mark.parametrize("is_first_run", [True, False])
 def test_run_that_is_interrupted_at_any_write_is_usable(paths, monkeypatch, is_first_run):
     data, complete = paths

@@ -90,6 +90,12 @@ class Learner:
         return self.error is not None or len(self.cache) >= MAX_UNSTORED_SPANS
 
     @property
+    def write_error(self) -> str | None:
+        """Why writes to the vote log or the history fail or stall, if they do."""
+        is_stalled = not self._writer.can_vote or self._writer.is_stalled or self.is_backlogged
+        return self._writer.error or self.error or ("stalled" if is_stalled else None)
+
+    @property
     def durable_manifest(self) -> ManifestRecord:
         return self._writer.durable_manifest
 

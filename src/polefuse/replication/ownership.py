@@ -78,7 +78,7 @@ class Ownership:
     ) -> None:
         self.owner_node: int | None = None
         self.takeover_count = 0
-        self.can_own = True
+        self.can_own = self.can_write = True
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
@@ -192,7 +192,8 @@ class Ownership:
 
     def build_health(self, frame: int, is_ready: bool) -> OwnerHealth:
         """Return how well this replica can own frames, as of frame."""
-        can_own = self.can_own and frame - _TARGET_TIMEOUT_FRAMES < self._outdated_frame
+        has_target = frame - _TARGET_TIMEOUT_FRAMES < self._outdated_frame
+        can_own = self.can_own and self.can_write and has_target
         # The newest failure is the last choice, so one at MAX_FRAME follows every real one.
         starvation = self._starvation if can_own else _Penalty(MAX_FRAME)
         return OwnerHealth(

@@ -153,7 +153,7 @@ class Replica:
         self._scrubber = Scrubber(timeline, membership, outbox, learner, sources)
         self._commits = CommitReceiver(membership, learner, losses, self._learn_span)
         self._status = StatusBuilder(
-            timeline, membership, fence, learner, writer, ownership, sources, losses
+            timeline, membership, fence, learner, ownership, sources, losses
         )
         self._foreign_nodes: set[int] = set()  # whose latest message was of another history
         self._is_loaded = False
@@ -469,6 +469,7 @@ class Replica:
         self._stream_decisions()
         self._sources.expire_fetches()
         self._timing.update_round_trips()
+        self._ownership.can_write = learner.write_error is None
         self._ownership.assess_members()
         self._overloads.update_state()
         self._takeovers.discard_past_frames()

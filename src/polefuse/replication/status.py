@@ -15,7 +15,6 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.ownership import Ownership
 from polefuse.replication.reconfiguration import is_retired
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.vote_writer import VoteWriter
 
 
 class StatusBuilder:
@@ -27,7 +26,6 @@ class StatusBuilder:
         membership: Membership,
         fence: Fence,
         learner: Learner,
-        writer: VoteWriter,
         ownership: Ownership,
         sources: HistorySources,
         losses: DiskLosses,
@@ -36,7 +34,6 @@ class StatusBuilder:
         self._membership = membership
         self._fence = fence
         self._learner = learner
-        self._writer = writer
         self._ownership = ownership
         self._sources = sources
         self._losses = losses
@@ -47,9 +44,7 @@ class StatusBuilder:
         revision = epoch.configuration.revision if epoch else 0
         first_frames = [item.first_frame for item in self._membership.epochs.items[:1]]
         members = epoch.configuration.members if epoch else ()
-        write_error = self._writer.error or self._learner.error
-        if not self._writer.can_vote or self._writer.is_stalled or self._learner.is_backlogged:
-            write_error = write_error or "stalled"
+        write_error = self._learner.write_error
         wait_reason = self._describe_missing_vote(members, write_error)
         unready_reason = self._describe_clock_fault() or (
             wait_reason if is_ready else self._describe_wait(foreign_nodes)

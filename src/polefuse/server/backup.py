@@ -18,7 +18,7 @@ from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.limits import MAX_UNSAVED_FRAMES
 from polefuse.replication.replica_directory import IDENTITY_FILE_NAME
 from polefuse.server.bundle_store import read_bundle_archive
-from polefuse.server.data_directory import LOCK_FILE_NAME, DataDirectory
+from polefuse.server.data_directory import LOCK_FILE_NAME, DataDirectory, RunEnd
 from polefuse.server.node_assignment import CONFIGURATION_FILE_NAME, NodeAssignment, read_assignment
 from polefuse.server.sector_backup import SavedReplica, SectorBackup, verify_continuation
 
@@ -37,6 +37,24 @@ class BackupSummary(NamedTuple):
     problems: list[str]  # why this backup alone cannot restore all results of the node's sectors
 
 
+class _StartClock:
+    """Bounds the frame in which the backup began, although this machine's clock may be fast."""
+
+    def __init__(self, source: DataDirectory) -> None:
+        self._source = source
+        self._frame = time.time_ns() // FRAME_PERIOD_NS
+        self._first_record: RunEnd | None = None
+
+    def read_start_frame(self) -> int:
+        """Return the bound. The run record lowers it only if written since the first call."""
+        with contextlib.suppress(OSError, ValueError):
+            record = self._source.read_run_end()
+            self._first_record = self._first_record or record
+            if record.frame > self._first_record.frame:
+                self._frame = min(self._frame, record.frame)
+        return self._frame
+
+
 @dataclass
 class _SectorJob:
     """The backup of one replica, which is repeated until it has no problem."""
@@ -44,7 +62,7 @@ class _SectorJob:
     source_path: Path
     output_path: Path
     is_running: bool
-    start_frame: int  # of the run, by this machine's clock
+    clock: _StartClock
     run_end_frame: int  # until which a stopped node ran; 0 if it has not recorded that
     copied_bytes: int = 0
     problem: str | None = None
@@ -71,7 +89,8 @@ class _SectorJob:
         if self._first_stop_frame is None:
             self._first_stop_frame = source.stop_frame
         # The clock may be slow, and a node that was paused first saves old frames.
-        current_frame = max(self._first_stop_frame, self.start_frame - MAX_UNSAVED_FRAMES)
+        start_frame = self.clock.read_start_frame()
+        current_frame = max(self._first_stop_frame, start_frame - MAX_UNSAVED_FRAMES)
         if self._required_stop_frame is None and source.stop_frame > current_frame:
             self._required_stop_frame = source.stop_frame
         first_frame = source.epochs[0].first_frame
@@ -149,8 +168,11 @@ def _back_up_directory(
     # The directory of a replica that has left the node is of no use to a restore.
     if assignment:
         paths = [source.get_sector_path(sector.id) for sector in assignment.sectors]
-    frames = time.time_ns() // FRAME_PERIOD_NS, run_end_frame
-    jobs = [_SectorJob(path, output.path / path.name, is_running, *frames) for path in paths]
+    clock = _StartClock(source)
+    jobs = [
+        _SectorJob(path, output.path / path.name, is_running, clock, run_end_frame)
+        for path in paths
+    ]
     for job in jobs:
         verify_continuation(job.source_path, job.output_path)
     for job in jobs:

@@ -32,6 +32,7 @@ from polefuse.server.sector.layout_changes import (
     transfer_objects,
 )
 from polefuse.server.sector.recent_objects import complete_objects
+from polefuse.server.sector.resumption import MIN_GAP_FRAMES
 from polefuse.server.sector.settings import SectorSettings
 from polefuse.server.sector.status import IntersectionStatus
 
@@ -63,6 +64,7 @@ class DecidedOutcomes:
         self._evidence: deque[tuple[int, Rows]] = deque(maxlen=EVIDENCE_WINDOW_FRAMES)
         # The newest outcome with results, and whether another replica run proposed it.
         self.result_frame, self._result_outcome, self.is_result_foreign = NO_FRAME, b"", False
+        self.resumed_frame = NO_FRAME  # the first with results after the latest gap
         # adopt_fusion_inputs can change the settings of a frame after it was fused.
         self._proposal_settings: deque[tuple[int, SectorSettings]] = deque(maxlen=PLAN_LEAD_FRAMES)
         self._result_settings: SectorSettings | None = None
@@ -78,6 +80,8 @@ class DecidedOutcomes:
         self.frame_count += 1
         self._unread.append((frame, outcome))
         if has_any_result(outcome):
+            if self.result_frame < frame - MIN_GAP_FRAMES:
+                self.resumed_frame = frame
             self.result_frame, self._result_outcome = frame, outcome
             self.is_result_foreign = not is_own
             if self._get_settings:

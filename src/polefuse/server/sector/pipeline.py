@@ -69,6 +69,7 @@ class SectorPipeline:
         layout: SectorLayout,
         bundle: ModelBundle,
         policy: str,
+        hello_period: int,
         outcomes: DecidedOutcomes,
         counters: SectorCounters,
         bundles: SectorBundles | None = None,
@@ -82,7 +83,7 @@ class SectorPipeline:
         # The layout and the fusion that this pipeline replaces, until its first frame is fused.
         self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
-        self._resumptions = Resumptions(layout)
+        self._resumptions = Resumptions(layout, hello_period)
         self._omissions = OmissionMonitor(layout, bundle, self.fusion)
         self._range_coverage = RangeCoverage(layout)
         if find_long_range_poles(layout, bundle).any():
@@ -206,7 +207,7 @@ class SectorPipeline:
         ):
             self.views.inherit_flags()
             was_incomplete = outcomes.find_incomplete_results(self.layout.intersection_ids)
-            self._resumptions.inherit_flags(was_incomplete)
+            self._resumptions.inherit_flags(was_incomplete, outcomes.resumed_frame)
             objects = outcomes.extract_objects(frame, self._compute_object_motions())
             hazards = outcomes.extract_hazards(self.layout.intersection_ids)
             self.fusion.seed_slots(outcomes.result_frame, objects, hazards)

@@ -320,7 +320,13 @@ class FrameProposer:
     def _create_pipeline(self, settings: SectorSettings) -> SectorPipeline:
         model = self._bundles.get_model(settings)
         return SectorPipeline(
-            settings.layout, model, settings.policy, self.outcomes, self._counters, self._bundles
+            settings.layout,
+            model,
+            settings.policy,
+            settings.sector.hello_period,
+            self.outcomes,
+            self._counters,
+            self._bundles,
         )
 
     def _prepare_frame(self, frame: int) -> FrameCollection:

@@ -7,11 +7,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
+from polefuse.constants import REPLICA_COUNT
 
 # After a shorter gap, the tracked objects are still valid and no new one has come far.
-_MIN_GAP_FRAMES: Final = 10
-# A pole that has sent no image this long after the first result counts as cut off.
+MIN_GAP_FRAMES: Final = 10
+# A pole that has sent no image this long after it resumed counts as cut off.
 _POLE_TIMEOUT_FRAMES: Final = 25
+# After a gap, it gets grants only by a hello. It has a slot for each replica, and this much more.
+_FIRST_IMAGE_FRAMES: Final = 10
 # A pole's first uploads have small grants, which may not hold all of its objects.
 _GRANT_RAMP_FRAMES: Final = 4
 # Within this many frames of its first image, a pole at 2 Hz has sent two more.
@@ -26,7 +29,8 @@ class Resumptions:
     It also awaits a pole that has been blind, partly blind or excluded for as long as such a gap.
     """
 
-    def __init__(self, layout: SectorLayout) -> None:
+    def __init__(self, layout: SectorLayout, hello_period: int) -> None:
+        self._gap_timeout_frames = REPLICA_COUNT * hello_period + _FIRST_IMAGE_FRAMES
         self._rows = layout.pole_intersection_rows
         self._result_frames = np.full(layout.intersection_count, _NEVER)
         # [pole]: when it or its intersection resumed, and its first image since then.
@@ -34,14 +38,20 @@ class Resumptions:
         self._image_frames = np.full(layout.pole_count, _NEVER)
         self._had_gap = np.zeros(layout.pole_count, np.bool_)  # its intersection resumed then
         self._end_frame = _NEVER
+        self._timeout_frames = np.full(layout.pole_count, _NEVER)  # [pole]: awaited until then
         self._lacking_frames = np.full(layout.pole_count, _NOT_LACKING)  # the first of a run
 
     def record_results(self, frame: int, has_result: NDArray[np.bool_]) -> None:
         """Record the intersections whose objects of frame the fusion has."""
         self._result_frames[has_result] = frame
 
-    def inherit_flags(self, was_incomplete: NDArray[np.bool_]) -> None:
-        """Await the poles of each intersection whose result from another replica was_incomplete."""
+    def inherit_flags(self, was_incomplete: NDArray[np.bool_], resumed_frame: int) -> None:
+        """Await the poles of each intersection whose result from another replica was_incomplete.
+
+        resumed_frame is the first one after the sector's latest gap.
+        """
+        timeout_frame = resumed_frame + self._gap_timeout_frames
+        self._timeout_frames = np.maximum(self._timeout_frames, timeout_frame)
         self._lacking_frames = np.where(was_incomplete[self._rows], _NEVER, _NOT_LACKING)
 
     def find_incomplete_results(
@@ -56,19 +66,21 @@ class Resumptions:
 
         is_lacking and find_new_images are by pole, and find_unconfirmed by intersection.
         """
-        had_gap = (has_result & (self._result_frames < frame - _MIN_GAP_FRAMES))[self._rows]
-        is_resumed = had_gap | ~is_lacking & (self._lacking_frames <= frame - _MIN_GAP_FRAMES)
+        had_gap = (has_result & (self._result_frames < frame - MIN_GAP_FRAMES))[self._rows]
+        is_resumed = had_gap | ~is_lacking & (self._lacking_frames <= frame - MIN_GAP_FRAMES)
         first_frames = np.minimum(self._lacking_frames, frame)
         self._lacking_frames = np.where(is_lacking, first_frames, _NOT_LACKING)
         self.record_results(frame, has_result)
         if is_resumed.any():
             self._resume_frames[is_resumed] = frame
             self._had_gap[is_resumed] = had_gap[is_resumed]
-            self._end_frame = frame + _POLE_TIMEOUT_FRAMES + _CONFIRMATION_FRAMES
+            counts = np.where(had_gap, self._gap_timeout_frames, _POLE_TIMEOUT_FRAMES * is_resumed)
+            self._timeout_frames = np.maximum(self._timeout_frames, frame + counts)
+            self._end_frame = int(self._timeout_frames.max()) + _CONFIRMATION_FRAMES
         is_incomplete = np.zeros(len(has_result), np.bool_)
         if frame < self._end_frame:
             is_awaited = self._image_frames < self._resume_frames
-            is_awaited &= frame < self._resume_frames + _POLE_TIMEOUT_FRAMES
+            is_awaited &= frame < self._timeout_frames
             self._image_frames[is_awaited & find_new_images(frame)] = frame
             periods = np.where(find_unconfirmed(), _CONFIRMATION_FRAMES, _GRANT_RAMP_FRAMES)
             is_awaited |= frame < self._image_frames + periods[self._rows]

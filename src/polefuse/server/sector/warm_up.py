@@ -4,6 +4,7 @@ import numpy as np
 
 from polefuse.codec.bundle import BUILT_IN_NAMES, ModelBundle, load_bundle
 from polefuse.config.layout import SectorLayout
+from polefuse.config.site import HELLO_PERIOD_STEP
 from polefuse.constants import PLAN_LEAD_FRAMES
 from polefuse.planner.modes import PlanMode
 from polefuse.planner.thinning import exclude_skipping_poles
@@ -49,7 +50,13 @@ def _run_pipeline(bundle: ModelBundle, loaded: dict[str, ModelBundle], policy: s
     )
     outcomes = DecidedOutcomes()
     pipeline = SectorPipeline(
-        layout, bundle, policy, outcomes, SectorCounters(), SectorBundles(bundle, loaded)
+        layout,
+        bundle,
+        policy,
+        HELLO_PERIOD_STEP,
+        outcomes,
+        SectorCounters(),
+        SectorBundles(bundle, loaded),
     )
     pipeline.build_abstain(AbstainReason.OVERLOAD)
     users = {compute_bundle_tag(bundle_hash): np.array([False, True]) for bundle_hash in loaded}
