@@ -128,6 +128,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [expired-frame-served-again](bug-expired-frame-served-again.md),
 [full-backup-disk-never-frees](bug-full-backup-disk-never-frees.md),
 [future-host-expiry-deletes-history](bug-future-host-expiry-deletes-history.md),
+[blackout-with-one-lost-disk-stays-down](bug-blackout-with-one-lost-disk-stays-down.md),
 [busy-standby-rebuilds-slowly](bug-busy-standby-rebuilds-slowly.md),
 [indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),

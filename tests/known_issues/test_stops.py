@@ -9,6 +9,7 @@ from tests.known_issues.marks import mark_known_issue
 from tests.replication.scripted_schedules import build_change
 from tests.replication.test_clock_steps import build_restart, build_steps
 from tests.replication.test_recovery import build_cluster
+from tests.sector.cluster import list_fused_poles, start_cluster
 
 
 def is_serving(cluster, time_s):
@@ -46,3 +47,15 @@ def test_site_resumes_after_chown_of_all_data_directories():
         disk.restore_snapshot(disk.take_snapshot())  # Only the change times differ.
         disk.write_host_record(host_record)
     assert is_serving(cluster, 40)
+
+
+@mark_known_issue("only the third node can rule out that both clocks are behind the lost votes")
+def test_two_nodes_resume_after_a_blackout_that_costs_one_disk():
+    cluster = start_cluster()
+    cluster.replicas.clear()
+    cluster.run_frames(40)
+    for pole in cluster.agents:
+        cluster.boot_pole(pole)
+    cluster.start_replica(0, disk=cluster.disks[0])
+    cluster.start_replica(1)
+    assert list_fused_poles(cluster.run_frames(300))
