@@ -201,6 +201,13 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [flag-ends-before-truncated-objects-return](bug-flag-ends-before-truncated-objects-return.md),
 [distant-pole-omits-objects-unflagged](bug-distant-pole-omits-objects-unflagged.md),
 [pedestrian-within-a-metre-of-cyclist](bug-pedestrian-within-a-metre-of-cyclist.md),
+[departed-road-user-stays-published](bug-departed-road-user-stays-published.md),
+[failover-freezes-new-objects](bug-failover-freezes-new-objects.md),
+[fusion-drops-tokens-beyond-212-m](bug-fusion-drops-tokens-beyond-212-m.md),
+[length-without-width-ignored](bug-length-without-width-ignored.md),
+[no-alarm-for-standing-user-of-one-pole](bug-no-alarm-for-standing-user-of-one-pole.md),
+[parked-cars-cause-alarms](bug-parked-cars-cause-alarms.md),
+[waiting-cyclist-takes-minority-label](bug-waiting-cyclist-takes-minority-label.md),
 [failover-erases-car-beside-standing-truck](bug-failover-erases-car-beside-standing-truck.md),
 [low-score-second-box-hides-car](bug-low-score-second-box-hides-car.md),
 [low-score-clutter-published-as-confident](bug-low-score-clutter-published-as-confident.md),

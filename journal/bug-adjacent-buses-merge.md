@@ -10,3 +10,6 @@ If both vehicles appear at once, association also gives both poles' tokens to on
 **Attempt.** A limit of 1.15 widths left the test failing, because of the second cause. It was not kept.
 
 **Test.** `test_buses_in_narrow_lanes_that_hide_each_other_are_both_published`, an expected failure.
+
+**With a heading, they are [now separated](bug-buses-merge-in-standard-lanes.md).** The test's buses have no heading and never move, and that case has no fix:
+one bus of 12 m, which two poles place 1.5 m from its centre along its axis, gives the same detections.

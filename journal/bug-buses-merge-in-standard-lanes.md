@@ -1,13 +1,14 @@
-# Two buses in lanes of 3.5 m become one
+# Two buses in lanes of 3.5 m became one
 
-**Open. Found by** a tester model, on real processes. It is a wider case of [adjacent-buses-merge](bug-adjacent-buses-merge.md).
+**Found by** a tester model, on real processes. Two buses waited side by side, and each of two poles reported one, with heading and size. One bus was published between the lanes.
 
-**Symptom.** Two buses wait side by side from the start, and each of two poles reports one, with heading and size. One bus is published
-between the lanes, in complete results. A bus and a car, or two cars, stay apart at 3.5 m. A bus and a car merged at 3.3 m in one run.
+**Cause.** Equal headings made association give both poles' tokens to one slot, and nothing compared the poles' positions afterwards.
 
-**Probable cause.** Association gives both poles' tokens to one slot, as it would for the opposite sides of one vehicle.
+**Fix.** `lanes.py` splits a pole off if its mean position is significantly more than 2.75 m from another's, across a known axis.
+The split alone left the old slot between the lanes for over 5 s, so it is also moved to its remaining poles.
 
-**No fix was attempted.**
+**Result.** In 15 s, missed buses fell from 100% to 2% at 3.5 m, and to 15% at 3 m, where the means need about 2 s. Two sides 2.5 m apart stay one bus.
 
-**Test.** `test_buses_in_standard_lanes_that_hide_each_other_are_both_published`, an expected failure. All four seeds publish one bus,
-and two if both poles see both.
+**Cost.** A survey that is wrong by a lane duplicates buses until it is corrected, as it does cars.
+
+**Tests.** `tests/fusion/test_standard_lanes.py`.

@@ -10,3 +10,6 @@
 and its lane would lose the call. That is worse than a duplicate, so the earlier fix stays. No other fix was tried.
 
 **Test.** `test_waiting_car_whose_opposite_ends_two_poles_report_is_published_once`, an expected failure.
+
+**A later attempt** removed a slot that overlaps another along a known axis. It changed nothing and was dropped: with a heading, or after the car has moved,
+points 2.8 m apart already give one car in all results. Only the ambiguous input remains, for which no rule can give both right answers.

@@ -8,5 +8,4 @@
 
 **Test.** `test_failover_keeps_a_car_beside_a_standing_truck`. **Cost.** It [reversed waiting cars](bug-failover-reverses-waiting-cars.md), which is fixed.
 
-**Still open.** The same report has false alarms at parked cars. They also occur without a failover (36 in 8 s, and 95 with one), because hazards use the placeholder
-heading: known issue `parked_cars_without_headings`. This fix does not change them, and no other was tried.
+The same report had [false alarms at parked cars](bug-parked-cars-cause-alarms.md).

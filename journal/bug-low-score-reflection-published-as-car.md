@@ -1,14 +1,19 @@
-# Persistent low scores are misjudged in both directions (open)
+# Persistent low scores were misjudged in both directions
 
-Covers `low-score-reflection-published-as-car`, `waiting-cars-with-agreed-low-scores-vanish`, `failover-prolongs-false-object` and `runner-beside-cyclist-merges-beyond-1-m`.
+Covers `low-score-reflection-published-as-car` and `waiting-cars-with-agreed-low-scores-vanish`. **Found by** a tester model, on real processes.
 
-**Found by** a tester model, on real processes.
-
-- One pole's moving reflections with scores of 0.2 to 0.3 became 210 false cars in 200 results. `token_balance` ignores the scores and the number of poles.
+- One pole's moving reflections with scores of 0.2 to 0.3 became 210 false cars in 200 results.
 - Of 1,200 waiting cars on which four poles agreed with scores of 0.35 to 0.44, 654 were missing.
-- After a failover, a false pedestrian of 0.5 s stayed for 21 results instead of 6. That is the cost of keeping waiting cars through a failover.
-- A runner 1.2 to 1.5 m from a cyclist, with no pole seeing both, merged in 469 of 570 results.
+- A false pedestrian whose score was capped at 0.48 raised alarms in 89 of 200 results.
 
-**Attempt.** Capping every score by its detections removed the reflections, but also all cars on which poles agreed with low scores, so the cap now ends for persistent objects.
+**Causes.** The cap ended after eight tokens, whatever their scores and sensors. Agreement gave no floor. Hazards ignored the cap. Deferred slots counted no missed images.
 
-**Tests.** `tests/known_issues/test_low_scores.py` shows the first two. The others have no test.
+**Fix.** `agreement.py` needs two sensors and a detection rate over two thirds. That ends the cap, and confirms the slot from a mean score of one third. A capped object starts no alarm.
+An earlier attempt capped every score by its detections, which removed all cars on which poles agreed.
+
+**Result.** Of 2,130 waiting road users with agreed low scores, 0 are missed instead of 2,061. A false pedestrian in half of four poles' images
+causes 22 alarm frames in 45 s instead of 216: by chance, its rate exceeds two thirds at times.
+
+**Cost.** A real road user that only one sensor reports, and never with 0.45 or more, stays below 0.5. So does one that is missed in half of the images and has only low scores. A link grows by 4 bytes.
+
+**Tests.** `tests/fusion/test_low_scores.py`.

@@ -29,3 +29,6 @@ A pole that has just given a slot its label may change it at any distance. Two s
 the last view stays published where it stood, for about 2 s. `test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects` has all three. A wider outlier threshold,
 and estimating resting objects in every frame, each removed under a tenth of the misplaced objects, and were not kept.
 The 4% of duplicates where one pole always mislabels are the known issue `always_mislabels`.
+
+**A second attempt,** the [test for second slots](bug-intermittent-second-box-duplicates-people.md), lowered those duplicates from 5.4% to 2.2% in 30 sites, which still exceeds the test's 0.5%.
+The vehicle that leaves the last view is [fixed](bug-departed-road-user-stays-published.md).

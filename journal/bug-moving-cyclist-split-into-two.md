@@ -8,4 +8,13 @@
 
 **Test.** `test_moving_cyclists_that_one_pole_mislabels_are_not_split`. In eight sites with two poles, false objects fell from 632 to about 80 in 13,392 cyclist frames. Before that comparison, there were 78.
 
-**Cost.** A runner within 1.5 m of a cyclist can merge with that cyclist if no pole sees both.
+**Cost.** A runner within 1.5 m of a cyclist merged with that cyclist if no pole saw both. The comparison therefore applies at speed again, but only across the motion.
+
+| Percent of results, in 10 sites (30 for the last column) | Merged at 1.2 m | Merged at 1.5 m | Split cyclist |
+|---|--:|--:|--:|
+| No comparison at speed | 63 | 41 | 2.7 |
+| Across the motion | 13 | 11 | 6.4 |
+| Always adding the slots' variances | 46 | 35 | 1.9 |
+| Adding them to separate, and two standard errors to stay apart; chosen | 30 | 24 | 1.3 |
+
+**Still open** (`runner_beside`). Calibration matches the two with each other, and moves their detections together within about 6 s.

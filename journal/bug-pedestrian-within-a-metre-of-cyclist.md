@@ -26,3 +26,7 @@ With such a pole and 0.3 to 0.5 m of noise, the frames with a duplicate rose fro
 The field world scores 95.2 before and after, with 83.8% conflict recall (seeds 701 and 702, 25 intersections, 20 s).
 
 **Still open.** At 0.6 m with 0.3 m of noise they mostly merge: known issue `touching_a_cyclist`. Calibration should not match slots that fusion holds apart.
+
+**A second attempt** left the residuals of a slot's first frame out of the means, so that they are significant sooner. At 0.6 m with 0.3 m of noise, 95% of the results of ten sites
+still lack one of the two. Together with the [majority rule for classes](bug-waiting-cyclist-takes-minority-label.md) and the test for second slots, the share rose from 18% to 32% at 0.8 m,
+and from 11% to 20% at 0.6 m with 0.1 m of noise. A site mostly fails as a whole, so each rise is about one site in ten.

@@ -306,3 +306,106 @@ def count_errors_of_mislabelled_cyclists(seed, pole_count):
 def test_moving_cyclists_that_one_pole_mislabels_are_not_split():
     counts = [count_errors_of_mislabelled_cyclists(seed, pole_count=2) for seed in range(4)]
     assert sum(item["false"] for item in counts) < 0.01 * sum(item["road_user"] for item in counts)
+
+
+def test_cars_that_pass_parked_cars_without_headings_cause_no_alarm():
+    assert create_street_with_standing_vehicles(()).count_errors(15)["alarm"] == 0
+
+
+def test_failover_causes_no_alarm_at_parked_cars_without_headings():
+    site = create_street_with_standing_vehicles(())
+    site.run_frames(60)
+    del site.replicas[site.owner_node]
+    assert site.count_errors(15)["alarm"] == 0
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize(("stop_m", "travel_m"), [(2, 0), (4.4, 12)])
+def test_car_without_a_heading_that_blocks_a_lane_causes_an_alarm(stop_m, travel_m, has_failover):
+    path_m = stop_m + 0j + travel_m * np.maximum(0, 1 - STEP_S * np.arange(1000) / 4) ** 2
+    users = [RoadUser(CAR, -1, 0, list(path_m)), RoadUser(CAR, 1j, 0, create_path(2 - 120j, 12j))]
+    site = DetectionSite(Case(), [users])
+    site.run_frames(60)
+    if has_failover:
+        del site.replicas[site.owner_node]
+    assert site.count_errors(9.5)["alarm"] > 5
+
+
+@pytest.mark.parametrize(("pole_count", "noise_m"), [(3, 0.2), (4, 0.1)])
+@pytest.mark.parametrize(
+    ("class_index", "label"), [(CYCLIST, "pedestrian"), (PEDESTRIAN, "cyclist")]
+)
+def test_waiting_road_user_has_the_class_of_most_poles(class_index, label, pole_count, noise_m):
+    def change_labels(is_first, detections):
+        return [item | {"class": label} if is_first else item for item in detections]
+
+    users = [RoadUser(class_index, 1, 0, create_path(-6 - 15j, 0))]
+    case = Case(duration_s=15, pole_count=pole_count, noise_m=noise_m)
+    check_site(DisagreeingSite(case, users, change_labels), min_count=100)
+
+
+def measure_merged_share(spacing_m):
+    """Return the share of results that lack a runner or a cyclist, if no pole sees both."""
+
+    def hide_user(is_first, detections):
+        return detections[:1] if is_first else detections[1:]
+
+    users = [
+        RoadUser(PEDESTRIAN, 1, 0, create_path(-27 + 9j, 3)),
+        RoadUser(CYCLIST, 1, 0, create_path(-27 + (9 - spacing_m) * 1j, 3)),
+    ]
+    sites = [DisagreeingSite(Case(seed, noise_m=0.3), users, hide_user) for seed in range(10)]
+    outcomes = [item for site in sites for item in site.run_frames(150)[10:]]
+    return np.mean([(item.objects.scores >= 0.5).sum() < 2 for item in outcomes])
+
+
+def test_runner_beside_a_cyclist_is_mostly_published_although_no_pole_sees_both():
+    assert measure_merged_share(1.5) < 0.25
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("pole_count", [1, 2])
+def test_waiting_cyclist_has_the_class_of_most_images(pole_count, seed):
+    case = Case(seed, pole_count=pole_count, scores=(0.8, 0.8))
+    site = create_mislabelling_site(case, RoadUser(CYCLIST, 1, 0, create_path(-14 - 2j, 0)), 0.3)
+    site.run_frames(50)
+    check_site(site, min_count=200)
+
+
+class UnclassifiedRadarSite(DetectionSite):
+    def _detect_users(self, sensor, name, *arguments):
+        changes = {"class": "car", "score": 0.6} if name == "radar" else {}
+        return [item | changes for item in super()._detect_users(sensor, name, *arguments)]
+
+
+@pytest.mark.parametrize("class_index", [CAR, PEDESTRIAN])
+@pytest.mark.parametrize(("pole_count", "score"), [(1, 0.9), (2, 0.6)])
+def test_radar_that_reports_only_cars_changes_no_class(pole_count, score, class_index):
+    case = Case(pole_count=pole_count, scores=(score, score), sensor_names=CAMERA_AND_RADAR)
+    users = [RoadUser(class_index, 1, 0, create_path(-8 + 8j, 0))]
+    check_site(UnclassifiedRadarSite(case._replace(duration_s=45), [users]))
+
+
+def test_class_changes_once_all_sensors_report_another():
+    label, users = "cyclist", [RoadUser(PEDESTRIAN, 1, 0, create_path(-8 + 8j, 0))]
+    site = DisagreeingSite(Case(), users, lambda _, items: [x | {"class": label} for x in items])
+    site.run_frames(300)
+    label = "pedestrian"
+    objects = site.run_frames(15)[-1].objects
+    assert objects.class_indices[objects.scores >= 0.5].tolist() == [PEDESTRIAN]
+
+
+@pytest.mark.parametrize(
+    ("class_index", "offset_m", "is_collision"),
+    [(PEDESTRIAN, 0, True), (CAR, 0, True), (PEDESTRIAN, 1.8, False), (CAR, 2.6, False)],
+)
+def test_standing_road_user_of_one_pole_gets_an_alarm(class_index, offset_m, is_collision):
+    def hide_obstacle(is_first, detections):
+        return detections[:-1] + [item | {"score": 0.6} for item in detections[-1:] if is_first]
+
+    users = [
+        RoadUser(CAR, 1j, 0, create_path(2 - 90j, 10j)),
+        RoadUser(class_index, 1j, 0, create_path(2 + offset_m + 4j, 0)),
+    ]
+    alarm_count = DisagreeingSite(Case(), users, hide_obstacle).count_errors(9)["alarm"]
+    assert alarm_count >= 10 if is_collision else alarm_count == 0

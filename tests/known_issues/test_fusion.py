@@ -13,7 +13,7 @@ from tests.fusion.test_ambiguous_detections import (
     count_objects_from_disjoint_views,
     create_adjacent_pair_site,
     create_path,
-    create_street_with_standing_vehicles,
+    measure_merged_share,
 )
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
 from tests.fusion.test_detection_sweep import ERROR_LIMITS, DisagreeingSite, check_site
@@ -87,7 +87,6 @@ def test_alarms_find_nine_of_ten_conflicts_in_the_field_world():
     [
         draw_case(303, noise_m=0.5, pole_count=4, outward_count=4, field_deg=90),
         draw_case(400, noise_m=0.25, pole_count=4, outward_count=4, field_deg=90),
-        draw_case(1028),
     ],
 )
 def test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects(case):
@@ -97,11 +96,6 @@ def test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects(case):
 @mark_known_issue("calibration moves them together before their mean positions are known")
 def test_pedestrian_touching_a_cyclist_is_published_although_no_pole_sees_both():
     check_site(create_adjacent_pair_site(Case(duration_s=19, noise_m=0.3), 0.6))
-
-
-@mark_known_issue("the box of a vehicle with an unknown heading points east, across the lane")
-def test_cars_that_pass_parked_cars_without_headings_cause_no_alarm():
-    assert create_street_with_standing_vehicles(()).count_errors(15)["alarm"] == 0
 
 
 @mark_known_issue("its two ends look like two cars that hide each other")
@@ -124,3 +118,34 @@ def test_pedestrian_that_one_pole_always_mislabels_is_published_once():
         site = DisagreeingSite(Case(seed, duration_s=10, noise_m=0.5), users, change_labels)
         counts = site.count_errors(10)
         assert counts["false"] <= ERROR_LIMITS["false"] * counts["road_user"], f"seed {seed}"
+
+
+@mark_known_issue("calibration matches the two with each other, and moves them together")
+def test_runner_beside_a_cyclist_is_always_published():
+    assert measure_merged_share(1.2) <= ERROR_LIMITS["missed"]
+
+
+@mark_known_issue("scattered second boxes look like a neighbour in a group")
+def test_frequent_second_box_duplicates_no_pedestrian():
+    random = np.random.default_rng(0)
+
+    def add_boxes(_, detections):
+        return detections + [
+            item
+            | {"score": random.uniform(0.2, 0.9)}
+            | {name: random.normal(item[name], 0.2) for name in ("x_m", "y_m")}
+            for item in detections
+        ]
+
+    users = [RoadUser(PEDESTRIAN, 1, 0, create_path(-20 + y_m * 1j, 1.4)) for y_m in (-8, 0, 8)]
+    check_site(DisagreeingSite(Case(noise_m=0.15), users, add_boxes))
+
+
+@mark_known_issue("a result holds at most 25.5 m, and a token has no width without a length")
+@pytest.mark.parametrize(("axis", "name", "size_m"), [(0, "length_m", 32), (1, "width_m", 4)])
+def test_oversize_vehicle_has_its_reported_size(axis, name, size_m):
+    users = [RoadUser(BUS, 1, 0, create_path(9j, 0))]
+    site = DisagreeingSite(
+        Case(), users, lambda _, items: [item | {name: size_m} for item in items]
+    )
+    assert site.run_frames(40)[-1].objects.size_m[0, axis] == pytest.approx(size_m, rel=0.15)

@@ -52,6 +52,8 @@ POSITION_REMAINDERS: Final = [SCORE_COUNT, SCORE_COUNT + 1]
 DETECTION_TOKEN_WIDTH: Final = SCORE_COUNT + 2
 # [axis, 2]: sigma = c0 + c1 * range, along and across the line of sight, without a calibration.
 DEFAULT_SIGMA_TERMS: Final = np.array([[0.1, 0.02], [0.1, 0.008]])
+# [length or width, class]: the typical size.
+CLASS_SIZES_M: Final = np.array([[4.5, 8.0, 12.0, 1.8, 0.6], [1.8, 2.5, 2.55, 0.6, 0.6]])
 # Group i + 1 has the modality mask, the presence of a heading and the presence of a size of row i.
 # Any sensor that measures no radial speed counts as a camera.
 DETECTION_GROUPS: Final = tuple(
@@ -79,7 +81,10 @@ def build_detection_tokens(detections: Detections, object_log_odds: float) -> ND
     values[:, OBJECTNESS_SCORE] = detections["log_odds"] - object_log_odds
     values[:, FIRST_CLASS_SCORE:LENGTH_SCORE] = detections["class_log_likelihood"]
     values[:, LENGTH_SCORE] = np.log(detections["length_m"])
-    values[:, WIDTH_SCORE] = np.log(detections["width_m"])
+    # A token has both dimensions or neither. Unlike lengths, widths vary little within a class.
+    widths_m, typical_m = detections["width_m"], CLASS_SIZES_M[1, detections["class_index"]]
+    values[:, WIDTH_SCORE] = np.log(np.where(np.isnan(widths_m), typical_m, widths_m))
+    values[np.isnan(detections["length_m"]), WIDTH_SCORE] = np.nan
     is_present = np.isfinite(values)
     modality_indices = is_present[:, SPEED_SCORE] * (1 + detections["is_radar"])
     has_size = is_present[:, LENGTH_SCORE] & is_present[:, WIDTH_SCORE]

@@ -16,7 +16,14 @@ from polefuse.fusion.grid import SEARCH_SPEED_M_S, find_neighbours
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.lifecycle import create_token_slot
 from polefuse.fusion.likelihoods import compute_pair_odds
-from polefuse.fusion.links import add_link, find_link, get_link, get_track_row, prefetch_links
+from polefuse.fusion.links import (
+    add_link,
+    find_link,
+    get_link,
+    get_track_row,
+    prefetch_links,
+    record_sighting,
+)
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE
 from polefuse.fusion.slots import (
     HEADING,
@@ -99,9 +106,10 @@ def _link_token(table: SlotTable, token: Record) -> None:
             return
     link = get_link(table.links, slot_index, link_index)
     link.sensor_mask = link.sensor_mask * (link.frame == frame) | 1 << token.sensor_index
-    slot.update_frame = slot.alive_frame = link.alive_frame = link.frame = frame
+    slot.update_frame = slot.alive_frame = link.frame = frame
+    record_sighting(link, frame)
     record_votes(table, slot_index, link, token)
-    link.token_index, link.missed_frames = token.index, 0.0
+    link.token_index = token.index
     token.track_row = get_track_row(slot_index, link_index, token.sensor_index)
     prefetch_rows(table.sensor_tracks, token.track_row, 1)
     prefetch_rows(table.sums, slot_index, 1)

@@ -45,7 +45,7 @@ def _is_on_one_path(first_slot: Record, second_slot: Record) -> bool:
 
 
 @internal_kernel
-def _has_shared_view(table: SlotTable, first_index: int, second_index: int) -> bool:
+def has_shared_view(table: SlotTable, first_index: int, second_index: int) -> bool:
     """Return whether a pole has both slots in its newest view, or tracked both at once."""
     first, frame = table.slots[first_index], table.counters[0].frame
     for link_index in range(first.link_count):
@@ -75,5 +75,5 @@ def may_be_delayed_copy(table: SlotTable, first_index: int, second_index: int) -
     return (
         is_motorized == (get_motor_probability(second.estimate) > 0.5)
         and _is_on_one_path(first, second)
-        and not _has_shared_view(table, first_index, second_index)
+        and not has_shared_view(table, first_index, second_index)
     )

@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S
+from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.deferral import coast_modes
 from polefuse.fusion.features import describe_slots
 from polefuse.fusion.geometry import (
@@ -17,9 +17,9 @@ from polefuse.fusion.geometry import (
     saturate_value,
     wrap_angle,
 )
-from polefuse.fusion.motion import filter_motion
+from polefuse.fusion.motion import MIN_HEADING_SPEED_M_S, filter_motion
 from polefuse.fusion.networks import MEMORY_WIDTH, apply_slot_network
-from polefuse.fusion.pair_features import get_motor_probability
+from polefuse.fusion.pair_features import get_motor_probability, get_speed
 from polefuse.fusion.sizes import estimate_size
 from polefuse.fusion.slots import (
     ACROSS_ERROR,
@@ -147,6 +147,14 @@ def _estimate_motion(slot: Block, baseline: Block, output: Block) -> None:
 
 
 @internal_kernel
+def _mark_placeholder_heading(slot: Block, parameters: Record) -> None:
+    """Mark a standing vehicle from detections whose axis is unknown. Its published heading is 0."""
+    is_unknown = (slot.has_axis == 0) & (get_speed(slot.estimate) < MIN_HEADING_SPEED_M_S)
+    is_unknown &= slot.estimate.class_index != PEDESTRIAN
+    slot.has_placeholder_heading = is_unknown & (parameters.reads_detections > 0)
+
+
+@internal_kernel
 def _compute_duplicate_penalty(context: Block) -> Vector:
     """Return the log-odds against a slot that may follow the object of a stronger one."""
     # Two slots that one pole sees at the same time are not duplicates.
@@ -226,6 +234,7 @@ def estimate_block(workspace: Workspace, slot_indices: NDArray[np.int32], frame_
     apply_slot_network(networks, view_columns(features), memory, view_columns(output))
     _estimate_motion(slot, baseline, output)
     class_probability = _estimate_class(slot, sums, baseline, output, parameters)
+    _mark_placeholder_heading(slot, parameters)
     existence_floor, score_floor = _compute_camera_floors(slot, features)
     log_odds = max(baseline.existence_log_odds + output.existence_log_odds, existence_floor)
     log_odds = max(log_odds, _compute_coasting_floor(slot, frame))

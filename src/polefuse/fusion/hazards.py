@@ -27,6 +27,7 @@ from polefuse.fusion.pair_features import (
 from polefuse.fusion.pair_history import inherit_history
 from polefuse.fusion.publication import MIN_HAZARD_SCORE
 from polefuse.fusion.slots import Record, RecordArray, SlotTable
+from polefuse.fusion.unanimity import MIN_PROVEN_VOTES, compute_score_ceiling
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.arrays import gather_vector, get_block_rows
 from polefuse.simd.blocks import (
@@ -44,6 +45,7 @@ from polefuse.simd.vectors import (
     find_lowest_bit,
     get_lane_indices,
     pack_mask,
+    select_lanes,
 )
 
 _MIN_CANDIDATE_SPEED_M_S: Final = 1.2
@@ -60,6 +62,8 @@ _MAX_FORECAST_GAP: Final = 0.4
 _MIN_CORRECTION: Final = -3.0
 # That a possible delayed copy is a second vehicle. Such a score holds an alarm but starts none.
 _DISTINCT_PROBABILITY: Final = 0.3
+_OBSTACLE_EXISTENCE: Final = 0.98
+_OBSTACLE_SCORE: Final = 0.9
 
 
 @internal_kernel
@@ -102,6 +106,32 @@ def _list_reachable_pairs(
                 other_rank = _rank_vehicle(slots[other_index].estimate)
                 count += (other_rank < rank) | (other_rank == rank) & (other_index < index)
     return count
+
+
+@internal_kernel
+def _align_unknown_axis(first: Block, second: Block) -> None:
+    """Turn the box of second, a copy of a slot, parallel to first if nothing has shown its axis."""
+    vehicle, other = first.estimate, second.estimate
+    is_unknown = second.has_placeholder_heading > 0
+    other.cosine = select_lanes(is_unknown, vehicle.cosine, other.cosine)
+    other.sine = select_lanes(is_unknown, vehicle.sine, other.sine)
+    other.heading_sigma_rad = select_lanes(
+        is_unknown, vehicle.heading_sigma_rad, other.heading_sigma_rad
+    )
+
+
+@internal_kernel
+def _raise_obstacle_existence(table: SlotTable, indices: Vector, estimate: Block) -> None:
+    """Treat a slow slot that detections keep confirming as real, in a copy of its estimate.
+
+    The slot network takes a standing object of one pole for clutter, which would prevent an alarm.
+    """
+    slot = load_fields(table.slots, indices, "existence_votes", "is_confirmed")
+    is_real = (slot.is_confirmed > 0) & (slot.existence_votes > MIN_PROVEN_VOTES)
+    # A confirmed slot has a lower existence only if it may be a duplicate.
+    is_real &= (estimate.existence > 0.5) & (get_speed(estimate) < _MIN_CANDIDATE_SPEED_M_S)
+    estimate.existence = max(estimate.existence, is_real * _OBSTACLE_EXISTENCE)
+    estimate.score = max(estimate.score, is_real * _OBSTACLE_SCORE)
 
 
 @internal_kernel
@@ -157,7 +187,9 @@ def list_pairs(
         rows = get_block_rows(start, count)
         block = load_records(pairs, rows)
         first = load_fields(slots, block.vehicle_index, "birth_frame", "state")
-        _screen_pairs(block, first, load_fields(slots, block.other_index, "birth_frame", "state"))
+        second = load_fields(slots, block.other_index, "birth_frame", "state")
+        _align_unknown_axis(first, second)
+        _screen_pairs(block, first, second)
         store_block(pairs, rows, block)
     for pair in pairs[:count]:
         vehicle, other = slots[pair.vehicle_index], slots[pair.other_index]
@@ -200,6 +232,9 @@ def score_pairs(
         block, features = load_records(pairs, rows), allocate_records(PAIR_FEATURE_DTYPE)
         first = load_fields(slots, block.vehicle_index, "birth_frame", "state")
         second = load_fields(slots, block.other_index, "birth_frame", "state")
+        _align_unknown_axis(first, second)
+        if table.parameters[0].reads_detections:
+            _raise_obstacle_existence(table, block.other_index, second.estimate)
         _preview_gaps(features, first, second)
         describe_pairs(features, block, first, second, samples, table.counters[0].frame)
         block.is_kept = (block.baseline > _MIN_BASELINE) | _is_converging(features)
@@ -212,7 +247,13 @@ def score_pairs(
         members = pair.vehicle_index, pair.other_index
         if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
             pair.score *= _DISTINCT_PROBABILITY
-        pair.is_alarm = decide_alarm(pair) and not may_be_duplicate(pair)
+        ceiling = min(
+            compute_score_ceiling(table, np.int64(pair.vehicle_index).item()),
+            compute_score_ceiling(table, np.int64(pair.other_index).item()),
+        )
+        # A member that is published as doubtful holds an alarm, but starts none.
+        pair.score, is_eligible = min(pair.score, ceiling), pair.is_alarm or ceiling == 1
+        pair.is_alarm = is_eligible and decide_alarm(pair) and not may_be_duplicate(pair)
         hazard_count += pair.score >= MIN_HAZARD_SCORE
         for slot in (slots[pair.vehicle_index], slots[pair.other_index]):
             slot.hazard_forecast = max(slot.hazard_forecast, pair.forecast)

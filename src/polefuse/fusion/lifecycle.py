@@ -6,12 +6,12 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from polefuse.codec.detection_tokens import CLASS_SIZES_M
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN, SCORED_RADIUS_M
 from polefuse.fusion.deferral import CLUTTER_EXISTENCE, choose_period
 from polefuse.fusion.grid import SlotGrid, clear_grid, insert_slot
 from polefuse.fusion.interface import NO_SLOT
 from polefuse.fusion.motion import UNKNOWN_HEADING_VARIANCE, initialize_modes
-from polefuse.fusion.sizes import CLASS_SIZES_M
 from polefuse.fusion.slots import (
     AX,
     CLASS_PRIOR,
@@ -54,8 +54,8 @@ _MAX_MISSED_DETECTIONS: Final = 70.0
 _BIRTH_EXISTENCE: Final = 0.2
 _BIRTH_POSITION_VARIANCE_M2: Final = 100.0
 # The velocity variance of a new vehicle and pedestrian, and its multiple in each motion mode.
-_BIRTH_VELOCITY_VARIANCES: Final = (60.0, 2.0)
-_BIRTH_SPEED_SCALES: Final = np.array([1e-4, 0.7, 2.0, 0.5, 8.0])
+BIRTH_VELOCITY_VARIANCES: Final = (60.0, 2.0)
+BIRTH_SPEED_SCALES: Final = np.array([1e-4, 0.7, 2.0, 0.5, 8.0])
 # Per frame, in the prediction that tokens are compared with.
 _RATE_RETENTION: Final = 0.7
 
@@ -101,7 +101,7 @@ def create_slot(
     clear_record(table.sums[index])
     slot.is_active, slot.cosine, slot.heading_variance = True, 1.0, UNKNOWN_HEADING_VARIANCE
     slot.birth_frame = slot.update_frame = slot.alive_frame = counters.frame
-    slot.estimate_frame = slot.heading_frame = counters.frame
+    slot.estimate_frame = slot.heading_frame = slot.distinct_frame = counters.frame
     slot.state[X] = slot.birth_xy_m[0] = slot.estimate.x_m = x_m
     slot.state[Y] = slot.birth_xy_m[1] = slot.estimate.y_m = y_m
     slot.trailing_xy_m[0], slot.trailing_xy_m[1] = x_m, y_m
@@ -127,12 +127,12 @@ def create_token_slot(table: SlotTable, grid: SlotGrid, token: Record) -> int:
         estimate.class_probabilities[class_index] = probability
         estimate.length_m += probability * CLASS_SIZES_M[0, class_index]
         estimate.width_m += probability * CLASS_SIZES_M[1, class_index]
-    variance = _BIRTH_VELOCITY_VARIANCES[1] + token.radial_speed_m_s**2
-    variance += _BIRTH_VELOCITY_VARIANCES[0] * (1 - estimate.class_probabilities[PEDESTRIAN])
+    variance = BIRTH_VELOCITY_VARIANCES[1] + token.radial_speed_m_s**2
+    variance += BIRTH_VELOCITY_VARIANCES[0] * (1 - estimate.class_probabilities[PEDESTRIAN])
     for axis in range(2):
         covariance[ENTRY[X + axis, X + axis]] = _BIRTH_POSITION_VARIANCE_M2
         covariance[ENTRY[VX + axis, VX + axis]] = variance
-    initialize_modes(table, index, _BIRTH_SPEED_SCALES)
+    initialize_modes(table, index, BIRTH_SPEED_SCALES)
     # The modes take the token later. The next poles' tokens are compared with it now.
     covariance[ENTRY[X, X]], covariance[ENTRY[Y, Y]] = token.xx_m2, token.yy_m2
     covariance[ENTRY[X, Y]] = token.xy_m2

@@ -20,6 +20,12 @@ from polefuse.simd.vectors import Value, find_lowest_bit, pack_mask
 
 # Every use of a link treats this age like an infinite one.
 MAX_LINK_AGE: Final = 1000
+# A pole reports a slot until it has missed it in this many images, or is silent for these frames.
+MAX_MISSED_IMAGES: Final = 2.5
+MAX_SILENT_LINK_FRAMES: Final = 10
+# image_balance rises while over two thirds of the pole's images contain the slot.
+_MISSED_IMAGE_WEIGHT: Final = 2.0
+_MAX_IMAGE_BALANCE: Final = 16.0
 
 
 @internal_kernel
@@ -48,6 +54,27 @@ def prefetch_links(links: RecordArray, slot_index: int) -> None:
 
 
 @internal_kernel
+def compute_image_balance(link: Record) -> float:
+    """Return the link's image_balance, including the misses since its alive_frame."""
+    return float(link.image_balance - _MISSED_IMAGE_WEIGHT * link.missed_frames)
+
+
+@internal_kernel
+def record_sighting(link: Record, frame: int) -> None:
+    """Record that a token or a summary shows the link's candidate in frame."""
+    balance = compute_image_balance(link) + 1
+    link.image_balance = min(max(balance, -_MAX_IMAGE_BALANCE), _MAX_IMAGE_BALANCE)
+    link.alive_frame, link.missed_frames = frame, 0.0
+
+
+@internal_kernel
+def is_reporting(link: Record, frame: int) -> bool:
+    """Return whether the link's pole still reports its slot."""
+    is_recent = count_frames(link.alive_frame, frame) <= MAX_SILENT_LINK_FRAMES
+    return bool(is_recent and link.missed_frames < MAX_MISSED_IMAGES)
+
+
+@internal_kernel
 def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
     """Link a slot to a pole, replacing the oldest link if all are in use. Return its index."""
     slot, frame = table.slots[slot_index], table.counters[0].frame
@@ -62,7 +89,7 @@ def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
     slot.link_pole_rows[link_index] = pole_row
     link = get_link(table.links, slot_index, link_index)
     link.first_frame, link.modality_mask, link.sensor_mask = frame, 0, 0
-    link.token_balance = link.missed_frames = 0.0
+    link.image_balance = link.mean_log_odds = link.missed_frames = 0.0
     link.label_frame = link.relabel_frame = frame - MAX_LINK_AGE
     link.split_frame = link.apart_frame = frame - MAX_LINK_AGE
     link.label_count, link.mean_residual_m, link.mean_square_residual_m2 = 0, 0j, 0.0
@@ -84,3 +111,16 @@ def remove_link(table: SlotTable, slot_index: int, link_index: int) -> None:
     for sensor_index in range(SENSORS_PER_POLE):
         last_track = tracks[get_track_row(slot_index, last_index, sensor_index)]
         tracks[get_track_row(slot_index, link_index, sensor_index)] = last_track
+
+
+@internal_kernel
+def count_shared_poles(table: SlotTable, first_index: int, second_index: int) -> int:
+    """Return how many poles see both slots with one sensor, which proves them distinct."""
+    first, frame, count = table.slots[first_index], table.counters[0].frame, 0
+    for first_link in range(first.link_count):
+        second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
+        link = get_link(table.links, first_index, first_link)
+        if link.alive_frame == frame and second_link != NO_LINK:
+            other = get_link(table.links, second_index, second_link)
+            count += other.alive_frame == frame and link.sensor_mask & other.sensor_mask != 0
+    return count

@@ -8,7 +8,7 @@ import numpy as np
 from polefuse.constants import BUS
 from polefuse.fusion.grid import list_slots
 from polefuse.fusion.interface import Coverage
-from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.links import find_link, get_link, record_sighting
 from polefuse.fusion.poles import get_visibility, read_coverage
 from polefuse.fusion.slots import NO_LINK, Record, RecordArray, SlotTable, X, Y, count_frames
 from polefuse.fusion.unanimity import check_reports
@@ -66,7 +66,7 @@ def _describe_silent_link(
     if link.missed_frames >= _INDEX_RETENTION_FRAMES:
         return new_coverage
     if is_alive:
-        link.alive_frame, link.missed_frames = frame, 0.0
+        record_sighting(link, frame)
         context.alive_count += 0.5
         return 0.0
     # A candidate that returns after a miss is reported like a new one.
@@ -123,6 +123,9 @@ def select_due_slots(workspace: Workspace, coverage: Coverage) -> int:
         slot = table.slots[index]
         if slot.is_clutter & (slot.update_frame != frame):
             _check_clutter(table, np.int64(index).item(), poles, coverage)
+        if slot.is_deferred and table.parameters[0].reads_detections:
+            # Its links count every image. The context is scratch space here.
+            _describe_links(workspace.contexts[0], table, np.int64(index).item(), poles, coverage)
         indices[count] = index
         count += slot.is_active & (not slot.is_deferred)
     return count

@@ -71,6 +71,8 @@ _MAX_FORWARD_SPEED_M_S: Final = 2.0
 # Without measured headings, a slower vehicle faces away from a point that trails it by this far.
 TRAILING_DISTANCE_M: Final = 3.0
 _MIN_COURSE_SPEED_M_S: Final = 3.0
+# Below this speed, the velocity of a detected object may be noise, and need not show its heading.
+MIN_HEADING_SPEED_M_S: Final = 1.5
 
 _INITIAL_PROBABILITIES: Final = np.array([0.35, 0.35, 0.2, 0.07, 0.03])
 _INITIAL_ACCELERATION_VARIANCES: Final = np.array([0.01, 0.05, 6.0, 2.0, 10.0])
@@ -323,6 +325,7 @@ def _update_direction(slot: Block, sums: Block, frame: int) -> None:
         has_heading, slot.heading_variance, UNKNOWN_HEADING_VARIANCE
     )
     slot.has_heading = has_heading
+    slot.has_axis = (slot.has_axis > 0) | has_heading | (slot.travel_m > TRAILING_DISTANCE_M)
     cosine, sine = compute_direction(state[HEADING])
     speed = rotate_vector(state[VX], state[VY], cosine, -sine)[0]
     evidence = slot.direction_evidence + sums.direction_evidence

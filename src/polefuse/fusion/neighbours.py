@@ -6,9 +6,11 @@ from typing import Final
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.geometry import compress_value, rotate_vector
 from polefuse.fusion.grid import SlotGrid, find_neighbours
-from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.lanes import MIN_LANE_WIDTH_M
+from polefuse.fusion.links import count_shared_poles, find_link
 from polefuse.fusion.motion import TRAILING_DISTANCE_M
 from polefuse.fusion.pair_features import get_motor_probability
+from polefuse.fusion.second_slots import check_second_slot
 from polefuse.fusion.separation import update_separation
 from polefuse.fusion.slots import (
     ENTRY,
@@ -73,19 +75,6 @@ def _is_duplicate_vehicle(slot: Record, other: Record) -> bool:
 
 
 @internal_kernel
-def _count_shared_poles(table: SlotTable, first_index: int, second_index: int) -> int:
-    """Return how many poles see both slots with one sensor, which proves them distinct."""
-    first, frame, count = table.slots[first_index], table.counters[0].frame, 0
-    for first_link in range(first.link_count):
-        second_link = find_link(table.slots[second_index], first.link_pole_rows[first_link])
-        link = get_link(table.links, first_index, first_link)
-        if link.alive_frame == frame and second_link != NO_LINK:
-            other = get_link(table.links, second_index, second_link)
-            count += other.alive_frame == frame and link.sensor_mask & other.sensor_mask != 0
-    return count
-
-
-@internal_kernel
 def _has_relabelling_pole(table: SlotTable, first_index: int, second_index: int) -> bool:
     """Return whether one pole has recently reported each slot with that slot's own label."""
     first, has_pole = table.slots[first_index], False
@@ -126,6 +115,8 @@ def _weigh_single_view(table: SlotTable, index: int, primary_index: int) -> floa
             return float(_MISLABEL_WEIGHT / (1 + (offset_m2 / (scale_m2 + variance_m2)) ** 2))
         return -1.0
     min_spacing_m = _MIN_SPACING_WIDTHS * (slot.estimate.width_m + primary.estimate.width_m) / 2
+    if parameters.reads_detections and primary.has_axis:
+        min_spacing_m = min(min_spacing_m, MIN_LANE_WIDTH_M)
     margin = parameters.duplicate_view_margin * (offset_m2 > min_spacing_m**2)
     for component in (VX, VY):  # a difference of 1 m/s counts like 1 m
         offset_m2 += (slot.state[component] - primary.state[component]) ** 2
@@ -140,9 +131,9 @@ def _check_duplicate(table: SlotTable, index: int, primary_index: int) -> None:
     Poles that disagree about an object's position would otherwise each keep their own slot.
     """
     slot, primary, parameters = table.slots[index], table.slots[primary_index], table.parameters[0]
-    shared_count = _count_shared_poles(table, index, primary_index)
-    single_count = _count_shared_poles(table, index, index) - 2 * shared_count
-    single_count += _count_shared_poles(table, primary_index, primary_index)
+    shared_count = count_shared_poles(table, index, primary_index)
+    single_count = count_shared_poles(table, index, index) - 2 * shared_count
+    single_count += count_shared_poles(table, primary_index, primary_index)
     weight = _weigh_single_view(table, index, primary_index)
     # A slot without tokens may be hidden behind the other.
     weight *= primary.estimate.existence * (slot.alive_frame == table.counters[0].frame)
@@ -203,8 +194,10 @@ def relate_slot(context: Record, table: SlotTable, grid: SlotGrid, index: int) -
         if proximity > largest_proximity and distance_m2 < _DUPLICATE_RADIUS_M**2:
             nearest_index, largest_proximity = other_index, proximity
     if nearest_index != index:
-        context.shared_pole_count = _count_shared_poles(table, index, nearest_index) / 2
+        context.shared_pole_count = count_shared_poles(table, index, nearest_index) / 2
     if primary_index != index and slot.is_active:
         _check_duplicate(table, index, primary_index)
         table.sums[index].is_reported *= slot.duplicate_evidence < _MAX_DISTINCT_EVIDENCE
         context.duplicate_evidence = compress_value(slot.duplicate_evidence) / 4
+    if table.parameters[0].reads_detections:
+        check_second_slot(table, grid, index, context.absent_count > 0)

@@ -90,7 +90,7 @@ def _fill_objects(
             objects.position_xy_m[row, 1] = estimate.y_m - centres_xy_m[1, intersection_row]
             objects.velocity_xy_m_s[row, 0] = estimate.vx_m_s
             objects.velocity_xy_m_s[row, 1] = estimate.vy_m_s
-            objects.heading_rad[row] = estimate.heading_rad
+            objects.heading_rad[row] = 0.0 if slot.has_placeholder_heading else estimate.heading_rad
             objects.size_m[row, 0], objects.size_m[row, 1] = estimate.length_m, estimate.width_m
             along_m2 = scale * estimate.along_sigma_m**2 + floor_m2
             across_m2 = scale * estimate.across_sigma_m**2 + floor_m2

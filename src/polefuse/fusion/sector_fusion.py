@@ -113,6 +113,9 @@ class SectorFusion:
         is_pending = slots["is_active"] & (slots["existence_votes"] > 0)
         is_pending &= slots["is_confirmed"] == 0
         is_pending &= slots["estimate"]["score"] < _CERTAIN_SCORE
+        is_pending |= slots["is_active"] & (
+            slots["is_second_slot"] * slots["distinct_evidence"] > 0
+        )
         return np.isin(np.arange(self._intersection_count), slots["intersection_row"][is_pending])
 
     def fuse_frame(

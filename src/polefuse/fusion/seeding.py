@@ -9,13 +9,15 @@ from numpy.typing import NDArray
 from polefuse.codec.measurements import XY
 from polefuse.constants import CLASS_COUNT, PEDESTRIAN
 from polefuse.fusion.interface import NO_SLOT
-from polefuse.fusion.lifecycle import create_slot
+from polefuse.fusion.lifecycle import BIRTH_SPEED_SCALES, BIRTH_VELOCITY_VARIANCES, create_slot
 from polefuse.fusion.motion import (
+    MIN_HEADING_SPEED_M_S,
     TRAILING_DISTANCE_M,
     UNKNOWN_HEADING_VARIANCE,
     initialize_modes,
     project_variance,
 )
+from polefuse.fusion.second_slots import MAX_DISTINCT_EVIDENCE
 from polefuse.fusion.sizes import seed_size
 from polefuse.fusion.slots import ENTRY, HEADING, MODE_COUNT, VX, VY, Record, SlotTable, X, Y
 from polefuse.fusion.unanimity import seed_votes
@@ -25,11 +27,11 @@ from polefuse.results.tables import ObjectTable
 # A result does not store these, so typical values of a confirmed slot are used.
 _VELOCITY_VARIANCE: Final = 0.02
 _SPEED_SCALES: Final = np.ones(MODE_COUNT)
+_NEW_OBJECT_FRAMES: Final = 10
+_NEW_VARIANCE_SHARE: Final = 0.1  # of a birth's velocity variance, once tokens have shown a speed
 _VEHICLE_HEADING_VARIANCE: Final = 0.0008
 _PEDESTRIAN_HEADING_VARIANCE: Final = 0.1
-# A detection need not have a heading. Below this speed, the published one may therefore be a
-# placeholder, so it counts as unknown until a token measures it.
-_MIN_HEADING_SPEED_M_S: Final = 1.5
+_PLACEHOLDER_TOLERANCE_RAD: Final = 0.005  # half the resolution of a stored heading
 _CLASS_EVIDENCE: Final = 16.0
 _CAMERA_WEIGHT: Final = 3.0
 _MAX_CORRELATION: Final = 0.95  # a stored one may be rounded to 1
@@ -38,6 +40,7 @@ _MAX_CORRELATION: Final = 0.95  # a stored one may be rounded to 1
 @internal_kernel
 def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: float) -> None:
     slot.seed_score = slot.estimate.existence = score
+    slot.distinct_evidence = MAX_DISTINCT_EVIDENCE * (score >= 0.5)
     slot.evidence.classes[class_index] = _CLASS_EVIDENCE * score
     slot.estimate.class_index = class_index
     slot.evidence.camera_weight = _CAMERA_WEIGHT * score
@@ -53,6 +56,26 @@ def _seed_evidence(slot: Record, class_index: int, score: float, heading_rad: fl
 
 
 @internal_kernel
+def _has_recent_id(table: SlotTable, slot: Record) -> bool:
+    """Return whether object_id, which grows with the frame, is at most _NEW_OBJECT_FRAMES old."""
+    ids_per_frame = table.counters[0].ids_per_frame
+    lead = (np.int64(slot.birth_frame + 1) * ids_per_frame - np.int64(slot.object_id)) % 2**32
+    return bool(lead <= _NEW_OBJECT_FRAMES * ids_per_frame)
+
+
+@internal_kernel
+def _seed_modes(table: SlotTable, slot_index: int) -> None:
+    """Start the motion modes. A new object's velocity is uncertain, and unknown if it is low."""
+    slot, variance, is_unknown = table.slots[slot_index], _VELOCITY_VARIANCE, False
+    if slot.is_new_seed:
+        variance = BIRTH_VELOCITY_VARIANCES[int(slot.estimate.class_index == PEDESTRIAN)]
+        is_unknown = slot.state[VX] ** 2 + slot.state[VY] ** 2 < variance
+        variance *= 1.0 if is_unknown else _NEW_VARIANCE_SHARE
+    slot.covariance[ENTRY[VX, VX]] = slot.covariance[ENTRY[VY, VY]] = variance
+    initialize_modes(table, slot_index, BIRTH_SPEED_SCALES if is_unknown else _SPEED_SCALES)
+
+
+@internal_kernel
 def _seed_estimate(slot: Record) -> None:
     """Set the part of the estimate that the planner reads before the next frame is fused."""
     estimate = slot.estimate
@@ -60,7 +83,7 @@ def _seed_estimate(slot: Record) -> None:
     estimate.cosine, estimate.sine = slot.cosine, slot.sine
     estimate.along_sigma_m = math.sqrt(project_variance(slot, X, slot.cosine, slot.sine))
     estimate.across_sigma_m = math.sqrt(project_variance(slot, X, -slot.sine, slot.cosine))
-    estimate.along_sigma_m_s = estimate.across_sigma_m_s = math.sqrt(_VELOCITY_VARIANCE)
+    estimate.along_sigma_m_s = estimate.across_sigma_m_s = math.sqrt(slot.covariance[ENTRY[VX, VX]])
 
 
 @kernel
@@ -82,19 +105,21 @@ def seed_objects(
                 continue
             slot = table.slots[slot_index]
             slot.object_id = objects.object_ids[row]
+            slot.is_new_seed = _has_recent_id(table, slot)
             covariance_m2 = objects.position_covariance_m2[row]
             slot.covariance[ENTRY[X, Y]] = _MAX_CORRELATION * covariance_m2[XY]
             for axis in range(2):
                 slot.covariance[ENTRY[X + axis, X + axis]] = covariance_m2[2 * axis]
                 slot.state[VX + axis] = objects.velocity_xy_m_s[row, axis]
-                slot.covariance[ENTRY[VX + axis, VX + axis]] = _VELOCITY_VARIANCE
             score = np.float64(objects.scores[row]).item()
             heading_rad = np.float64(objects.heading_rad[row]).item()
             _seed_evidence(slot, objects.class_indices[row], score, heading_rad)
-            is_slow = math.hypot(slot.state[VX], slot.state[VY]) < _MIN_HEADING_SPEED_M_S
+            is_slow = math.hypot(slot.state[VX], slot.state[VY]) < MIN_HEADING_SPEED_M_S
+            slot.has_axis = abs(heading_rad) > _PLACEHOLDER_TOLERANCE_RAD
+            # A detection need not have a heading, so the filter waits for a token to measure it.
             if is_slow and table.parameters[0].reads_detections:
                 slot.heading_variance = UNKNOWN_HEADING_VARIANCE
             seed_votes(slot, objects.class_indices[row], score, table.parameters[0])
             seed_size(slot, objects.size_m[row, 0], objects.size_m[row, 1])
+            _seed_modes(table, slot_index)
             _seed_estimate(slot)
-            initialize_modes(table, slot_index, _SPEED_SCALES)

@@ -10,7 +10,7 @@ from typing import Final
 from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.links import find_link, get_link
-from polefuse.fusion.slots import NO_LINK, VX, VY, Record, SlotTable, X, Y, count_frames
+from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, X, Y, count_frames
 from polefuse.jit import internal_kernel
 
 # The minimum distance of a pedestrian's centre from that of a cyclist and of a motor vehicle.
@@ -19,11 +19,13 @@ VEHICLE_SPACING_M: Final = 1.0
 LABEL_MEMORY_FRAMES: Final = 15
 _TIMING_ERROR_S: Final = 0.15  # between poles; the travel in this time adds to the spacing
 _STANDARD_ERROR_COUNT: Final = 3.0
-_MAX_SPEED_M_S: Final = 2.5  # no pedestrian stays beside a faster road user for a mean to form
+# Above this speed, only the offset across the motion counts, and bodies keep a wider spacing.
+_MAX_WALKING_SPEED_M_S: Final = 2.5
+_RUNNING_SPACING_M: Final = 0.7
 # Below this speed, a separation needs no spacing to last: calibration matches the two road users
 # with each other, and so moves their detections together while they wait.
 _MAX_WAITING_SPEED_M_S: Final = 0.7
-_WAITING_STANDARD_ERROR_COUNT: Final = 2.0
+_HOLD_STANDARD_ERROR_COUNT: Final = 2.0  # for two slots that were apart
 _MIN_TOKEN_COUNT: Final = 3
 _MAX_TOKEN_COUNT: Final = 20  # beyond it, a link's mean is a moving average
 
@@ -34,7 +36,7 @@ def _is_recent(table: SlotTable, frame: int) -> bool:
 
 
 @internal_kernel
-def _has_stable_label(table: SlotTable, link: Record) -> bool:
+def has_stable_label(table: SlotTable, link: Record) -> bool:
     is_current = _is_recent(table, link.frame) and not _is_recent(table, link.relabel_frame)
     return bool(is_current and link.label_count >= _MIN_TOKEN_COUNT)
 
@@ -51,7 +53,7 @@ def _pool_links(
     count, total_m, total_m2 = 0, 0j, 0.0
     for link_index in range(slot.link_count):
         link = get_link(table.links, slot_index, link_index)
-        if (link.label_index == PEDESTRIAN) == is_pedestrian and _has_stable_label(table, link):
+        if (link.label_index == PEDESTRIAN) == is_pedestrian and has_stable_label(table, link):
             count += link.label_count
             total_m += link.label_count * link.mean_residual_m
             total_m2 += link.label_count * link.mean_square_residual_m2
@@ -65,6 +67,13 @@ def _pool_links(
 
 
 @internal_kernel
+def sum_variances(slot: Record, first: int) -> float:
+    """Return the summed variance of both axes of the position (X) or the velocity (VX)."""
+    covariance = slot.covariance
+    return float(covariance[ENTRY[first, first]] + covariance[ENTRY[first + 1, first + 1]])
+
+
+@internal_kernel
 def _exceeds_spacing(
     table: SlotTable, pedestrian_index: int, other_index: int, was_apart: bool
 ) -> bool:
@@ -72,14 +81,24 @@ def _exceeds_spacing(
     pedestrian_m, variance_m2, _ = _pool_links(table, pedestrian_index, True)
     other_m, other_variance_m2, spacing_m = _pool_links(table, other_index, False)
     variance_m2 += other_variance_m2
-    state = table.slots[other_index].state
+    pedestrian, other = table.slots[pedestrian_index], table.slots[other_index]
+    is_better = sum_variances(pedestrian, VX) < sum_variances(other, VX)
+    state = table.slots[pedestrian_index if is_better else other_index].state
     speed_m_s = math.hypot(state[VX], state[VY])
+    offset_m2 = abs(pedestrian_m - other_m) ** 2
     limit_m2 = spacing_m**2 + (_TIMING_ERROR_S * speed_m_s) ** 2
+    if speed_m_s > _MAX_WALKING_SPEED_M_S:
+        across_m = ((pedestrian_m - other_m) * complex(state[VX], -state[VY])).imag / speed_m_s
+        offset_m2, limit_m2 = across_m**2, max(spacing_m, _RUNNING_SPACING_M * (not was_apart)) ** 2
+    is_waiting = speed_m_s < _MAX_WAITING_SPEED_M_S
+    if pedestrian_index != other_index and not (was_apart or is_waiting):
+        # Each mean includes the error of its own slot's track.
+        limit_m2 += sum_variances(pedestrian, X) + sum_variances(other, X)
     if not was_apart or variance_m2 == math.inf:
         limit_m2 += _STANDARD_ERROR_COUNT**2 * variance_m2
-    elif speed_m_s < _MAX_WAITING_SPEED_M_S:
-        limit_m2 = _WAITING_STANDARD_ERROR_COUNT**2 * variance_m2
-    return bool(speed_m_s < _MAX_SPEED_M_S and abs(pedestrian_m - other_m) ** 2 > limit_m2)
+    else:
+        limit_m2 = (not is_waiting) * limit_m2 + _HOLD_STANDARD_ERROR_COUNT**2 * variance_m2
+    return bool(offset_m2 > limit_m2)
 
 
 @internal_kernel
@@ -92,18 +111,20 @@ def record_label(link: Record, slot: Record, token: Record, label_index: int) ->
     residual_m, gain = complex(token.x_m - x_m, token.y_m - y_m), 1 / link.label_count
     link.mean_residual_m += gain * (residual_m - link.mean_residual_m)
     link.mean_square_residual_m2 += gain * (abs(residual_m) ** 2 - link.mean_square_residual_m2)
+    if slot.birth_frame == link.frame:
+        link.label_count = 0  # until its first estimate, the slot lies at one pole's token
 
 
 @internal_kernel
 def check_split(table: SlotTable, slot_index: int, link: Record) -> None:
     """Split off a link with another label than its slot's, if it reports another road user."""
-    if _has_stable_label(table, link) and _exceeds_spacing(table, slot_index, slot_index, False):
+    if has_stable_label(table, link) and _exceeds_spacing(table, slot_index, slot_index, False):
         link.split_frame, link.label_count = link.frame, 0
 
 
 @internal_kernel
 def is_split_off(table: SlotTable, slot_index: int, pole_row: int) -> bool:
-    """Return whether the pole's tokens with another label belong to a neighbour of the slot."""
+    """Return whether the pole has been found to report a neighbour of the slot instead."""
     link_index = find_link(table.slots[slot_index], pole_row)
     if link_index == NO_LINK:
         return False
@@ -111,7 +132,7 @@ def is_split_off(table: SlotTable, slot_index: int, pole_row: int) -> bool:
 
 
 @internal_kernel
-def _has_split_pole(table: SlotTable, slot_index: int, other_index: int) -> bool:
+def has_split_pole(table: SlotTable, slot_index: int, other_index: int) -> bool:
     """Return whether a pole of the slot is split off slot other_index."""
     slot, has_pole = table.slots[slot_index], False
     for link_index in range(slot.link_count):
@@ -126,6 +147,13 @@ def _was_apart(table: SlotTable, slot_index: int) -> bool:
     for link_index in range(table.slots[slot_index].link_count):
         was_apart |= _is_recent(table, get_link(table.links, slot_index, link_index).apart_frame)
     return was_apart
+
+
+@internal_kernel
+def are_separated(table: SlotTable, index: int, older_index: int) -> bool:
+    """Return whether the mean positions have recently shown that two slots are two road users."""
+    were_apart = _was_apart(table, index) and _was_apart(table, older_index)
+    return were_apart or has_split_pole(table, index, older_index)
 
 
 @internal_kernel
@@ -149,7 +177,7 @@ def update_separation(table: SlotTable, pedestrian_index: int, other_index: int)
     """Return whether the poles report two slots as two road users, and record it in their links."""
     was_apart = _was_apart(table, pedestrian_index) and _was_apart(table, other_index)
     for index, old_index in ((pedestrian_index, other_index), (other_index, pedestrian_index)):
-        if _has_split_pole(table, index, old_index):
+        if has_split_pole(table, index, old_index):
             was_apart = True
             if _pool_links(table, index, index == pedestrian_index)[1] == math.inf:
                 return True  # the new slot has too few tokens to refute the split

@@ -8,6 +8,7 @@ from typing import Final
 
 import numpy as np
 
+from polefuse.codec.detection_tokens import CLASS_SIZES_M
 from polefuse.constants import CLASS_COUNT
 from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.slots import Record
@@ -18,8 +19,7 @@ from polefuse.simd.blocks import Block
 from polefuse.simd.functions import compute_exp
 from polefuse.simd.vectors import Vector, select_lanes
 
-# [length or width, class]: the typical size, and the relative spread around it.
-CLASS_SIZES_M: Final = np.array([[4.5, 8.0, 12.0, 1.8, 0.6], [1.8, 2.5, 2.55, 0.6, 0.6]])
+# [length or width, class]: the relative spread around CLASS_SIZES_M.
 _CLASS_SIGMAS: Final = np.array([[0.13, 0.2, 0.15, 0.15, 0.2], [0.08, 0.08, 0.08, 0.18, 0.18]])
 _LOG_CLASS_SIZES: Final = np.log(CLASS_SIZES_M)
 # The share of a size's error variance that is constant for one sensor and object.

@@ -71,7 +71,8 @@ LINK_DTYPE: Final = np.dtype(
         ("missed_frames", np.float32),  # expected count since alive_frame
         ("vote_balances", np.int16, SENSORS_PER_POLE),  # see unanimity.record_votes
         ("label_frame", np.int32),  # of the newest token without another label than the slot's
-        ("token_balance", np.float32),  # tokens minus missed images; see unanimity.record_votes
+        ("image_balance", np.float32),  # see links.record_sighting
+        ("mean_log_odds", np.float32),  # of a real object; a moving average over its tokens
         # See separation.py. The means are over label_count tokens since relabel_frame.
         *((name, np.int32) for name in ("relabel_frame", "split_frame", "apart_frame")),
         *((name, np.int16) for name in ("label_index", "label_count")),
@@ -216,6 +217,7 @@ SLOT_DTYPE: Final = np.dtype(
         ("seed_score", np.float32),  # 0 unless the slot was seeded from a decided outcome
         *((name, np.float32) for name in ("hazard_proximity", "hazard_forecast")),
         ("centre_distance_m", np.float32),
+        ("has_placeholder_heading", np.int32),  # see estimates._mark_placeholder_heading
         ("estimate", ESTIMATE_DTYPE),
         # The filter's heading is an axis. The object faces the opposite way if this is negative.
         ("direction_evidence", np.float32),
@@ -244,8 +246,13 @@ SLOT_DTYPE: Final = np.dtype(
         # A point that the slot pulls behind it, like a rear axle. See motion.py.
         ("trailing_xy_m", np.float32, 2),
         ("peak_speed_m_s", np.float32),  # a decaying maximum of its speed
-        ("class_votes", np.float32, CLASS_COUNT),  # over its life
-        ("padding", np.int32, 8),
+        ("class_votes", np.float32, CLASS_COUNT),  # with detections, the recent ones
+        ("has_axis", np.int32),  # whether a token or its motion has shown how its box lies
+        # See second_slots.py.
+        ("distinct_evidence", np.float32),
+        *((name, np.int32) for name in ("distinct_frame", "is_second_slot")),
+        ("is_new_seed", np.int32),  # seeded from an object that had just appeared
+        ("padding", np.int32, 2),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

@@ -44,7 +44,7 @@ CAMERA_MASK: Final = 1 << CAMERA
 RADAR_MASK: Final = 1 << RADAR
 
 # Measurements beyond these limits come from corrupt tokens and are not used.
-_MAX_RANGE_M: Final = 300.0
+_MAX_RANGE_M: Final = 360.0  # of |x| + |y|, which admits 250 m in every direction
 _MAX_SPEED_M_S: Final = 70.0
 MAX_VARIANCE: Final = 400.0
 _MIN_VARIANCE: Final = 1e-3

@@ -7,10 +7,21 @@ also votes on whether its object is real and on its class, and lasting votes bou
 import math
 from typing import Final
 
-from polefuse.constants import CLASS_COUNT, PEDESTRIAN
+import numpy as np
+from numpy.typing import NDArray
+
+from polefuse.constants import BUS, CLASS_COUNT, PEDESTRIAN
+from polefuse.fusion.agreement import measure_agreement
 from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.innovations import predict_position
-from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.lanes import check_lane
+from polefuse.fusion.links import (
+    MAX_MISSED_IMAGES,
+    MAX_SILENT_LINK_FRAMES,
+    find_link,
+    get_link,
+    is_reporting,
+)
 from polefuse.fusion.separation import (
     LABEL_MEMORY_FRAMES,
     VEHICLE_SPACING_M,
@@ -25,11 +36,11 @@ from polefuse.simd.vectors import Vector, select_lanes
 
 # The least published score of a confirmed slot. Consumers apply a threshold of 0.5.
 MIN_CONFIRMED_SCORE: Final = 0.52
-# The greatest published score of a slot whose detections are all more probably false than real,
-# until its links' token_balance totals _MIN_TOKEN_BALANCE. A track of clutter has more misses.
+# The greatest published score of a slot that its detections do not support.
 _MAX_DOUBTFUL_SCORE: Final = 0.48
-_MIN_TOKEN_BALANCE: Final = 8.0
-_MAX_TOKEN_BALANCE: Final = 16.0  # of one link
+# Sensors that agree on a slot confirm it from this mean score of one third.
+_MIN_AGREED_LOG_ODDS: Final = -math.log(2)
+_LOG_ODDS_GAIN: Final = 0.2  # per token
 # A token that is more probably real than false votes with its log-odds, within this range.
 _POSITIVE_VOTE_RANGE: Final = (1.0, 3.0)
 _QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
@@ -46,16 +57,24 @@ _CERTAIN_LOG_ODDS: Final = 2.0
 # A slot that lacks at most one vote is not treated as clutter. See deferral.CLUTTER_EXISTENCE.
 _TENTATIVE_LOG_ODDS: Final = -4.0
 _MAX_FLOOR_LOG_ODDS: Final = 3.0
-# A pole reports a slot until it has missed it in this many images, or is silent for these frames.
-_MAX_MISSED_IMAGES: Final = 2.5
-_MAX_SILENT_FRAMES: Final = 10
-_MIN_PROVEN_VOTES: Final = 2.2  # with fewer, one miss suffices: two false tokens can coincide
+MIN_PROVEN_VOTES: Final = 2.2  # with fewer, one miss suffices: two false tokens can coincide
 _SEEDED_FRAMES: Final = 5  # a seeded slot waits this long for its first token
 # With detections, one below this speed waits longer: poles send standing objects least often.
 _MAX_STANDING_SPEED_M_S: Final = 0.7
 _SEEDED_STANDING_FRAMES: Final = 20
 _MIN_LABEL_LEAD: Final = 0.5  # of a token's likeliest class over the next, as a log-likelihood
+# After a sensor's first detection of a slot, its class vote grows with its log-odds. A radar must
+# state a class even if it has no classifier, so its vote counts less than any camera's.
+_FULL_LABEL_LOG_ODDS: Final = 2.0
+_MIN_LABEL_WEIGHT: Final = 0.5
+_RADAR_LABEL_WEIGHT: Final = 0.25
+_RELABELLING_VOTES: Final = 2.5  # unanimous ones, with which a class overrules the leading one
 _DISSENT_WEIGHT: Final = 5.0  # of a vote for another class
+# With detections, a class needs this share of the leading class's votes, which are scaled down to
+# _MAX_CLASS_VOTES so that old ones fade.
+_MIN_CLASS_VOTE_SHARE: Final = 0.8
+_MAX_CLASS_VOTES: Final = 12.0
+_MAX_VOTE_NOVELTY: Final = 0.25  # per detection, so that a first label is soon outvoted
 _LABEL_LOG_ODDS: Final = 3.0  # of a unanimous class against each other class
 
 
@@ -74,7 +93,10 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
         second = max(second, min(largest, token.class_evidence[index]))
         largest = max(largest, token.class_evidence[index])
     # A detector must label every candidate, also one that it does not consider real.
-    weight = novelty * select_lanes(is_positive, 1.0, 1.0 - parameters.reads_detections)
+    weight = min(max(log_odds / _FULL_LABEL_LOG_ODDS, _MIN_LABEL_WEIGHT), 1.0)
+    weight = select_lanes(token.sensor_index > 0, _RADAR_LABEL_WEIGHT, weight)
+    weight = is_positive * max(weight, sums.features.new_link_count)
+    weight = novelty * max(weight, 1.0 - parameters.reads_detections)
     for index in range(CLASS_COUNT):
         sums.class_votes[index] = weight * (token.class_evidence[index] > second + _MIN_LABEL_LEAD)
 
@@ -97,21 +119,28 @@ def _reports_other_label(slot: Record, token: Record, parameters: Record) -> boo
 
 
 @internal_kernel
+def _find_label(evidence: NDArray[np.float32]) -> int:
+    label_index = 0
+    for index in range(CLASS_COUNT):
+        if evidence[index] > evidence[label_index]:
+            label_index = index
+    return label_index
+
+
+@internal_kernel
 def record_votes(table: SlotTable, slot_index: int, link: Record, token: Record) -> None:
-    """Update the link's label and token_balance, and its sensor's balance of positive tokens."""
+    """Update the link's label and mean_log_odds, and its sensor's balance of positive tokens."""
     slot, parameters = table.slots[slot_index], table.parameters[0]
-    is_positive = token.objectness + parameters.object_log_odds > -_QUANTIZATION_MARGIN
+    log_odds = token.objectness + parameters.object_log_odds
+    is_positive = log_odds > -_QUANTIZATION_MARGIN
     balance = link.vote_balances[token.sensor_index]
     balance += 1 if is_positive else -int(parameters.negative_token_weight)
     link.vote_balances[token.sensor_index] = min(max(balance, -_MAX_BALANCE), _MAX_BALANCE)
-    token_balance = link.token_balance + 1 - link.missed_frames
-    link.token_balance = min(max(token_balance, 0.0), _MAX_TOKEN_BALANCE)
+    gain = 1.0 if link.first_frame == link.frame else _LOG_ODDS_GAIN
+    link.mean_log_odds += gain * (log_odds - link.mean_log_odds)
     if is_positive and parameters.reads_detections:
-        label_index = 0
-        for index in range(CLASS_COUNT):
-            if token.class_evidence[index] > token.class_evidence[label_index]:
-                label_index = index
-        record_label(link, slot, token, label_index)
+        record_label(link, slot, token, _find_label(token.class_evidence))
+        check_lane(table, slot_index, link)
     if not _reports_other_label(slot, token, parameters):
         link.label_frame = link.frame
     elif is_positive:
@@ -130,10 +159,12 @@ def contradicts_label(table: SlotTable, slot_index: int, token: Record) -> bool:
     """Return whether token has another label than the slot, and cannot just be mislabelled.
 
     It can be if it is near, or if its own pole has recently given the slot's label to the slot.
+    A motor vehicle's token also contradicts a slot that check_lane has split its pole off.
     """
     slot, parameters = table.slots[slot_index], table.parameters[0]
     if not _reports_other_label(slot, token, parameters):
-        return False
+        is_vehicle = parameters.reads_detections > 0 and _find_label(token.class_evidence) <= BUS
+        return bool(is_vehicle) and is_split_off(table, slot_index, token.pole_row)
     if is_split_off(table, slot_index, token.pole_row):
         return True
     link_index = find_link(slot, token.pole_row)
@@ -145,20 +176,42 @@ def contradicts_label(table: SlotTable, slot_index: int, token: Record) -> bool:
 
 
 @internal_kernel
+def _confirm_agreement(table: SlotTable, slot_index: int) -> None:
+    """Confirm a slot on which sensors agree. Without class votes, it gets their mean label."""
+    slot, sums = table.slots[slot_index], table.sums[slot_index]
+    is_agreed, log_odds = measure_agreement(table, slot_index)
+    if is_agreed and log_odds > _MIN_AGREED_LOG_ODDS:
+        slot.existence_votes = max(slot.existence_votes, table.parameters[0].confirmation_votes + 2)
+        sums.negative_votes = 0.0
+        if not _has_class_vote(slot):
+            slot.label_index, slot.label_votes = _find_label(slot.evidence.classes), 1.0
+
+
+@internal_kernel
+def _has_class_vote(slot: Record) -> bool:
+    has_vote = False
+    for index in range(CLASS_COUNT):
+        has_vote |= slot.class_votes[index] > 0
+    return has_vote
+
+
+@internal_kernel
 def check_reports(table: SlotTable, slot_index: int) -> None:
     """Set whether a pole still sees the slot. A positive balance cancels the negative votes."""
     slot, frame = table.slots[slot_index], table.counters[0].frame
+    if table.parameters[0].reads_detections:
+        _confirm_agreement(table, slot_index)
     has_report = False
     if slot.link_count == 0:
         is_standing = math.hypot(slot.state[VX], slot.state[VY]) < _MAX_STANDING_SPEED_M_S
         is_rarely_sent = is_standing and table.parameters[0].reads_detections > 0
+        is_rarely_sent &= not slot.is_new_seed  # which may be a brief false object
         timeout_frames = _SEEDED_STANDING_FRAMES if is_rarely_sent else _SEEDED_FRAMES
         has_report = count_frames(slot.birth_frame, frame) <= timeout_frames
-    max_missed = _MAX_MISSED_IMAGES if slot.existence_votes > _MIN_PROVEN_VOTES else 0.5
+    is_proven = slot.existence_votes > MIN_PROVEN_VOTES
     for link_index in range(slot.link_count):
         link = get_link(table.links, slot_index, link_index)
-        is_recent = count_frames(link.alive_frame, frame) <= _MAX_SILENT_FRAMES
-        if is_recent and link.missed_frames < max_missed:
+        if is_reporting(link, frame) and (is_proven or link.missed_frames < 0.5):
             has_report = True
             balance = max(link.vote_balances[0], link.vote_balances[1])
             table.sums[slot_index].negative_votes *= balance <= 0
@@ -173,16 +226,26 @@ def seed_votes(slot: Record, class_index: int, score: float, parameters: Record)
 
 
 @internal_kernel
+def _has_departed(table: SlotTable, slot_index: int) -> bool:
+    """Return whether every pole of the slot keeps missing it. A silent pole misses nothing."""
+    slot = table.slots[slot_index]
+    has_departed = count_frames(slot.alive_frame, table.counters[0].frame) > MAX_SILENT_LINK_FRAMES
+    for link_index in range(slot.link_count * has_departed):
+        link = get_link(table.links, slot_index, link_index)
+        has_departed &= link.missed_frames >= MAX_MISSED_IMAGES
+    return bool(has_departed and slot.link_count > 0)
+
+
+@internal_kernel
 def compute_score_ceiling(table: SlotTable, slot_index: int) -> float:
-    """Return the greatest published score: below 0.5 until a detection votes, or many agree."""
-    slot, parameters, token_balance = table.slots[slot_index], table.parameters[0], 0.0
-    for link_index in range(slot.link_count):
-        token_balance += get_link(table.links, slot_index, link_index).token_balance
-    has_vote = slot.existence_votes > 0 or slot.seed_score >= 0.5
-    for index in range(CLASS_COUNT):
-        has_vote |= slot.class_votes[index] > 0
-    is_supported = has_vote or token_balance >= _MIN_TOKEN_BALANCE
-    return 1.0 if is_supported or not parameters.reads_detections else _MAX_DOUBTFUL_SCORE
+    """Return the greatest published score: 1, or below 0.5 if detections do not support it."""
+    if not table.parameters[0].reads_detections:
+        return 1.0
+    slot = table.slots[slot_index]
+    has_vote = slot.existence_votes > 0 or slot.seed_score >= 0.5 or _has_class_vote(slot)
+    is_supported = has_vote or measure_agreement(table, slot_index)[0]
+    is_refuted = slot.is_second_slot > 0 or _has_departed(table, slot_index)
+    return 1.0 if is_supported and not is_refuted else _MAX_DOUBTFUL_SCORE
 
 
 @internal_kernel
@@ -199,18 +262,28 @@ def enforce_label(logits: Block, slot: Block, sums: Block, parameters: Record) -
     votes = select_lanes(votes > 0, votes, max(0.0, best - _DISSENT_WEIGHT * (total - best)))
     slot.label_votes = min(votes, parameters.label_votes + _MAX_SURPLUS)
     # If the sensors disagree, the class is still one that some of them report.
-    ceiling = -math.inf
+    ceiling, leading_votes, counts = -math.inf, 0.0, sums.features
+    token_count = 2 * (counts.camera_count + counts.radar_count + counts.dual_count)
+    scale = _MAX_VOTE_NOVELTY * token_count / (counts.novelty + 1e-6)
+    scale = min(max(scale, 1.0 - parameters.reads_detections), 1.0)
     for index in range(CLASS_COUNT):
-        slot.class_votes[index] += sums.class_votes[index]
-        is_voted = slot.class_votes[index] >= parameters.label_votes
+        slot.class_votes[index] += scale * sums.class_votes[index]
+        leading_votes = max(leading_votes, parameters.reads_detections * slot.class_votes[index])
+    min_votes, required = _MIN_CLASS_VOTE_SHARE * leading_votes, parameters.label_votes
+    for index in range(CLASS_COUNT):
+        is_voted = (leading_votes > 0) | (slot.class_votes[index] >= parameters.label_votes)
+        is_voted &= slot.class_votes[index] > min_votes
         ceiling = max(ceiling, select_lanes(is_voted, logits[index] - _LABEL_LOG_ODDS, -math.inf))
     for index in range(CLASS_COUNT):
-        is_limited = (slot.class_votes[index] == 0) & (ceiling > -math.inf)
+        is_limited = (slot.class_votes[index] <= min_votes) & (ceiling > -math.inf)
+        is_outvoted = (slot.label_index == index) & (slot.class_votes[index] < min_votes)
+        required = max(required, is_outvoted * _RELABELLING_VOTES)
+        slot.class_votes[index] /= max(1.0, leading_votes / _MAX_CLASS_VOTES)
         logits[index] = select_lanes(is_limited, min(logits[index], ceiling), logits[index])
     rival = -math.inf
     for index in range(CLASS_COUNT):
         rival = max(rival, select_lanes(slot.label_index == index, -math.inf, logits[index]))
-    floor = select_lanes(votes >= parameters.label_votes, rival + _LABEL_LOG_ODDS, -math.inf)
+    floor = select_lanes(votes >= required, rival + _LABEL_LOG_ODDS, -math.inf)
     for index in range(CLASS_COUNT):
         raised = max(logits[index], floor)
         logits[index] = select_lanes(slot.label_index == index, raised, logits[index])
