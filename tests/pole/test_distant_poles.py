@@ -31,7 +31,7 @@ def build_world(distance_m, pole_count=1):
 @pytest.mark.parametrize("options", [{}, {"rate_hz": 2, "score": 0.55}])
 @pytest.mark.parametrize(
     ("distance_m", "users"),
-    [(190, WAITING_USERS), (130, [RoadUser("car", -30j)])],
+    [(190, WAITING_USERS), (130, [RoadUser("car", -30j)]), (200, [RoadUser("car", -39j)])],
 )
 def test_road_users_that_only_a_pole_beyond_150_m_sees_are_published(distance_m, users, options):
     for outcome in run_with_distant_pole(distance_m, users, **options):
