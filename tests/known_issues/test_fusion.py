@@ -149,3 +149,8 @@ def test_oversize_vehicle_has_its_reported_size(axis, name, size_m):
         Case(), users, lambda _, items: [item | {name: size_m} for item in items]
     )
     assert site.run_frames(40)[-1].objects.size_m[0, axis] == pytest.approx(size_m, rel=0.15)
+
+
+@mark_known_issue("about one such site in seven exceeds a limit; the cause is unknown")
+def test_random_site_with_misses_and_clutter_publishes_its_traffic():
+    check_site(DetectionSite(draw_case(71028, miss_probability=0.2, clutter_probability=0.3)))
