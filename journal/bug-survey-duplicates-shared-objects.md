@@ -15,3 +15,6 @@ Objects that move together keep their distances, so they are never merged.
 A wider limit would merge real neighbours, and was not tried. `test_survey_corrects_an_object_that_averaged_two_poles` is expected to fail.
 
 **Test.** `test_survey_duplicates_no_shared_object` in `tests/sector/test_maintenance.py`.
+
+**Later attempt.** If an object's poles move apart by over 1 m, `compute_object_motions` can move each pole's own mean measurement instead of the average.
+That passes the test of the averaged object, and the other survey tests.
