@@ -20,6 +20,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 - [Calibrating poles by comparing their tokens](pole-calibration.md)
 - [Measuring a pole's motion from its own sightings](pole-motion.md)
 - [Recovering from wrong corrections](calibration-recovery.md)
+- [Counting road users before a correction](calibration-review.md)
 - [Poles whose views are older than they report](pole-latency.md)
 - [What a pole knows about its own view](pole-views.md)
 - [Fitting and replaying recordings](recordings.md)
@@ -241,6 +242,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [slow-camera-beside-fast-sensor](bug-slow-camera-beside-fast-sensor.md),
 [slow-camera-loses-cars](bug-slow-camera-loses-cars.md),
 [slow-camera-two-lanes-loses-cars](bug-slow-camera-two-lanes-loses-cars.md),
+[small-grants-shift-healthy-pole](bug-small-grants-shift-healthy-pole.md),
 [unobservable-pole-errors](bug-unobservable-pole-errors.md)
 
 **Site changes and operation:**

@@ -1,4 +1,4 @@
-# A late pole was shifted along the street, and then excluded (partly open)
+# A late pole was shifted along the street, and then excluded
 
 **Found by** a tester model. One of two correctly surveyed poles was 300 ms late. At 3 of 8 intersections, a pole stayed shifted by 4 m, and the late one was often excluded as 600 ms late.
 
@@ -15,9 +15,11 @@ A real shift along a street with only one-way traffic can be taken for a latency
 Only the matches between the late poles and the others now count, and the latency must explain the history at least as well as the plain survey. None of the 28 scenes excludes a healthy pole.
 `test_pole_with_scaled_positions_makes_no_healthy_pole_late` shows it.
 
-**Still open.** In 3 of the 34 scenes, the shift is adopted first and reported until oncoming cars appear. `before_oncoming_traffic` in `tests/known_issues/test_calibration.py` is expected to fail.
+**Later fixes.** In 3 of the 34 scenes, the shift was reported until oncoming cars appeared. In the traced one, new slots had no velocity, so only a shift could match them.
+They now take the other pole's velocity. `before_oncoming_traffic` in `tests/fusion/test_surveyed_street.py` shows it.
 
-The opposite error is older, and showed in 8 of those 12 scenes: the real shift is taken for a latency, mostly of each pole in turn. `along_the_street` in the same file is expected to fail.
+The opposite error showed in 8 of those 12 scenes: the real shift was taken for a latency, mostly of each pole in turn. With [the review of past traffic](calibration-review.md), the shift replaces the latency
+once it matches three more road users (`along_the_street` in the same file). While all traffic has one velocity, no data separates the two.
 An attempt to fit a shift to the history whenever the late pole changed corrected none of 8 such scenes, for a reason that was not found, and was dropped.
 
 **Test.** `test_late_pole_on_a_two_way_street_ends_with_its_latency_and_its_survey`.

@@ -22,10 +22,9 @@ On real processes, two of the tester's three scenes are corrected, and 92 false 
 **Cost.** Two more replays for each agreed pair when a correction is tested, which was not timed.
 With correct surveys and 15% to 50% occlusion, the same scenes get a wrong first report before and after: 10 of 96 with adjacent lanes, and 9 of 18 with parallel streets.
 
-**Still open.**
+**The third scene** stayed uncorrected because the occlusion was the lower ratio of a pair's two directions, and was compared with the higher one. Both are now the higher.
+The 9 scenes with parallel streets had one occluded pole alone on its street; see cause 8 of [that bug](bug-parallel-streets-shift-correct-poles.md).
 
-- The third scene stays uncorrected for 60 s. Its pole shares few vehicles in the first 30 s. Why it still waits after 45 s was not established.
-- In 1 of the 50 scenes, the first report names a correct pole, before and after the fix.
-- The 9 scenes with parallel streets are all those with one occluded pole alone on its street, which is excluded. No test shows this.
+**Still open.** In 1 of the 50 scenes, the first report named a correct pole. That scene was not run again.
 
-**Tests.** `tests/fusion/test_occluded_poles.py`. The third scene is expected to fail in `tests/known_issues/test_occluded_poles.py`.
+**Tests.** `tests/fusion/test_occluded_poles.py`.

@@ -31,11 +31,14 @@ The table has the field world's accuracy before and after, for one seed of `benc
 
 At 0.25 Mbit/s and from the first frame, half of the poles 3 m off gave 43.1 and 38.3, and 30 m gave 84.0 and 81.9.
 
-**Still open.**
+**Later causes and fixes.**
 
-- Partial uploads still skip the test.
-- A coincidence in the first seconds can pass it: with adjacent lanes, in 1 of 8 new seeds before fix 5, and in 1 of 16 with its stricter variant.
-- If one of the poles is surveyed 4 m off, the other street's poles were flagged in 5 of 8 scenes. Mostly, a common heading error explains the offset, and it and the anchor apply to the whole intersection.
-- With pavements 2 m apart, a healthy pole was excluded for a time or moved in 4 of 8 scenes.
+6. With one pole surveyed 4 m off, a common heading error and the anchor also moved the other street's poles, in 5 of 8 scenes. The former now applies only to poles that gain matches, and the latter only to connected poles.
+7. With pavements 2 m apart, pedestrians matched by chance, in 4 of 8 scenes. See [the review of past traffic](calibration-review.md).
+8. A pole that looked past the others' street was excluded for missing it. Misses no longer count against a pole that has never agreed or moved, and sees much that no other can.
+   The cost is that such a pole is not excluded if its survey is wrong beyond correction.
+9. A pole's gain on another lane was credited to its agreement with its partner, whose match it lost. That skipped the test on past traffic.
 
-**Tests.** `tests/fusion/test_parallel_streets.py`, and `test_late_pole_on_a_two_way_street_ends_with_its_latency_and_its_survey` for the pole that is off. `parallel_street` in `tests/known_issues/test_calibration.py` is expected to fail.
+**Still open.** Partial uploads skip the test. A coincidence in the first seconds can pass it, and lasts until later traffic refutes it.
+
+**Tests.** `tests/fusion/test_parallel_streets.py`, and `test_occluded_pole_that_looks_past_the_street_of_the_others_is_not_excluded`.

@@ -21,11 +21,13 @@ in both poles' views. Least squares, which slowly pulled two queues together, is
 **Cost.** About 60 kB per pole. The first correction between two poles that have never agreed waits for about 5 s of moving traffic, or 14 s if it shifts
 vehicles sideways. Such a shift took 8 to 35 s in light traffic. Road users are published twice until then.
 
-**Still open.** A correction that the first 14 s of traffic support is not tested again, as at the one other site. The check does not apply
-to partial uploads. The samples do not survive a takeover.
+A correction that the first 14 s of traffic support, as at the one other site, is [withdrawn](calibration-review.md) when later traffic refutes it.
+Until then, no data separates it from the correction of a wrong survey.
+
+**Still open.** The check does not apply to partial uploads, for which no fix was attempted. The samples do not survive a takeover.
 
 Later finds in this check: [a pole that is off](bug-third-pole-off-disables-history-check.md), [occlusion](bug-occlusion-blocks-first-correction.md),
 [drift](bug-adjacent-lanes-unreported-drift.md), [parallel streets](bug-parallel-streets-shift-correct-poles.md) and [pavements](bug-pavements-laid-on-each-other.md).
 
 **Tests.** `test_poles_that_watch_adjacent_lanes_keep_their_survey`, and `test_wrong_survey_on_one_street_is_reconciled` for the opposite case.
-`adjacent_lanes` in `tests/known_issues/test_calibration.py` is expected to fail.
+`test_adjacent_lanes_whose_first_vehicles_drive_side_by_side_end_with_their_survey` shows the withdrawal.

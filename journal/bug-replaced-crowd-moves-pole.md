@@ -1,4 +1,4 @@
-# A pole whose standing objects all changed was taken to have moved (open)
+# A pole whose standing objects all changed was taken to have moved
 
 **Found by** a reviewer model, in virtual time only. One pole saw a standing crowd of 90, and had tokens for 64. Those 64 vanished in one image, and the other 26 stayed.
 
@@ -7,6 +7,10 @@ If 34 of the 64 stayed, nothing was corrected.
 
 **Cause,** not traced. Probably the [fit of a motion](pole-motion.md) matches the new sightings with the old landmarks, and no other pole sees anything that refutes it.
 
-**Attempt.** None.
+**Fix.** A motion of the pole removes no object. If the upload holds all new objects, a motion is refused when it leaves over 1.5 times as many landmarks in view as there are sightings.
 
-**Test.** `all_change_at_once` in `tests/known_issues/test_incomplete_results.py` is expected to fail.
+**Dropped.** Counting the unmatched landmarks instead refused real knocks; see [the measurements](calibration-review.md).
+
+**Cost.** A knock that also hides most objects is left to the comparison with other poles.
+
+**Test.** `all_change_at_once` in `tests/pole/test_omissions.py`.

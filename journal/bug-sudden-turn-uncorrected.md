@@ -30,4 +30,7 @@ results, and `status` did not name the pole.
 
 **Remainder.** A turn of 4°, which moves these cars by 0.6 to 1.6 m, stays uncorrected in 12 of 12 runs.
 
+**Failed attempt.** Accepting a turn that scores 4 more than the mean shift corrected none of 32 turns of 3 to 5°, and was dropped. Within their declared noise of 0.3 m, the turned cars still match
+their landmarks, so no motion is fitted. A perfect fit would gain an estimated 8, where 12 are needed to rule out chance.
+
 **Test.** `test_sudden_turn_of_a_lone_pole_is_corrected`. `test_small_turn_of_a_lone_pole_is_corrected` is an expected failure.

@@ -117,3 +117,14 @@ def test_knocked_pole_is_corrected(turn_deg, shift_m, field_deg, has_gap):
     errors_deg = np.degrees(health.heading_error_rad)
     np.testing.assert_allclose(errors_deg, turn_deg * is_knocked, atol=1.5)
     np.testing.assert_allclose(health.offset_xy_m @ [1, 1j], shift_m * is_knocked, atol=0.6)
+
+
+def test_adjacent_lanes_whose_first_vehicles_drive_side_by_side_end_with_their_survey():
+    site, switch_step = TwoLaneSite(0), 30 / STEP_S
+    users = [user for user in site.users[0] if user.first_step >= switch_step]
+    for user in site.users[0]:
+        if user.first_step < switch_step and user.positions_m[0].imag > -3.4:
+            users += [user, user._replace(positions_m=[item - 3.3j for item in user.positions_m])]
+    site.users[0] = users
+    site.count_errors(85)
+    assert not site.count_errors(90)["faulty_pole"]

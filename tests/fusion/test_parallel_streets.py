@@ -70,3 +70,28 @@ def check_correction_beside_late_pole(seed):
 @pytest.mark.parametrize("seed", [3, 4, 7])
 def test_late_pole_does_not_discard_the_correction_of_another_pole(seed):
     check_correction_beside_late_pole(seed)
+
+
+def test_wrong_survey_beside_a_parallel_street_changes_no_pole_of_that_street():
+    check_correction_beside_late_pole(5)
+
+
+def test_poles_keep_their_survey_beside_a_parallel_street_whose_pavement_touches_theirs():
+    site = create_parallel_site(5, distance_m=18, lag_s=0.3, starts_s=LATE_STARTS_S)
+    assert not site.count_errors(32)["faulty_pole"]
+
+
+@pytest.mark.parametrize("seed", [201, 203, 206])
+def test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street(seed):
+    site = create_parallel_site(seed, starts_s=LATE_STARTS_S)
+    site.move_pole(0, 4j, 0)
+    for time_s in range(1, 31):
+        site.run_until(site.convert_time(time_s))
+        health = site.get_fusion().pole_health
+        assert health.weights.all() and not health.is_misaligned[2:].any(), time_s
+
+
+def test_agreement_with_the_partner_does_not_allow_moving_a_pole_to_the_adjacent_lane():
+    random = np.random.default_rng(203)
+    lanes = [generate_lane(random, CAR, 1, y_m, 12) for y_m in (-2, -5.3)]
+    assert not create_split_site(203, *lanes).count_errors(30)["faulty_pole"]

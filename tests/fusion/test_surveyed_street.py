@@ -60,3 +60,29 @@ def test_late_pole_on_a_two_way_street_ends_with_its_latency_and_its_survey(seed
     assert health.is_stale.tolist() == [False, False, True]
     assert health.weights[2] > 0
     assert site.measure_disagreement(2) < 0.6
+
+
+def test_late_pole_before_oncoming_traffic_is_not_reported_as_misaligned():
+    site = create_site(6, generate_street(6, 7.5, 6), lag_s=0.3)
+    site.count_errors(20)
+    assert not site.get_fusion().pole_health.is_misaligned.any()
+
+
+def test_survey_error_along_the_street_is_reconciled():
+    site = create_site(4, generate_street(4, 7.5, 6))
+    site.move_pole(2, 3.9, 0)
+    site.count_errors(60)
+    assert site.measure_disagreement(2) < 0.6
+
+
+def measure_residual_survey_error(seed, turn_deg):
+    """Return the disagreement in m after 40 s, if one of four poles is surveyed turn_deg off."""
+    site = StreetSite(seed, generate_street(seed, 8, 1e-3), lambda *_: True, (2,) * 4)
+    site.move_pole(2, 0, turn_deg)
+    site.count_errors(40)
+    return site.measure_disagreement(2)
+
+
+def test_reversed_heading_of_one_of_four_poles_is_corrected():
+    for seed in range(3):
+        assert measure_residual_survey_error(seed, 180) < 0.6, f"seed {seed}"

@@ -7,7 +7,7 @@ from polefuse.results.packing import unpack_outcome
 from tests.known_issues.marks import mark_known_issue
 from tests.pole.detectors import Detector, DetectorCluster, RoadUser, list_pedestrians
 from tests.pole.test_omissions import list_missed_users
-from tests.pole.test_small_grants import assert_waiting_cars_published_or_flagged, list_cars
+from tests.pole.test_small_grants import list_cars
 from tests.sector.cluster import START_NS
 
 
@@ -46,8 +46,3 @@ def test_complete_results_have_no_flag_with_a_dozen_tokens_for_four_poles():
     detector = Detector(list_cars, rate_hz=4, noise_m=0.2)
     cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.011)
     assert (True, False) not in list_flags_and_misses(cluster, list_cars)
-
-
-@mark_known_issue("calibration shifts the pole by one row of waiting cars")
-def test_healthy_pole_stays_in_place_with_8_tokens_for_49_objects():
-    assert_waiting_cars_published_or_flagged(pole_count=1, rate_hz=5, budget_mbit_s=0.008)

@@ -55,3 +55,8 @@ def test_results_are_incomplete_until_the_objects_that_truncation_omitted_are_fo
     check_precondition(not list_missed_users(outcomes[-1], users), "all are found in the end")
     for outcome in outcomes:
         assert outcome.is_incomplete[0] or not list_missed_users(outcome, users)
+
+
+def test_pole_whose_standing_objects_all_change_at_once_misplaces_none():
+    users, outcomes = replace_truncated_crowd(remaining_count=0)
+    assert outcomes[-1].is_incomplete[0] or not list_missed_users(outcomes[-1], users)

@@ -81,3 +81,7 @@ def assert_waiting_cars_published_or_flagged(pole_count, rate_hz, budget_mbit_s)
 @pytest.mark.parametrize("options", [(1, 2, 0.008), (1, 10, 0.007), (2, 2, 0.009)])
 def test_waiting_cars_are_published_or_flagged_with_8_tokens_for_49_objects(options):
     assert_waiting_cars_published_or_flagged(*options)
+
+
+def test_healthy_pole_stays_in_place_with_8_tokens_for_49_objects():
+    assert_waiting_cars_published_or_flagged(pole_count=1, rate_hz=5, budget_mbit_s=0.008)

@@ -104,7 +104,7 @@ def evaluate_candidate(
             lead = gain * (novelty + initial_weight * is_new)
             group.candidate_lead += lead
             group.candidate_motion_lead += gain * novelty
-            if has_agreed_witness(scene, group, row):
+            if has_agreed_witness(scene, group, row, gain):
                 group.candidate_overlap_lead += gain * novelty
             group.candidate_support += max(lead, 0.0)
             group.candidate_resolved_support += max(lead, 0.0) * scene.is_resolved[row]
@@ -137,6 +137,12 @@ def is_candidate_verified(sector: Record, group: Record, monitors: RecordArray) 
     return group.candidate_lead + log_odds > _ADOPTION_LEAD and _is_justified(
         group, _MIN_MOTION_LEAD
     )
+
+
+@internal_kernel
+def defer_candidate(group: Record) -> None:
+    """Limit the lead of a candidate that lacks other evidence, so that it blocks no better one."""
+    group.candidate_lead = min(group.candidate_lead, _ADOPTION_LEAD)
 
 
 @internal_kernel

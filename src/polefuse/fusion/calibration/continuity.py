@@ -11,6 +11,7 @@ import cmath
 import math
 from typing import Final
 
+from polefuse.constants import TOKENS_PER_POLE
 from polefuse.fusion.calibration.least_squares import reset_estimate
 from polefuse.fusion.calibration.matching import (
     get_sighting,
@@ -23,12 +24,15 @@ from polefuse.fusion.calibration.pooling import compute_fault_log_odds
 from polefuse.fusion.calibration.priors import Errors
 from polefuse.fusion.calibration.registration import (
     fit_motion,
+    has_lost_landmarks,
     load_landmarks,
+    matches_other_objects,
     may_be_traffic,
     score_motion,
 )
 from polefuse.fusion.calibration.search import copy_errors
 from polefuse.fusion.calibration.state import HEADING, CalibrationState, X, Y
+from polefuse.fusion.interface import Coverage
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
@@ -82,7 +86,7 @@ def _renew_landmarks(
     for index, sighting in enumerate(recent):
         landmarks[count + index] = sighting
     monitor.landmark_count, monitor.landmark_frame = count + len(recent), frame
-    monitor.hold_count = 0
+    monitor.hold_count = monitor.alive_mask = 0
 
 
 @internal_kernel
@@ -111,13 +115,19 @@ def _record_movement(monitor: Record, evidence: float) -> None:
 def _correct_motion(state: CalibrationState, group: Record, member: int, score: float) -> bool:
     """Fit a motion to the loaded landmarks, which have score without one. Return if it applies."""
     bridge, monitor = state.bridge[0], state.monitors[group.pole_rows[member]]
-    motion = fit_motion(state.scene[0], bridge, state.landmarks, max(score, 0.0))
+    scene, landmarks = state.scene[0], state.landmarks
+    motion = fit_motion(scene, bridge, landmarks, max(score, 0.0))
     evidence = motion.score - max(score, 0.0) - _FIT_COST
     is_plausible = evidence + _MAX_CONFIRMATION > MOVED_EVIDENCE
-    if is_plausible and may_be_traffic(state.scene[0], bridge, state.landmarks, motion):
+    if is_plausible and may_be_traffic(scene, bridge, landmarks, motion):
+        return False
+    if is_plausible and matches_other_objects(scene, bridge, landmarks, monitor.alive_mask, motion):
         return False
     _record_movement(monitor, -score)
     if not is_plausible:
+        return False
+    is_covered = monitor.covered_frame == monitor.upload_frame
+    if is_covered and has_lost_landmarks(scene, bridge, landmarks, monitor, motion):
         return False
     errors, moved = group.current.errors, bridge.current.errors
     copy_errors(moved, errors, -1)
@@ -136,6 +146,16 @@ def _correct_motion(state: CalibrationState, group: Record, member: int, score: 
     group.candidate_mask = 0
     group.anchor_evidence[:] = 0.0
     return True
+
+
+@internal_kernel
+def record_summary(monitor: Record, coverage: Coverage, pole_row: int) -> None:
+    """Update monitor.alive_mask from what the pole reports about its unsent tokens."""
+    alive_mask = absent_mask = 0
+    for index in range(TOKENS_PER_POLE):
+        alive_mask |= int(coverage.is_token_alive[pole_row, index]) << index
+        absent_mask |= int(coverage.absent_tokens[pole_row, index] == 1) << index
+    monitor.alive_mask = monitor.alive_mask & ~absent_mask | alive_mask
 
 
 @internal_kernel

@@ -10,6 +10,7 @@ from typing import Final
 
 from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE, expire_movement
 from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility, is_in_view
+from polefuse.fusion.calibration.history import ALL_CATEGORIES_MASK, find_agreed_members
 from polefuse.fusion.calibration.matching import (
     get_category,
     get_origin,
@@ -42,6 +43,7 @@ _CENTRE_RADIUS_M: Final = 13.0
 _FACING_COSINE: Final = 0.7
 # A pole is expected to match at most this many sightings for each in another's known view.
 _MAX_SHARED_RATIO: Final = 4
+_MIN_SEPARATE_SHARE: Final = 0.25  # of a pole's sightings, outside the views of all others
 # A pole becomes suspect below this share of the sector's rates.
 _TOLERATED_SHARE: Final = 0.75
 INITIAL_MATCH_RATE: Final = 0.85
@@ -98,6 +100,18 @@ def _is_contradicted(scene: Record, member: int) -> bool:
 
 
 @internal_kernel
+def _may_watch_another_street(scene: Record, group: Record, member: int) -> bool:
+    """Return whether member has never agreed or moved, and sees much that no other pole can."""
+    count = 0
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        count += scene.witness_masks[row] | scene.dissent_masks[row] == 0
+    if count <= _MIN_SEPARATE_SHARE * (scene.starts[member + 1] - scene.starts[member]):
+        return False
+    has_moved = group.movement_log_odds[member] > MOVED_EVIDENCE
+    return not (has_moved or find_agreed_members(group, ALL_CATEGORIES_MASK) >> member & 1)
+
+
+@internal_kernel
 def _count_misses(
     scene: Record,
     group: Record,
@@ -120,6 +134,7 @@ def _count_misses(
     match_count = miss_count = excess = 0.0
     is_empty = scene.starts[member] == scene.starts[member + 1]
     is_contradicted = _is_contradicted(scene, member)
+    is_separate = _may_watch_another_street(scene, group, member)
     for row in range(scene.starts[group.member_count]):
         offset_m = (get_position(scene, row) - origin_m) * rotation
         witnesses = scene.witness_masks[row] & witness_mask
@@ -155,7 +170,7 @@ def _count_misses(
             # A miss means little where all poles miss much, as at night or at a small budget.
             surprise = max(0.0, 2.5 * sector.detection_rate - 0.5) * (1 - match)
             # Beyond its range, a pole may face another street. A contradicted range may be wrong.
-            surprise *= is_in_range or is_contradicted
+            surprise *= (is_in_range or is_contradicted) and not is_separate
             evidence = monitor.miss_evidence[index] + _MISS_RATE * elapsed_s * surprise
             monitor.miss_evidence[index] = min(evidence, 1.0)
         add_miss(monitor, index, 10 * elapsed_s * (1 - match) * (trusted_mask >> member & 1))

@@ -23,6 +23,7 @@ from polefuse.fusion.calibration.priors import Errors, find_corrected_members
 from polefuse.fusion.calibration.search import copy_errors
 from polefuse.fusion.calibration.state import (
     CATEGORY_COUNT,
+    COMMON,
     HEADING,
     HISTORY_LENGTH,
     LATENCY,
@@ -39,7 +40,7 @@ from polefuse.jit import internal_kernel, kernel
 
 _REFUTED, _UNDECIDED, _ACCEPTED = range(3)
 
-_ALL_CATEGORIES_MASK: Final = (1 << CATEGORY_COUNT) - 1
+ALL_CATEGORIES_MASK: Final = (1 << CATEGORY_COUNT) - 1
 # Poles that share the smallest and the largest road users also share cyclists.
 _AGREEMENT_MASK: Final = 1 << PEDESTRIAN_CATEGORY | 1 << VEHICLE_CATEGORY
 
@@ -53,6 +54,8 @@ _MIN_OVERLAP_SHARE: Final = 0.6
 # Adjacent pavements reach this share by chance, so past traffic must confirm it.
 _MIN_CONFIRMED_OVERLAP_SHARE: Final = 0.25
 _MIN_OVERLAP_RATIO: Final = 6.0  # distant vehicles in adjacent lanes reach about 2
+# A slower sighting counts less, because one coincidence of pedestrians lasts for many samples.
+_FULL_WEIGHT_SPEED_M_S: Final = 5.0
 _OVERLAP_RETENTION: Final = 0.998  # per sighting
 # A candidate with this lead from categories on which the poles have agreed needs no history.
 _MIN_OVERLAP_LEAD: Final = 1.5
@@ -88,14 +91,26 @@ _MAX_DIVERGENCES_PER_TRACK: Final = 0.3
 # contradiction ratio add up their support.
 _MAX_OCCLUSION_FACTOR: Final = 3.0
 _MIN_OCCLUDED_SUPPORT: Final = 15
+# A decoy is a sighting that is moved this far along its path, so only other road users match it.
+# Matches are coincidences if they are a minority, and the decoys get this share as many.
+_DECOY_OFFSET_M: Final = 4.0
+_MIN_DECOY_SHARE: Final = 0.5
+_MIN_DECOY_COUNT: Final = 3
 # A latency under the surveyed poses replaces a shift if it reaches this share of its agreement.
 _MIN_AGREEMENT_SHARE: Final = 0.85
 _LAG_STEP_S: Final = 0.05
 _MIN_LAG_STEPS: Final = 2
 _MAX_LAG_STEPS: Final = 20
+# A correction of all members applies to those that gain this share of the most that one gains.
+_MIN_GAIN_SHARE: Final = 0.25
+# A correction that past traffic has allowed is tested again at this many samples. It is withdrawn
+# if they refute it with this many contradictions per match in the views of both poles.
+_RETEST_COUNT: Final = 8 * HISTORY_LENGTH
+_MIN_RETEST_DELAY_SAMPLES: Final = 8  # so that new road users decide, and not the same ones
+_MIN_WITHDRAWAL_RATIO: Final = 2 * _MAX_CONTRADICTIONS_PER_MATCH
 
 
-class _Transform(NamedTuple):
+class Transform(NamedTuple):
     """Maps an offset p from one pole to shift_m + rotation p from another, which is lag_s newer."""
 
     shift_m: complex
@@ -112,6 +127,7 @@ class _Replay(NamedTuple):
     track_support: int
     divergence_ratio: float  # per track
     is_partial: bool  # most samples that the other pole uploaded are incomplete
+    is_coincidental: bool
 
 
 @internal_kernel
@@ -147,6 +163,7 @@ def _write_sample(state: CalibrationState, group: Record, member: int) -> None:
 def _append_samples(state: CalibrationState, group: Record) -> None:
     for member in range(group.member_count):
         _write_sample(state, group, member)
+    group.sample_frames[group.sample_count % HISTORY_LENGTH] = state.scene[0].frame
     group.sample_count, group.sample_frame = group.sample_count + 1, state.scene[0].frame
 
 
@@ -157,17 +174,10 @@ def _get_pair_overlap(group: Record, first: int, second: int, category: int) -> 
 
 
 @internal_kernel
-def _count_sighting(overlap: Record, is_matched: bool) -> None:
-    overlap.shared_count = _OVERLAP_RETENTION * overlap.shared_count + 1
-    overlap.matched_count = _OVERLAP_RETENTION * overlap.matched_count + is_matched
-
-
-@internal_kernel
-def _update_overlap(overlap: Record) -> None:
-    """Set overlap.is_proven if its counts suffice."""
-    share = _MIN_CONFIRMED_OVERLAP_SHARE if overlap.verdict == _ACCEPTED else _MIN_OVERLAP_SHARE
-    min_count = max(_MIN_OVERLAP_COUNT - 0.5, share * overlap.shared_count)
-    overlap.is_proven |= overlap.matched_count >= min_count
+def _count_sighting(overlap: Record, is_matched: bool, speed_m_s: float) -> None:
+    weight = min(speed_m_s / _FULL_WEIGHT_SPEED_M_S, 1.0)
+    overlap.shared_count = _OVERLAP_RETENTION * overlap.shared_count + weight
+    overlap.matched_count = _OVERLAP_RETENTION * overlap.matched_count + weight * is_matched
 
 
 @internal_kernel
@@ -176,6 +186,17 @@ def _find_agreed_categories(group: Record, first: int, second: int) -> int:
     for category in range(CATEGORY_COUNT):
         category_mask |= _get_pair_overlap(group, first, second, category).is_proven << category
     return category_mask
+
+
+@kernel
+def find_agreed_members(group: Record, category_mask: int) -> int:
+    """Return the mask of the members that have agreed with another within category_mask."""
+    mask = 0
+    for second in range(group.member_count):
+        for first in range(second):
+            if _find_agreed_categories(group, first, second) & category_mask:
+                mask |= 1 << first | 1 << second
+    return mask
 
 
 @internal_kernel
@@ -196,14 +217,16 @@ def _is_pair_changed(group: Record, member_mask: int, first: int, second: int) -
 
 
 @internal_kernel
-def has_agreed_witness(scene: Record, group: Record, row: int) -> bool:
-    """Return whether the candidate changes a match of row between two poles that have agreed.
+def has_agreed_witness(scene: Record, group: Record, row: int, gain: float) -> bool:
+    """Return whether the candidate's gain on row concerns two poles that have agreed.
 
     The scene must hold the candidate's ratio_sums, and the witness_masks of group.current.
     """
     member, category = int(scene.members[row]), get_category(scene, row)
     for other in range(group.member_count):
-        has_match = scene.ratio_sums[row, other] > 0 or scene.witness_masks[row] >> other & 1 == 1
+        # A match that the candidate loses cannot be the source of a gain.
+        is_lost = gain < 0 and scene.witness_masks[row] >> other & 1 == 1
+        has_match = scene.ratio_sums[row, other] > 0 or is_lost
         is_changed = has_match and _is_pair_changed(group, group.candidate_mask, member, other)
         if is_changed and has_agreement(group, member, other, category):
             return True
@@ -216,35 +239,10 @@ def has_overlap_lead(group: Record) -> bool:
     return bool(group.candidate_overlap_lead >= _MIN_OVERLAP_LEAD)
 
 
-@kernel
-def record_history(state: CalibrationState, group: Record) -> None:
-    """Sample the scene if it has moving objects. It must hold witness_masks and dissent_masks."""
-    scene = state.scene[0]
-    if scene.frame - group.sample_frame < _PERIOD_FRAMES:
-        return
-    moving_count = 0
-    for row in range(scene.starts[group.member_count]):
-        if not _is_moving(scene, row):
-            continue
-        moving_count, category = moving_count + 1, get_category(scene, row)
-        shared_mask = scene.witness_masks[row] | scene.dissent_masks[row]
-        for other in range(group.member_count):
-            if shared_mask >> other & 1:
-                is_matched = scene.ratio_sums[row, other] > _MIN_OVERLAP_RATIO
-                overlap = _get_pair_overlap(group, scene.members[row], other, category)
-                _count_sighting(overlap, is_matched)
-    for category in range(CATEGORY_COUNT):
-        for second in range(group.member_count):
-            for first in range(second):
-                _update_overlap(_get_pair_overlap(group, first, second, category))
-    if moving_count:
-        _append_samples(state, group)
-
-
 @internal_kernel
-def _compute_transform(group: Record, errors: Errors, first: int, second: int) -> _Transform:
+def compute_transform(group: Record, errors: Errors, first: int, second: int) -> Transform:
     rotation = cmath.rect(1.0, -errors[second, HEADING])
-    return _Transform(
+    return Transform(
         (get_origin(group, errors, first) - get_origin(group, errors, second)) * rotation,
         cmath.rect(1.0, errors[first, HEADING]) * rotation,
         errors[first, LATENCY] - errors[second, LATENCY],
@@ -253,17 +251,20 @@ def _compute_transform(group: Record, errors: Errors, first: int, second: int) -
 
 @internal_kernel
 def _compute_residual(
-    transform: _Transform, own: Record, index: int, other: Record, row: int
+    transform: Transform, own: Record, index: int, other: Record, row: int
 ) -> tuple[complex, float]:
     """Return the residual of other's row against row index of own, and their interval."""
     interval_s = own.ages_s[index] - other.ages_s[row] + transform.lag_s
-    offset_m = own.offsets_m[index] + own.velocities_m_s[index] * interval_s
+    velocity_m_s = complex(own.velocities_m_s[index])
+    if velocity_m_s == 0:  # a new slot has no velocity yet
+        velocity_m_s = other.velocities_m_s[row] * transform.rotation.conjugate()
+    offset_m = own.offsets_m[index] + velocity_m_s * interval_s
     return other.offsets_m[row] - transform.shift_m - transform.rotation * offset_m, interval_s
 
 
 @internal_kernel
 def _find_nearest(
-    transform: _Transform, own: Record, index: int, other: Record
+    transform: Transform, own: Record, index: int, other: Record
 ) -> tuple[int, complex]:
     """Return other's row nearest to row index of own (or -1), and its residual."""
     best_row, best_residual_m, best_m2 = -1, 0j, math.inf
@@ -286,8 +287,8 @@ def _find_slot_row(sample: Record, slot_index: int) -> int:
 
 @internal_kernel
 def _fit_shift(
-    transform: _Transform, own: RecordArray, other: RecordArray, gate_m: float
-) -> _Transform:
+    transform: Transform, own: RecordArray, other: RecordArray, gate_m: float
+) -> Transform:
     """Return transform, shifted by the mean of the moving objects' residuals below gate_m."""
     total_m, count = 0j, 0
     for position, sample in enumerate(own):
@@ -297,12 +298,12 @@ def _fit_shift(
                 if row >= 0 and abs(residual_m) < gate_m:
                     total_m, count = total_m + residual_m, count + 1
     shift_m = transform.shift_m + total_m / max(count, 1)
-    return _Transform(shift_m, transform.rotation, transform.lag_s)
+    return Transform(shift_m, transform.rotation, transform.lag_s)
 
 
 @internal_kernel
 def _score_sighting(
-    transform: _Transform, survey: _Transform, own: Record, index: int, other: Record, row: int
+    transform: Transform, survey: Transform, own: Record, index: int, other: Record, row: int
 ) -> int:
     """Return the support that row index of own gets from other's row, or 0 if they do not match."""
     if row < 0:
@@ -329,6 +330,16 @@ def _score_sighting(
     return 1 if abs(offset_m) > _MIN_PAVEMENT_OFFSET_M else _DISTINCT_SAMPLE_SUPPORT
 
 
+@internal_kernel
+def _match_decoy(transform: Transform, own: Record, index: int, other: Record, sign: int) -> bool:
+    """Return whether other matches the decoy of row index of own, ahead of it if sign is 1."""
+    direction = transform.rotation * own.velocities_m_s[index] / abs(own.velocities_m_s[index])
+    shift_m = transform.shift_m + sign * _DECOY_OFFSET_M * direction
+    decoy = Transform(shift_m, transform.rotation, transform.lag_s)
+    row, _ = _find_nearest(decoy, own, index, other)
+    return _score_sighting(decoy, decoy, own, index, other, row) > 0
+
+
 @kernel
 def _replay_history(
     state: CalibrationState,
@@ -347,12 +358,13 @@ def _replay_history(
     own_samples = state.history[group.pole_rows[first], :count]
     other_samples = state.history[group.pole_rows[second], :count]
     monitor = state.monitors[group.pole_rows[second]]
-    survey = _compute_transform(group, group.priors, first, second)
-    transform = _compute_transform(group, errors, first, second)
+    survey = compute_transform(group, group.priors, first, second)
+    transform = compute_transform(group, errors, first, second)
     transform = _fit_shift(transform, own_samples, other_samples, gate_m)
     transform = _fit_shift(transform, own_samples, other_samples, gate_m / 2)
     support = match_count = contradiction_count = complete_excess = 0
     track_support = track_count = divergence_count = matched_sample_count = 0
+    moving_count = decoy_count = 0
     for step in range(count):
         position = (group.sample_count + step) % count
         own, other = own_samples[position], other_samples[position]
@@ -364,6 +376,8 @@ def _replay_history(
             own.partner_slots[index], category = NO_SLOT, own.categories[index]
             if own.velocities_m_s[index] == 0 or not category_mask >> category & 1:
                 continue
+            moving_count += 1
+            decoy_count += _match_decoy(transform, own, index, other, 1 - 2 * (step & 1))
             last = _find_slot_row(previous, own.slot_indices[index]) if step else -1
             row = _find_slot_row(other, previous.partner_slots[last]) if last >= 0 else -1
             score = _score_sighting(transform, survey, own, index, other, row)
@@ -385,6 +399,7 @@ def _replay_history(
                 contradiction_count += own.miss_counts[index] >= _MIN_MISS_COUNT
         support += sample_support
         matched_sample_count += sample_support > 0
+    has_decoys = decoy_count >= max(_MIN_DECOY_SHARE * match_count, _MIN_DECOY_COUNT)
     return _Replay(
         support,
         matched_sample_count,
@@ -392,12 +407,55 @@ def _replay_history(
         track_support,
         divergence_count / max(track_count, 1),
         complete_excess < 0,
+        has_decoys and 2 * match_count < moving_count,
     )
 
 
 @internal_kernel
 def _is_partial(forward: _Replay, backward: _Replay) -> bool:
     return forward.is_partial or backward.is_partial
+
+
+@kernel
+def _update_overlap(
+    state: CalibrationState, group: Record, first: int, second: int, category: int
+) -> None:
+    """Set is_proven for two members and category, if enough matches are no coincidences."""
+    overlap = _get_pair_overlap(group, first, second, category)
+    share = _MIN_CONFIRMED_OVERLAP_SHARE if overlap.verdict == _ACCEPTED else _MIN_OVERLAP_SHARE
+    min_count = max(_MIN_OVERLAP_COUNT - 0.5, share * overlap.shared_count)
+    if overlap.is_proven or overlap.matched_count < min_count:
+        return
+    errors = group.current.errors
+    forward = _replay_history(state, group, errors, (first, second), 1 << category, 0.0)
+    backward = _replay_history(state, group, errors, (second, first), 1 << category, 0.0)
+    is_coincidental = forward.is_coincidental or backward.is_coincidental
+    overlap.is_proven = _is_partial(forward, backward) or not is_coincidental
+
+
+@kernel
+def record_history(state: CalibrationState, group: Record) -> None:
+    """Sample the scene if it has moving objects. It must hold witness_masks and dissent_masks."""
+    scene = state.scene[0]
+    if scene.frame - group.sample_frame < _PERIOD_FRAMES:
+        return
+    moving_count = 0
+    for row in range(scene.starts[group.member_count]):
+        if not _is_moving(scene, row):
+            continue
+        moving_count, category = moving_count + 1, get_category(scene, row)
+        shared_mask = scene.witness_masks[row] | scene.dissent_masks[row]
+        for other in range(group.member_count):
+            if shared_mask >> other & 1:
+                is_matched = scene.ratio_sums[row, other] > _MIN_OVERLAP_RATIO
+                overlap = _get_pair_overlap(group, scene.members[row], other, category)
+                _count_sighting(overlap, is_matched, measure_speed(scene, row))
+    for category in range(CATEGORY_COUNT):
+        for second in range(group.member_count):
+            for first in range(second):
+                _update_overlap(state, group, first, second, category)
+    if moving_count:
+        _append_samples(state, group)
 
 
 @internal_kernel
@@ -418,6 +476,8 @@ def _check_pair(forward: _Replay, backward: _Replay) -> int:
     """Return the verdict of one pair of poles. Partial uploads refute nothing."""
     if _is_partial(forward, backward):
         return _ACCEPTED if forward.support or backward.support else _UNDECIDED
+    if forward.is_coincidental and backward.is_coincidental:
+        return _REFUTED
     for replay in (forward, backward):
         is_subset = replay.contradiction_ratio <= _MAX_SUBSET_RATIO
         if is_subset and replay.support >= _MIN_SUBSET_SUPPORT:
@@ -440,7 +500,7 @@ def _measure_occlusion(state: CalibrationState, group: Record, member_mask: int)
             forward = _replay_history(state, group, errors, (first, second), mask, 0.0)
             backward = _replay_history(state, group, errors, (second, first), mask, 0.0)
             if _is_occluded(forward) and _is_occluded(backward):
-                ratio = min(forward.contradiction_ratio, backward.contradiction_ratio)
+                ratio = max(forward.contradiction_ratio, backward.contradiction_ratio)
                 max_ratio = max(max_ratio, ratio)
     return max_ratio
 
@@ -475,7 +535,7 @@ def _check_history(
         for first in range(second):
             if not _is_pair_changed(group, member_mask, first, second):
                 continue
-            mask = _ALL_CATEGORIES_MASK
+            mask = ALL_CATEGORIES_MASK
             forward = _replay_history(state, group, errors, (first, second), mask, gate_m)
             backward = _replay_history(state, group, errors, (second, first), mask, gate_m)
             verdict = _check_pair(forward, backward)
@@ -486,7 +546,7 @@ def _check_history(
             is_supported |= verdict == _UNDECIDED and support > 0
             is_partial |= _is_partial(forward, backward)
             sample_count = max(forward.matched_sample_count, backward.matched_sample_count)
-            if sample_count >= min_sample_count:
+            if sample_count >= min_sample_count and verdict != _REFUTED:
                 total_support += support * _is_uncontradicted(forward, backward)
                 occluded_support += _get_occluded_support(forward, backward, max_ratio)
     has_occlusion = max_ratio > _MAX_CONTRADICTIONS_PER_MATCH
@@ -498,13 +558,26 @@ def _check_history(
 
 
 @internal_kernel
+def needs_history(group: Record) -> bool:
+    """Return whether the candidate is a correction that rests on poles that have not agreed."""
+    corrected_mask = find_corrected_members(group, group.candidate.errors) & group.candidate_mask
+    return corrected_mask != 0 and not has_overlap_lead(group)
+
+
+@internal_kernel
+def is_joint_candidate(group: Record) -> bool:
+    """Return whether the candidate changes several members, but not all."""
+    mask = group.candidate_mask
+    return bool(mask & mask - 1 != 0 and mask != (1 << group.member_count) - 1)
+
+
+@internal_kernel
 def check_candidate_history(state: CalibrationState, group: Record) -> bool:
     """Return whether past traffic allows the group's candidate. Reject it if it is refuted."""
     errors, mask = group.candidate.errors, group.candidate_mask
-    if not find_corrected_members(group, errors) & mask or has_overlap_lead(group):
+    if not needs_history(group):
         return True
-    is_joint = mask & mask - 1 != 0 and mask != (1 << group.member_count) - 1
-    min_sample_count = _MIN_JOINT_SAMPLE_COUNT * is_joint
+    min_sample_count = _MIN_JOINT_SAMPLE_COUNT * is_joint_candidate(group)
     verdict = _check_history(state, group, errors, mask, _FIT_GATE_M, min_sample_count)
     if verdict == _REFUTED:
         group.candidate_mask = 0
@@ -513,18 +586,14 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
 
 
 @internal_kernel
-def check_lag_history(state: CalibrationState, group: Record, mask: int, lag_s: float) -> bool:
-    """Return whether past traffic allows delaying the members in mask. Overwrites the bridge."""
+def check_lag_history(state: CalibrationState, group: Record, mask: int, errors: Errors) -> bool:
+    """Return whether past traffic allows errors, which delay the members in mask."""
     min_frame = max(state.scene[0].frame - _MAX_LAG_SUPPORT_AGE_FRAMES, 1)
     for second in range(group.member_count):
         for first in range(second):
             is_supported = group.lag_support_frames[first, second] >= min_frame
             if is_supported and _is_pair_changed(group, mask, first, second):
                 return True
-    errors = state.bridge[0].current.errors
-    copy_errors(errors, group.current.errors, -1)
-    for member in range(group.member_count):
-        errors[member, LATENCY] += lag_s * (mask >> member & 1)
     verdict = _check_history(state, group, errors, mask, 0.0, 0)
     if verdict == _REFUTED:
         group.lag_evidence[:] = 0.0
@@ -537,15 +606,15 @@ def _may_share_users(state: CalibrationState, group: Record, first: int, second:
     if _find_agreed_categories(group, first, second):
         return True
     errors = group.current.errors
-    forward = _replay_history(state, group, errors, (first, second), _ALL_CATEGORIES_MASK, 0.0)
-    backward = _replay_history(state, group, errors, (second, first), _ALL_CATEGORIES_MASK, 0.0)
+    forward = _replay_history(state, group, errors, (first, second), ALL_CATEGORIES_MASK, 0.0)
+    backward = _replay_history(state, group, errors, (second, first), ALL_CATEGORIES_MASK, 0.0)
     has_match = forward.support + backward.support > 0
     is_refuted = _check_pair(forward, backward) == _REFUTED
     return _is_partial(forward, backward) or (has_match and not is_refuted)
 
 
 @internal_kernel
-def _find_component(state: CalibrationState, group: Record, member: int) -> int:
+def find_component(state: CalibrationState, group: Record, member: int) -> int:
     """Return the mask of the members that a chain of shared road users connects with member."""
     component_mask, visited_mask = 1 << member, 0
     while visited_mask != component_mask:
@@ -559,7 +628,7 @@ def _find_component(state: CalibrationState, group: Record, member: int) -> int:
 
 
 @internal_kernel
-def _find_min_latency(group: Record, errors: Errors, member_mask: int) -> float:
+def find_min_latency(group: Record, errors: Errors, member_mask: int) -> float:
     """Return the lowest latency beyond the priors among the members in member_mask."""
     min_s = math.inf
     for member in range(group.member_count):
@@ -578,10 +647,10 @@ def restrict_latency_change(state: CalibrationState, group: Record, previous: Er
     for start in range(group.member_count):
         if visited_mask >> start & 1:
             continue
-        mask = _find_component(state, group, start)
+        mask = find_component(state, group, start)
         visited_mask |= mask
-        previous_s = max(_find_min_latency(group, previous, mask), 0.0)
-        excess_s = max(_find_min_latency(group, errors, mask) - previous_s, 0.0)
+        previous_s = max(find_min_latency(group, previous, mask), 0.0)
+        excess_s = max(find_min_latency(group, errors, mask) - previous_s, 0.0)
         for member in range(group.member_count):
             errors[member, LATENCY] -= excess_s * (mask >> member & 1)
 
@@ -602,7 +671,7 @@ def _measure_pair_agreement(
 ) -> float:
     """Count the matches of the newest sample_count samples, each weighted by its closeness."""
     first, second = pair
-    transform, agreement = _compute_transform(group, errors, first, second), 0.0
+    transform, agreement = compute_transform(group, errors, first, second), 0.0
     for step in range(max(group.sample_count - sample_count, 0), group.sample_count):
         own = state.history[group.pole_rows[first], step % HISTORY_LENGTH]
         other = state.history[group.pole_rows[second], step % HISTORY_LENGTH]
@@ -662,18 +731,15 @@ def replace_shift_by_lag(state: CalibrationState, group: Record) -> bool:
     """
     _append_samples(state, group)
     current, errors = group.current.errors, state.bridge[0].current.errors
-    best_mask, best_lag_s, all_mask = 0, 0.0, (1 << group.member_count) - 1
-    best_agreement = 0.0
+    best_mask, best_lag_s, best_agreement = 0, 0.0, 0.0
     for member in range(group.member_count):
-        for mask in (1 << member, all_mask & ~(1 << member)):
-            min_agreement = _MIN_AGREEMENT_SHARE * _measure_agreement(
-                state, group, current, mask, 1
-            )
-            for step in range(_MIN_LAG_STEPS, _MAX_LAG_STEPS + 1):
-                _set_surveyed_lag(group, errors, mask, step * _LAG_STEP_S)
-                agreement = _measure_agreement(state, group, errors, mask, 1)
-                if agreement > max(min_agreement, best_agreement):
-                    best_mask, best_lag_s, best_agreement = mask, step * _LAG_STEP_S, agreement
+        mask = 1 << member
+        min_agreement = _MIN_AGREEMENT_SHARE * _measure_agreement(state, group, current, mask, 1)
+        for step in range(_MIN_LAG_STEPS, _MAX_LAG_STEPS + 1):
+            _set_surveyed_lag(group, errors, mask, step * _LAG_STEP_S)
+            agreement = _measure_agreement(state, group, errors, mask, 1)
+            if agreement > max(min_agreement, best_agreement):
+                best_mask, best_lag_s, best_agreement = mask, step * _LAG_STEP_S, agreement
     if not best_mask:
         return False
     # The latency must also explain the history at least as well as the plain survey does.
@@ -689,6 +755,102 @@ def replace_shift_by_lag(state: CalibrationState, group: Record) -> bool:
         return False
     copy_errors(current, errors, -1)
     return True
+
+
+@internal_kernel
+def _measure_gain(state: CalibrationState, group: Record, previous: Errors, member: int) -> float:
+    mask, count = 1 << member, _MIN_TRACK_SAMPLES
+    agreement = _measure_agreement(state, group, group.current.errors, mask, count)
+    return agreement - _measure_agreement(state, group, previous, mask, count)
+
+
+@kernel
+def restrict_pose_change(state: CalibrationState, group: Record, previous: Errors) -> None:
+    """Undo a correction of the whole group for each surveyed member that gains little by it."""
+    max_gain, mask = 0.0, 0
+    for member in range(group.member_count):
+        max_gain = max(max_gain, _measure_gain(state, group, previous, member))
+    for member in range(group.member_count * (max_gain > 0)):
+        sample = state.history[group.pole_rows[member], (group.sample_count - 1) % HISTORY_LENGTH]
+        is_partial = sample.row_count > 0 and not sample.is_complete
+        is_unsupported = _measure_gain(state, group, previous, member) < _MIN_GAIN_SHARE * max_gain
+        has_moved = group.movement_log_odds[member] > 0
+        mask |= (is_unsupported and not (is_partial or has_moved)) << member
+    copy_errors(group.current.errors, previous, mask & ~find_corrected_members(group, previous))
+
+
+@internal_kernel
+def schedule_retests(group: Record, monitors: RecordArray) -> None:
+    """Have later samples test the candidate. An anchor may move its correction to any member."""
+    corrected_mask = find_corrected_members(group, group.current.errors) & ~group.candidate_mask
+    first_count = group.sample_count + _MIN_RETEST_DELAY_SAMPLES
+    group.retest_sample_count = max(group.retest_sample_count, first_count)
+    for member in range(group.member_count):
+        if not corrected_mask >> member & 1:
+            monitors[group.pole_rows[member]].retest_count = _RETEST_COUNT
+
+
+@internal_kernel
+def find_retested_members(group: Record, monitors: RecordArray) -> int:
+    """Return the mask of the members whose correction may still be withdrawn."""
+    mask = 0
+    for member in range(group.member_count):
+        mask |= (monitors[group.pole_rows[member]].retest_count > 0) << member
+    return mask & find_corrected_members(group, group.current.errors)
+
+
+@internal_kernel
+def postpone_retests(group: Record) -> None:
+    """Wait until the samples from before a new fault are gone, since they refute its correction."""
+    group.retest_sample_count = group.sample_count + HISTORY_LENGTH
+
+
+@internal_kernel
+def _find_refuted_component(state: CalibrationState, group: Record, member: int) -> int:
+    """Return the members that match member, if at least as many others refute them. Otherwise 0."""
+    errors, mask = group.current.errors, ALL_CATEGORIES_MASK
+    component_mask, refuted_excess = 1 << member, -1
+    for other in range(group.member_count):
+        if other == member:
+            continue
+        forward = _replay_history(state, group, errors, (member, other), mask, _FIT_GATE_M)
+        backward = _replay_history(state, group, errors, (other, member), mask, _FIT_GATE_M)
+        ratio = min(forward.contradiction_ratio, backward.contradiction_ratio)
+        if ratio > _MIN_WITHDRAWAL_RATIO and _check_pair(forward, backward) == _REFUTED:
+            refuted_excess += not state.monitors[group.pole_rows[other]].is_excluded
+        elif forward.support + backward.support:
+            component_mask, refuted_excess = component_mask | 1 << other, refuted_excess - 1
+    return component_mask if refuted_excess >= 0 else 0
+
+
+@kernel
+def withdraw_refuted_corrections(state: CalibrationState, group: Record) -> int:
+    """Restore the survey of poles whose retest fails, and return their mask. Call per sample."""
+    errors, tested_mask = group.current.errors, find_retested_members(group, state.monitors)
+    for member in range(group.member_count):
+        monitor = state.monitors[group.pole_rows[member]]
+        monitor.retest_count = max(monitor.retest_count - 1, 0)
+    member = group.sample_count % group.member_count
+    if not tested_mask >> member & 1 or group.sample_count < group.retest_sample_count:
+        return 0
+    mask = _find_refuted_component(state, group, member)
+    if not mask or mask & ~tested_mask:
+        return 0
+    for other in range(group.member_count):
+        if (tested_mask & ~mask) >> other & 1:
+            other_mask = _find_refuted_component(state, group, other)
+            mask |= 0 if other_mask & ~tested_mask else other_mask
+    if mask == find_corrected_members(group, errors):
+        errors[COMMON, HEADING] = group.priors[COMMON, HEADING]
+    for first in range(group.member_count):
+        if mask >> first & 1:
+            for column in (X, Y, HEADING, LATENCY):
+                errors[first, column] = group.priors[first, column]
+        for second in range(first):
+            for category in range(CATEGORY_COUNT * _is_pair_changed(group, mask, first, second)):
+                overlap = _get_pair_overlap(group, first, second, category)
+                overlap.is_proven = overlap.matched_count = 0
+    return mask
 
 
 @kernel

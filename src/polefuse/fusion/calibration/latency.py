@@ -51,6 +51,7 @@ _COINCIDENCE_SCORE: Final = 0.5
 _COINCIDENCE_M: Final = 6.0
 _MAX_GAIN: Final = 7.0  # per comparison, so that one late image decides nothing
 _MIN_SUPPORT_GAIN: Final = 0.5  # from which a lag explains a sighting
+_DEFERRED_RETENTION: Final = 0.8
 _UNSETTLED_EVIDENCE: Final = 3.0
 # The negative prior log-odds of a change by each lag, of each late pole, and of a late majority.
 # A small lag costs more because a sensor's persistent error resembles it.
@@ -197,6 +198,13 @@ def detect_lag(
             if log_odds > best_log_odds:
                 best_mask, best_lag_s, best_log_odds = mask, _LAGS_S[lane], log_odds
     return best_mask, best_lag_s
+
+
+@internal_kernel
+def defer_lag(group: Record, mask: int) -> None:
+    """Reduce the evidence of a lag that is not confirmed, so that it hides no other one."""
+    evidence = load_vector(group.lag_evidence, mask * LANE_COUNT)
+    store_vector(group.lag_evidence, mask * LANE_COUNT, _DEFERRED_RETENTION * evidence)
 
 
 @internal_kernel

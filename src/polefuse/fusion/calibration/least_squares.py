@@ -21,7 +21,6 @@ from polefuse.fusion.calibration.matching import (
 from polefuse.fusion.calibration.priors import (
     MAX_DEVIATIONS,
     USUAL_SIGMAS,
-    Errors,
     evaluate_prior,
     get_movement_log_odds,
     measure_deviation,
@@ -126,9 +125,9 @@ def _add_pair(
 
 
 @internal_kernel
-def _add_prior(system: Record, group: Record, errors: Errors, column: int) -> None:
+def _add_prior(system: Record, group: Record, estimate: Record, column: int) -> None:
     """Add the prior of one column to system, eliminating and updating the COMMON row."""
-    size = group.member_count * ERROR_COUNT
+    size, errors = group.member_count * ERROR_COUNT, estimate.errors
     deviation = measure_deviation(group, errors, COMMON, column)
     log_odds = get_movement_log_odds(group, COMMON, column)
     total = evaluate_prior(deviation, COMMON, column, log_odds)[1]
@@ -145,8 +144,10 @@ def _add_prior(system: Record, group: Record, errors: Errors, column: int) -> No
             survey_weight = math.exp(-((abs(offset_m) / tolerance_m) ** 4))
             precision *= survey_weight
             damping *= max(survey_weight, _MIN_DAMPING_SHARE)
-        total, moment = total + precision, moment + precision * deviation
         unknown = member * ERROR_COUNT + column
+        # A pole without pairs must not drift towards the heading error of the others.
+        precision *= column != HEADING or estimate.information[unknown * size + unknown] > 0
+        total, moment = total + precision, moment + precision * deviation
         system[unknown, unknown] += precision + damping
         system[unknown, size] -= precision * deviation
         system[size, member] = precision
@@ -184,7 +185,7 @@ def _take_step(system: Record, group: Record, estimate: Record, free_mask: int) 
         for column in range(row, size):
             system[row, column] = estimate.information[row * size + column]
     for column in range(ERROR_COUNT):
-        _add_prior(system, group, estimate.errors, column)
+        _add_prior(system, group, estimate, column)
     _solve_system(system, size, free_mask)
     for row in range(size):
         index = row // ERROR_COUNT, row % ERROR_COUNT

@@ -9,7 +9,13 @@ import cmath
 import math
 from typing import Final, NamedTuple
 
-from polefuse.fusion.calibration.matching import get_position, match_sightings, project_sightings
+from polefuse.fusion.calibration.field_of_view import is_in_view
+from polefuse.fusion.calibration.matching import (
+    get_position,
+    get_sighting,
+    match_sightings,
+    project_sightings,
+)
 from polefuse.fusion.calibration.state import HEADING, X, Y
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
@@ -37,6 +43,11 @@ _CARRIAGEWAY_WIDTH_M: Final = 15.0  # four lanes, and the errors of their sighti
 # if their displacements across the carriageway differ by more than this.
 _MIN_TURNED_SHARE: Final = 0.7
 _MAX_LATERAL_SPREAD_M: Final = 2.5
+# The visible landmarks may be this multiple of the sightings, and this many more.
+_MAX_LANDMARK_RATIO: Final = 1.5
+_MAX_LANDMARK_EXCESS: Final = 5
+# In a crowd, a true motion also pairs each sighting with up to this many of its neighbours.
+_MAX_NEIGHBOUR_COUNT: Final = 3
 
 
 class Motion(NamedTuple):
@@ -136,3 +147,41 @@ def may_be_traffic(scene: Record, group: Record, landmarks: RecordArray, motion:
     is_turn = max_lateral_m - min_lateral_m > _MAX_LATERAL_SPREAD_M
     is_turn &= match_count >= _MIN_TURNED_SHARE * scene.starts[1]
     return travel_m != 0 and not is_turn and left_m - right_m < _CARRIAGEWAY_WIDTH_M
+
+
+@kernel
+def has_lost_landmarks(
+    scene: Record, group: Record, landmarks: RecordArray, monitor: Record, motion: Motion
+) -> bool:
+    """Return whether motion leaves far more of the newest landmarks in view than have sightings.
+
+    A motion of the pole removes no object, so the sightings are then of other objects.
+    """
+    newest_frame = visible_count = 0
+    for row in range(scene.starts[1], scene.starts[2]):
+        landmark = get_sighting(scene, group, landmarks, row)
+        if landmark.frame > newest_frame:
+            newest_frame, visible_count = landmark.frame, 0
+        offset_m = (get_position(scene, row) - motion.shift_m) * cmath.rect(1.0, -motion.turn_rad)
+        if landmark.frame == newest_frame:
+            visible_count += is_in_view(monitor, offset_m, landmark.category)
+    return bool(visible_count > _MAX_LANDMARK_RATIO * scene.starts[1] + _MAX_LANDMARK_EXCESS)
+
+
+@kernel
+def matches_other_objects(
+    scene: Record, group: Record, landmarks: RecordArray, alive_mask: int, motion: Motion
+) -> bool:
+    """Return whether motion mostly pairs objects that the pole sees at the same time.
+
+    Partial uploads show other objects in turn, and one row of a queue resembles the next.
+    """
+    score_motion(scene, group, landmarks, motion.shift_m, motion.turn_rad)
+    distinct_excess = 0
+    for pair in range(scene.pair_count):
+        if scene.pair_ratios[pair] > _MATCH_RATIO:
+            index = get_sighting(scene, group, landmarks, scene.pair_rows[pair, 0]).token_index
+            other = get_sighting(scene, group, landmarks, scene.pair_rows[pair, 1]).token_index
+            is_distinct = index != other and alive_mask >> other & 1 == 1
+            distinct_excess += 1 if is_distinct else -_MAX_NEIGHBOUR_COUNT
+    return distinct_excess > 0

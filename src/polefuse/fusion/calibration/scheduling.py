@@ -3,18 +3,16 @@
 import math
 from typing import Final
 
-import numpy as np
-from numpy.typing import NDArray
-
 from polefuse.constants import FRAME_PERIOD_S
 from polefuse.fusion.calibration.anchoring import anchor_group
 from polefuse.fusion.calibration.candidates import (
     adopt_candidate,
+    defer_candidate,
     evaluate_candidate,
     is_candidate_verified,
     propose_candidate,
 )
-from polefuse.fusion.calibration.continuity import expire_landmarks, track_motion
+from polefuse.fusion.calibration.continuity import expire_landmarks, record_summary, track_motion
 from polefuse.fusion.calibration.field_of_view import extend_view, publish_visibilities
 from polefuse.fusion.calibration.health import (
     check_members,
@@ -28,11 +26,16 @@ from polefuse.fusion.calibration.history import (
     discard_refuted_pairs,
     has_overlap_lead,
     has_shifted_member,
+    needs_history,
+    postpone_retests,
     record_history,
     replace_shift_by_lag,
     restrict_latency_change,
+    restrict_pose_change,
+    schedule_retests,
+    withdraw_refuted_corrections,
 )
-from polefuse.fusion.calibration.latency import adopt_lag, detect_lag
+from polefuse.fusion.calibration.latency import adopt_lag, defer_lag, detect_lag
 from polefuse.fusion.calibration.least_squares import refine_estimate, reset_estimate
 from polefuse.fusion.calibration.matching import (
     get_origin,
@@ -43,7 +46,8 @@ from polefuse.fusion.calibration.matching import (
 )
 from polefuse.fusion.calibration.noise import update_noise
 from polefuse.fusion.calibration.pooling import compute_heading_log_odds, pool_errors
-from polefuse.fusion.calibration.priors import find_corrected_members
+from polefuse.fusion.calibration.priors import MAX_LATENCY_S, find_corrected_members
+from polefuse.fusion.calibration.review import check_candidate_users, check_delays, review_member
 from polefuse.fusion.calibration.search import copy_errors, search_errors, search_survey
 from polefuse.fusion.calibration.sightings import (
     add_sightings,
@@ -62,12 +66,11 @@ from polefuse.fusion.calibration.state import (
 )
 from polefuse.fusion.forgetting import forget_pole
 from polefuse.fusion.geometry import clip_magnitude, wrap_angle
+from polefuse.fusion.interface import Coverage
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 from polefuse.simd.reference import Reference
 
-# A pole that lags more than this is excluded, because its objects may have braked or turned since.
-MAX_LATENCY_S: Final = 0.5
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
 _MIN_COVERAGE: Final = 0.9
@@ -161,6 +164,52 @@ def _score_scene(scene: Record, group: Record) -> None:
         scene.current_scores[row] = score_row(scene, group, row)
 
 
+@internal_kernel
+def _check_candidate(state: CalibrationState, group: Record) -> bool:
+    """Return whether past traffic allows the group's candidate."""
+    if not check_candidate_history(state, group):
+        return False
+    if check_delays(state, group, group.candidate.errors) and check_candidate_users(state, group):
+        return True
+    defer_candidate(group)
+    return False
+
+
+@internal_kernel
+def _check_lag(state: CalibrationState, group: Record, mask: int, lag_s: float) -> bool:
+    """Return whether past traffic allows delaying the members in mask. Overwrites the bridge."""
+    errors = state.bridge[0].current.errors
+    copy_errors(errors, group.current.errors, -1)
+    for member in range(group.member_count):
+        errors[member, LATENCY] += lag_s * (mask >> member & 1)
+    if not check_lag_history(state, group, mask, errors):
+        return False
+    if check_delays(state, group, errors):
+        return True
+    defer_lag(group, mask)
+    return False
+
+
+@kernel
+def _review_history(state: CalibrationState, group: Record) -> None:
+    """Replace or withdraw errors that past traffic contradicts. Call once for each sample."""
+    changed_mask = 0
+    for member in range(group.member_count):
+        if review_member(state, group, member):
+            changed_mask, state.monitors[group.pole_rows[member]].retest_count = 1 << member, 0
+            break
+    changed_mask = changed_mask or withdraw_refuted_corrections(state, group)
+    if not changed_mask:
+        return
+    for member in range(group.member_count):
+        if changed_mask >> member & 1:
+            clear_evidence(state.monitors[group.pole_rows[member]])
+    reset_estimate(group.current, group)
+    postpone_retests(group)
+    group.candidate_mask, group.updated_frame = 0, group.compared_frame
+    group.lag_evidence[:], group.anchor_evidence[:] = 0.0, 0.0
+
+
 @kernel
 def _compare_group(state: CalibrationState, group: Record, frame: int, is_coherent: bool) -> None:
     scene, sightings, monitors = state.scene[0], state.sightings, state.monitors
@@ -189,19 +238,26 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
         evaluate_candidate(scene, group, sightings, trusted_mask, elapsed_s)
     group.compared_frame = frame
     is_adopted = group.candidate_mask and is_candidate_verified(sector, group, monitors)
-    is_adopted = is_adopted and check_candidate_history(state, group)
-    if late_mask and not check_lag_history(state, group, late_mask, lag_s):
+    is_adopted = is_adopted and _check_candidate(state, group)
+    if late_mask and not _check_lag(state, group, late_mask, lag_s):
         late_mask = 0
     # Once poles have agreed, a new latency needs no history, and is found before a shift.
     may_be_lag = not has_overlap_lead(group) or has_shifted_member(group)
     previous_errors = state.search[0].errors  # scratch space between searches
     copy_errors(previous_errors, current.errors, -1)
+    if is_adopted and needs_history(group):
+        schedule_retests(group, monitors)
+    elif is_adopted or late_mask:
+        postpone_retests(group)
     if is_adopted:
         sector.pose_fault_count += 1
         for member in range(group.member_count):
             if group.candidate_mask >> member & 1:
                 clear_evidence(monitors[group.pole_rows[member]])
+        is_common = group.candidate_mask == (1 << group.member_count) - 1
         adopt_candidate(group)
+        if is_common:
+            restrict_pose_change(state, group, previous_errors)
     elif late_mask:
         adopt_lag(sector, group, late_mask, lag_s)
         reset_estimate(current, group)
@@ -213,6 +269,8 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
                 group.candidate_mask = 0
         group.lag_evidence[:] = 0.0
         group.updated_frame = frame
+    elif is_coherent and group.sample_frame == frame:
+        _review_history(state, group)
     if group.updated_frame == frame:
         anchor_group(state, group, frame, interval_s)
     if is_adopted or late_mask:
@@ -329,7 +387,7 @@ def _may_suspend(group: Record, monitors: RecordArray, frame: int) -> bool:
 
 @kernel
 def calibrate_frame(
-    reference: Reference, frame: int, fusion: Reference, new_candidates: NDArray[np.float32]
+    reference: Reference, frame: int, fusion: Reference, coverage: Coverage
 ) -> None:
     """Learn from the tokens of frame, after fusion, and update poles for the next frame."""
     state, workspace = reference.value, fusion.value
@@ -342,8 +400,9 @@ def calibrate_frame(
         for member, row in enumerate(group.pole_rows[: group.member_count]):
             pole, monitor, sightings = poles[row], state.monitors[row], state.sightings[row]
             own_tokens = tokens[pole.token_start : pole.token_end]
-            is_complete = new_candidates[row] == 1
-            if new_candidates[row] > _MIN_COVERAGE:
+            record_summary(monitor, coverage, row)
+            is_complete = coverage.new_candidates[row] == 1
+            if coverage.new_candidates[row] > _MIN_COVERAGE:
                 monitor.covered_frame = frame
             # A large upload replaces most sightings, so only those that get compared are needed.
             is_needed = is_due or frame - monitor.upload_frame > period
@@ -362,6 +421,8 @@ def calibrate_frame(
                 state.sector[0].pose_fault_count += 1
                 group.resume_frame, group.alert_end_frame = 0, frame + _ALERT_FRAMES
                 clear_evidence(monitor)
+                postpone_retests(group)
+                monitor.retest_count = 0
                 _publish_group(state, group, poles)
             if monitor.moved_excess:
                 group.resume_frame = 0

@@ -27,6 +27,7 @@ from polefuse.fusion.calibration.state import (
     LATENCY,
     MAX_MEMBERS,
     MONITOR_DTYPE,
+    REVIEW_DTYPE,
     SAMPLE_DTYPE,
     SCENE_DTYPE,
     SECTOR_DTYPE,
@@ -97,6 +98,7 @@ class SectorCalibration:
             variance_priors=prior_values[:, ERROR_COUNT].copy(),
             has_jumped=np.zeros(layout.pole_count, np.bool_),
             scene=np.zeros(1, SCENE_DTYPE),
+            review=np.zeros(1, REVIEW_DTYPE),
             bridge=np.zeros(1, GROUP_DTYPE),
             search=np.zeros(1, SEARCH_DTYPE),
         )
@@ -110,7 +112,7 @@ class SectorCalibration:
 
     def observe_frame(self, frame: int, fusion: Reference, coverage: Coverage) -> None:
         """Learn from the tokens of frame in the Workspace fusion, once they are fused."""
-        calibrate_frame(self._reference, frame, fusion, coverage.new_candidates)
+        calibrate_frame(self._reference, frame, fusion, coverage)
 
     def get_health(self) -> PoleHealth:
         """Return each pole's faults, and its errors beyond those that the bundle declares."""

@@ -43,6 +43,7 @@ def _describe_token(sighting: Record, token: Record, pole: Record, rotation: com
     sighting.radial_m2 = project_covariance(*covariance, token.unit_x, token.unit_y)
     sighting.tangential_m2 = token.xx_m2 + token.yy_m2 - sighting.radial_m2
     sighting.sensor_share, sighting.slot_index = token.position_share, token.slot_index
+    sighting.token_index = token.index
     sighting.reported_age_s = token.age_s - pole.latency_s
     share = 0.0
     for index in range(BUS + 1):

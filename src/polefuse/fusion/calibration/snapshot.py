@@ -7,13 +7,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polefuse.config.layout import SectorLayout
-from polefuse.fusion.calibration.state import COMMON, ERROR_COUNT, CalibrationState
+from polefuse.fusion.calibration.state import CATEGORY_COUNT, COMMON, ERROR_COUNT, CalibrationState
 from polefuse.fusion.poles import BEARING_BIN_COUNT
 from polefuse.fusion.slots import RecordArray
 
 _MONITOR_FIELDS: Final = [
     *((name, "<f2", BEARING_BIN_COUNT) for name in ("seen_counts", "missed_counts")),
     ("miss_evidence", "<f2", BEARING_BIN_COUNT),
+    ("seen_ranges_m", "<f2", (CATEGORY_COUNT, BEARING_BIN_COUNT)),
+    ("retest_count", "<u2", ()),
     *((name, "<f2", ()) for name in ("log_variance", "variance_information")),
     ("search_frame", "<i8", ()),
     *((name, "<f2", ()) for name in ("standstill_evidence", "movement_evidence")),

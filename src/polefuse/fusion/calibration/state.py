@@ -25,6 +25,7 @@ MAX_PAIRS: Final = 8192
 MAX_SIGHTING_AGE_FRAMES: Final = 8
 MAX_FAST_TOKENS: Final = 8
 HISTORY_LENGTH: Final = 64
+VOTE_BIN_COUNT: Final = 720
 HISTORY_SIGHTING_COUNT: Final = TOKENS_PER_POLE
 # Poles detect the categories of road users up to different ranges, which ascend in this order.
 CATEGORY_COUNT: Final = 3
@@ -36,7 +37,7 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("direction", np.complex64),  # from the pole, of unit length
         ("velocity_m_s", np.complex64),  # of its slot, or the radial speed if it has none
         ("frame", np.int64),
-        ("slot_index", np.int32),
+        *((name, np.int32) for name in ("slot_index", "token_index")),
         *((name, np.float32) for name in ("range_m", "radial_m2", "tangential_m2")),
         ("sensor_share", np.float32),  # of the position variance; the rest is quantization noise
         ("velocity_m2_s2", np.float32),  # variance per axis
@@ -87,8 +88,10 @@ MONITOR_DTYPE: Final = np.dtype(
         *((name, np.bool_) for name in ("is_inconsistent", "is_frozen", "is_excluded")),
         # See continuity.py.
         *((name, np.int64) for name in ("landmark_count", "landmark_frame", "hold_count")),
+        ("alive_mask", np.int64),  # token indices that have kept their object since landmark_frame
         ("landmark_errors", np.float32, HEADING + 1),  # of the pose, at landmark_frame
         *((name, np.float32) for name in ("landmark_score", "movement_evidence")),
+        ("retest_count", np.int64),  # the samples that will test its correction, see history.py
         # See standstill.py.
         *((name, np.int64) for name in ("fast_frame", "fast_count")),
         ("fast_offsets_m", np.complex64, MAX_FAST_TOKENS),
@@ -141,6 +144,8 @@ GROUP_DTYPE: Final = np.dtype(
         *((name, np.float64) for name in ("candidate_support", "candidate_resolved_support")),
         # See history.py.
         *((name, np.int64) for name in ("sample_count", "sample_frame")),
+        ("retest_sample_count", np.int64),  # no correction is withdrawn below this sample_count
+        ("sample_frames", np.int64, HISTORY_LENGTH),
         ("pair_overlaps", OVERLAP_DTYPE, MAX_MEMBERS**2 * CATEGORY_COUNT),
         # By pair: the newest frame in which a lag explained an object of an agreed category.
         ("lag_support_frames", np.int64, (MAX_MEMBERS, MAX_MEMBERS)),
@@ -149,6 +154,7 @@ GROUP_DTYPE: Final = np.dtype(
         *((name, np.int64, MAX_MEMBERS) for name in ("bridge_groups", "bridge_members")),
         ("neighbour_count", np.int64),
         ("anchor_evidence", np.float64, MAX_MEMBERS + 1),
+        ("anchored_mask", np.int64),  # the members that anchor_evidence is about
         ("is_ambiguous", np.int64),  # another anchor is about as probable
         ("is_restored", np.int64),  # a snapshot has replaced current.errors
         ("has_lag_evidence", np.int64),
@@ -203,6 +209,36 @@ SCENE_DTYPE: Final = np.dtype(
     ]
 )
 
+# What other poles saw of one row of a sample. See review.py.
+_MATCH_DTYPE: Final = np.dtype(
+    [
+        ("offset_m", np.complex64),
+        ("velocity_m_s", np.complex64),  # if is_matched
+        *((name, np.bool_) for name in ("is_matched", "is_in_view")),
+    ],
+    align=True,
+)
+
+# A matched road user, at the oldest of its matches so far.
+_USER_DTYPE: Final = np.dtype(
+    [
+        ("offset_m", np.complex64),
+        ("step", np.int64),
+        *((name, np.float64) for name in ("age_s", "travel_m", "previous_travel_m")),
+    ]
+)
+
+REVIEW_DTYPE: Final = np.dtype(
+    [
+        ("current_matches", _MATCH_DTYPE, HISTORY_SIGHTING_COUNT),
+        ("proposed_matches", _MATCH_DTYPE, HISTORY_SIGHTING_COUNT),
+        ("users", _USER_DTYPE, 4 * HISTORY_SIGHTING_COUNT),  # a ring buffer
+        ("user_count", np.int64),
+        ("votes", np.float32, VOTE_BIN_COUNT),
+        ("voters", np.int32, VOTE_BIN_COUNT),  # the last sighting that voted for each bin
+    ]
+)
+
 
 class CalibrationState(NamedTuple):
     """The arrays of one sector. The dtypes are in state.py."""
@@ -217,4 +253,5 @@ class CalibrationState(NamedTuple):
     has_jumped: NDArray[np.bool_]  # [pole], set when it is excluded or its errors change abruptly
     scene: RecordArray  # [1], scratch space
     search: RecordArray  # [1], scratch space
+    review: RecordArray  # [1], scratch space
     bridge: RecordArray  # [1], scratch space of GROUP_DTYPE
