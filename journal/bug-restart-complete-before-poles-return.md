@@ -14,4 +14,11 @@ A new owner continues that wait from the sector's latest gap.
 
 **Cost.** At the longest period, an intersection with a dead pole is incomplete for 16 s after a gap. A pole that loses three hellos in a row counts as cut off.
 
-**Test.** `tests/sector/test_resumption.py`.
+**Review.** The fix raised the warm-up of `DetectorCluster` at small budgets from 130 to 230 frames, and a second model checked why.
+The tests that fail at 130 run fewer poles than their intersection has, and forbid `is_incomplete`. At a period of 50, a pole has had only two hello slots by then,
+and a running pole that loses both leaves its pedestrians out of frame 130. So those tests were wrong, and keep 230. Fixtures that run all poles use 130 again.
+
+The review found one needless wait: after each gap of one intersection, a pole that was already cut off was awaited for three periods again. The owner now
+counts the results since each pole's last image, and awaits such a pole for 25 frames. A new owner lacks the count, and waits in full.
+
+**Tests.** `tests/sector/test_resumption.py`.

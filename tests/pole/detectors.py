@@ -68,8 +68,11 @@ class DetectorCluster(Cluster):
         self.agents = {pole: self.agents[pole] for pole in range(len(detectors))}
         self.encoders = [DetectionEncoder(self.bundle, pole) for pole in self.agents]
         self._image_indices, self.filter_view = {}, self._encode_images
-        # Until then, results are incomplete because they await the poles that do not run.
-        self.run_frames(40 if self.settings.sector.hello_period == 5 else 230)
+        sector = self.settings.sector
+        self.run_frames(40 if sector.hello_period == 5 else 130)
+        if sector.hello_period > 5 and len(detectors) < len(sector.intersections[0].poles):
+            # Until its third hello slot, a pole that does not run is like one that lost two hellos.
+            self.run_frames(100)
 
     def count_errors(self, scene, frame_count):
         """Run frame_count frames, and compare the first intersection's results with scene."""

@@ -26,3 +26,28 @@ def test_results_are_incomplete_until_every_pole_has_sent_a_hello(hello_period, 
     outcomes += cluster.run_frames(200)
     complete = [item for item in outcomes if not (item.is_incomplete[0] or item.abstain_reasons[0])]
     assert {item.objects.offsets[1] for item in complete} == {len(list_waiting_users(0))}
+
+
+def test_results_are_incomplete_while_a_pole_loses_its_first_two_hellos(monkeypatch):
+    deliver_uplink = DetectorCluster.deliver_uplink
+
+    def drop_first_hellos(cluster, node, datagram, pole):
+        if pole != 1 or sum(item.pole == 1 for item in cluster.uplink) > 2:
+            deliver_uplink(cluster, node, datagram, pole)
+
+    monkeypatch.setattr(DetectorCluster, "deliver_uplink", drop_first_hellos)
+    detectors = [[Detector(list_nothing)], [Detector(list_waiting_users)]]
+    cluster = DetectorCluster(detectors + 2 * detectors[:1], hello_period=50)
+    outcomes = cluster.run_frames(120)
+    empty = [item for item in outcomes if not (item.objects.offsets[1] or item.abstain_reasons[0])]
+    assert empty and all(item.is_incomplete[0] for item in empty)
+    assert not outcomes[-1].is_incomplete[0]
+
+
+def test_gap_awaits_no_hello_of_a_pole_that_was_already_cut_off():
+    cluster = DetectorCluster([[Detector(list_waiting_users)]], hello_period=45)
+    detectors, cluster.detectors = cluster.detectors, [[Detector(lambda time_s: None)]]
+    assert cluster.run_frames(30)[-1].abstain_reasons[0]
+    cluster.detectors = detectors
+    results = [item for item in cluster.run_frames(250) if not item.abstain_reasons[0]]
+    assert 0 < sum(item.is_incomplete[0] for item in results) <= 25

@@ -40,6 +40,8 @@ class Resumptions:
         self._end_frame = _NEVER
         self._timeout_frames = np.full(layout.pole_count, _NEVER)  # [pole]: awaited until then
         self._lacking_frames = np.full(layout.pole_count, _NOT_LACKING)  # the first of a run
+        # [pole]: the results of its intersection that this replica has fused since its last image.
+        self._silent_counts = np.zeros(layout.pole_count, np.int64)
 
     def record_results(self, frame: int, has_result: NDArray[np.bool_]) -> None:
         """Record the intersections whose objects of frame the fusion has."""
@@ -52,6 +54,7 @@ class Resumptions:
         """
         timeout_frame = resumed_frame + self._gap_timeout_frames
         self._timeout_frames = np.maximum(self._timeout_frames, timeout_frame)
+        self._silent_counts[:] = 0
         self._lacking_frames = np.where(was_incomplete[self._rows], _NEVER, _NOT_LACKING)
 
     def find_incomplete_results(
@@ -71,17 +74,21 @@ class Resumptions:
         first_frames = np.minimum(self._lacking_frames, frame)
         self._lacking_frames = np.where(is_lacking, first_frames, _NOT_LACKING)
         self.record_results(frame, has_result)
+        has_image = find_new_images(frame)
+        self._silent_counts = np.where(has_image, 0, self._silent_counts + has_result[self._rows])
         if is_resumed.any():
             self._resume_frames[is_resumed] = frame
             self._had_gap[is_resumed] = had_gap[is_resumed]
-            counts = np.where(had_gap, self._gap_timeout_frames, _POLE_TIMEOUT_FRAMES * is_resumed)
+            was_cut_off = self._silent_counts > self._gap_timeout_frames
+            counts = _POLE_TIMEOUT_FRAMES * is_resumed
+            counts[had_gap & ~was_cut_off] = self._gap_timeout_frames
             self._timeout_frames = np.maximum(self._timeout_frames, frame + counts)
             self._end_frame = int(self._timeout_frames.max()) + _CONFIRMATION_FRAMES
         is_incomplete = np.zeros(len(has_result), np.bool_)
         if frame < self._end_frame:
             is_awaited = self._image_frames < self._resume_frames
             is_awaited &= frame < self._timeout_frames
-            self._image_frames[is_awaited & find_new_images(frame)] = frame
+            self._image_frames[is_awaited & has_image] = frame
             periods = np.where(find_unconfirmed(), _CONFIRMATION_FRAMES, _GRANT_RAMP_FRAMES)
             is_awaited |= frame < self._image_frames + periods[self._rows]
             is_incomplete[self._rows[is_awaited]] = True
