@@ -132,6 +132,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [blackout-with-one-lost-disk-stays-down](bug-blackout-with-one-lost-disk-stays-down.md),
 [busy-standby-rebuilds-slowly](bug-busy-standby-rebuilds-slowly.md),
 [indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
+[witnesses-ignore-evident-rollback](bug-witnesses-ignore-evident-rollback.md),
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
 [mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
 [returned-results-have-one-copy](bug-returned-results-have-one-copy.md),
@@ -276,6 +277,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [overtaken-command-reports-success](bug-overtaken-command-reports-success.md),
 [pull-erases-newer-site](bug-pull-erases-newer-site.md),
 [repeated-remove-node-refused](bug-repeated-remove-node-refused.md),
+[restore-of-emptied-sector-crashes-replicas](bug-restore-of-emptied-sector-crashes-replicas.md),
 [restore-awaits-deleted-copy](bug-restore-awaits-deleted-copy.md),
 [restore-lower-revision-strands-poles](bug-restore-lower-revision-strands-poles.md),
 [restore-omits-added-intersection](bug-restore-omits-added-intersection.md),

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
+from polefuse.simulation.schedules.__main__ import check_seed
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import Schedule
 from tests.known_issues.marks import mark_known_issue
@@ -10,6 +11,7 @@ from tests.replication.scripted_schedules import build_change
 from tests.replication.test_clock_steps import build_restart, build_steps
 from tests.replication.test_recovery import build_cluster
 from tests.sector.cluster import list_fused_poles, start_cluster
+from tests.sector.test_restored_sites import restart_after_blackout
 
 
 def is_serving(cluster, time_s):
@@ -52,10 +54,10 @@ def test_site_resumes_after_chown_of_all_data_directories():
 @mark_known_issue("only the third node can rule out that both clocks are behind the lost votes")
 def test_two_nodes_resume_after_a_blackout_that_costs_one_disk():
     cluster = start_cluster()
-    cluster.replicas.clear()
-    cluster.run_frames(40)
-    for pole in cluster.agents:
-        cluster.boot_pole(pole)
-    cluster.start_replica(0, disk=cluster.disks[0])
-    cluster.start_replica(1)
+    restart_after_blackout(cluster)
     assert list_fused_poles(cluster.run_frames(300))
+
+
+@mark_known_issue("a host record beside three empty disks may stand for unmounted volumes")
+def test_sector_starts_after_its_only_founded_disk_is_corrupted():
+    assert check_seed(1056)[0] == {}

@@ -8,6 +8,7 @@ from polefuse.replication.interface import ReadStatus
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
 from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
+from polefuse.simulation.schedules.compound_accidents import generate_compound_accident
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
 from polefuse.simulation.schedules.trace import get_frame
 from tests.replication.scripted_schedules import build_change, build_fault
@@ -228,3 +229,21 @@ def test_results_of_a_replacement_disk_are_not_declared_lost_without_a_restore(r
     run_until(cluster, 100)
     for process in cluster.processes.values():
         assert process.get_status().missing_frame_count == 0
+
+
+def test_lone_vote_beside_erased_frames_replaces_no_result():
+    assert check_seed(225, ScheduleKind.COMPOUND)[0] == {}
+
+
+@pytest.mark.parametrize("seed", [639, 1671, 2601])
+def test_brief_interruption_of_grants_confirms_no_longer_outage(seed):
+    assert check_seed(seed, ScheduleKind.COMPOUND)[0] == {}
+
+
+def test_replica_that_learns_of_its_replacement_is_not_ready():
+    cluster, states = AccidentCluster(generate_compound_accident(579)), set()
+    for index in range(120, 150):
+        run_until(cluster, index / 10)
+        status = cluster.processes[1].get_status()
+        states.add((status.is_ready, status.is_confirmed))
+    assert (False, False) in states and (True, False) not in states

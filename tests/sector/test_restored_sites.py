@@ -138,6 +138,17 @@ def test_blocked_restore_abstains_only_for_new_intersections_and_centres(restart
         assert {*previous.objects.object_ids} & {*outcome.objects.object_ids}
 
 
+def test_restore_of_copies_from_before_a_sector_was_extended_and_emptied():
+    cluster = start_cluster(spare_count=1)
+    copies, frame = back_up_nodes(cluster), max(cluster.outcomes) - 5
+    ids = tuple(item.id for item in cluster.all_intersections)
+    cluster.change_sector(intersections=cluster.all_intersections[2:], removed_intersection_ids=ids)
+    start_from_copies(cluster, copies)
+    send_permits(cluster)
+    assert {len(item.intersection_ids) for item in cluster.run_frames(100)} == {0}
+    assert {answer.status for answer in cluster.read_frames([frame])} == {ReadStatus.FOUND}
+
+
 def test_restore_leaves_no_frame_of_an_added_intersection_without_an_outcome():
     cluster = start_cluster(spare_count=1)
     copies = back_up_nodes(cluster)
@@ -204,3 +215,24 @@ def test_poles_accept_announcements_after_a_restore_has_lowered_the_revision():
     cluster.start_replica(3)
     cluster.run_frames(30)
     assert {agent.replicas for agent in cluster.agents.values()} == {cluster.settings.addresses}
+
+
+def restart_after_blackout(cluster):
+    """Reboot all poles, and start node 0 with its disk and node 1 with an empty one."""
+    cluster.replicas.clear()
+    cluster.run_frames(40)
+    for pole in cluster.agents:
+        cluster.boot_pole(pole)
+    cluster.start_replica(0, disk=cluster.disks[0])
+    cluster.start_replica(1)
+
+
+def test_status_names_the_command_that_ends_the_wait_after_a_blackout():
+    cluster = start_cluster()
+    restart_after_blackout(cluster)
+    cluster.run_frames(50)
+    assert "--destroyed" in cluster.get_status(1).replica.unready_reason
+    cluster.site = replace(cluster.site, destroyed_node_ids=(2,))
+    cluster.change_sector(replicas=tuple(Replica(node, 0) for node in (0, 1, 3)))
+    cluster.start_replica(3)
+    assert list_fused_poles(cluster.run_frames(100))

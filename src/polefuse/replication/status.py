@@ -46,6 +46,7 @@ class StatusBuilder:
         members = epoch.configuration.members if epoch else ()
         write_error = self._learner.write_error
         wait_reason = self._describe_missing_vote(members, write_error)
+        is_ready &= self._losses.is_confirmed  # Otherwise it answers no reads.
         unready_reason = self._describe_clock_fault() or (
             wait_reason if is_ready else self._describe_wait(foreign_nodes)
         )
@@ -148,6 +149,14 @@ class StatusBuilder:
             return (
                 "a data directory was replaced while the saved frames were ahead of these clocks; "
                 "correct the clocks or, if they are right, run `polefuse site restore`"
+            )
+        summaries = self._membership.get_current_summaries().values()
+        has_witness = any(item.losses.is_confirmed for item in summaries)
+        awaited_nodes = sorted({*silent_nodes} - {*self._membership.destroyed_nodes})
+        if has_witness and awaited_nodes and not self._losses.is_confirmed:
+            return (
+                f"the data directory is a copy or was empty; start nodes {awaited_nodes}, or "
+                "replace them with `polefuse site replace-node --destroyed`"
             )
         if not self._losses.is_confirmed:
             return (

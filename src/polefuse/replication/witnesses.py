@@ -63,6 +63,7 @@ class OutageWitnesses:
         self._offset_ns = NEVER_NS  # the lowest one of the synchronized group clock
         self._ungranted_ranges: dict[int, int] = {}
         self._wait_start_ns: dict[int, int] = {}  # by the first frame without an outcome
+        self._erased = FrameSet()  # served, although a quorum has no vote on them
 
     def add_ungranted_range(self, granted_frame: int, frame: int) -> None:
         """Record that at frame, the newest grant that a pole had received was for granted_frame."""
@@ -74,6 +75,7 @@ class OutageWitnesses:
         """Drop the state that concerns only decided frames."""
         known, waits = self._learner.known, self._wait_start_ns.items()
         self._wait_start_ns = {frame: time_ns for frame, time_ns in waits if frame not in known}
+        self._erased = self._erased.subtract(known)
         self._losses.withheld = self._losses.withheld.subtract(known)
         ranges = self._ungranted_ranges.items()
         self._ungranted_ranges = dict(item for item in ranges if self._has_unknown_frames(*item))
@@ -140,7 +142,10 @@ class OutageWitnesses:
         is_outage = _evaluate_pole_reports(served.find_absent(start), stop, served.bounds, reports)
         # A member may remember that a frame without any vote was served.
         is_remembered = not has_vote and self._learner.service.frames.overlaps(start, stop)
-        if is_outage is False or is_remembered:
+        if is_remembered:
+            self._erased.add_range(start, stop)
+        # The rollback that has erased other frames may have erased the votes against a lone one.
+        if is_outage is False or is_remembered or (has_vote and self._erased.bounds):
             # Until the timeout, another round may still find the frame that planned a later grant.
             if waited_ns >= WITNESS_TIMEOUT_NS and self._losses.has_lost_voter(start, {}):
                 self._losses.withheld.add_range(start, stop)
@@ -186,4 +191,8 @@ def _evaluate_pole_reports(
     ]
     if any(granted_frame >= served_stop + PLAN_HORIZON_FRAMES for granted_frame, _ in ranges):
         return False
-    return any(stop <= frame + _TOLERANCE_FRAMES for _, frame in ranges) or None
+    min_frame = stop - _TOLERANCE_FRAMES
+    if resumed_frame < _find_majority_frame([item.start_frame for item in reports]):
+        # The grants of the earlier processes from resumed_frame on hide any that preceded them.
+        min_frame = resumed_frame + PLAN_HORIZON_FRAMES
+    return any(min_frame <= frame for _, frame in ranges) or None

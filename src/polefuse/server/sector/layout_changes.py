@@ -128,8 +128,10 @@ def transfer_outcome(
 
     An intersection that is new or has a new centre abstains. One with a new pole is incomplete.
     """
+    if restored.is_empty:
+        return select_intersections(outcome, [])
     current = _index_current_intersections(settings, restored)
-    ids = [] if restored.is_empty else restored.layout.intersection_ids.tolist()
+    ids = restored.layout.intersection_ids.tolist()
     outcome = select_intersections(select_intersections(outcome, [*current]), ids)
     extended_rows = restored.layout.pole_intersection_rows[_find_absent_poles(restored, settings)]
     outcome.is_incomplete[extended_rows] = True
