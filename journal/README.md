@@ -126,6 +126,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [backup-overwritten-after-snapshot](bug-backup-overwritten-after-snapshot.md),
 [clock-ahead-remedy-fails](bug-clock-ahead-remedy-fails.md),
 [departed-replica-never-expires](bug-departed-replica-never-expires.md),
+[outage-delays-expiry](bug-outage-delays-expiry.md),
 [expired-frame-served-again](bug-expired-frame-served-again.md),
 [full-backup-disk-never-frees](bug-full-backup-disk-never-frees.md),
 [future-host-expiry-deletes-history](bug-future-host-expiry-deletes-history.md),

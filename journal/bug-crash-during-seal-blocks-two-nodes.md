@@ -27,6 +27,9 @@ plans or revisions, though with one outcome. `check_agreement` reports that, and
 serve. If they know of the change, they could stop until they have decided it again, but a pending move would then stop them until the third returns. Three seals for every
 epoch would close the gap, and bring back K40. Letting the third member skip those frames would only hide the difference from the checker.
 
+So neither this nor `learned_late` is impossible to fix. Three seals and no joint rounds would remove both, and stop two good nodes until the third returns.
+No shorter pause helps, since only the third node knows the answer. We did not attempt that trade, because outcomes agree.
+
 **Tests.** `tests/replication/test_site_changes.py`, `spec/models/seals.pml` and the `epochs/*joint*` checks.
 
 **Random schedules.** Of 3,000 register schedules from seed 27100000, 16 fail `check_agreement` or `check_plans`, all with several faults. In each, every delivered and reread

@@ -19,8 +19,7 @@ costs one more small record and no fsync. In twelve power failures, only the las
 | K42 | All nodes were down for a month. | They start with clocks a month ahead. | Nothing expires, because deletion is final. |
 | K16 | `chown -R` | `cp -a` has put older data and cache directories back in place, which keeps inodes and modification times too. | Wait for `site restore`, which loses no result. |
 
-K42 could be narrowed: a process that ran through an outage knows its length. We did not build that. A node that is cut off could not
-predict its peers' expiry, and would serve results that they had called expired.
+K42 is [fixed](bug-outage-delays-expiry.md) for an outage through which all processes ran.
 
 A second model checked these pairs. For K16, a change time could reveal a copied cache directory, but not one whose volume returns to a snapshot, or a run with another
 cache directory in between. For K8, all 16 failures in 400 schedules had a single vote, and were delivered at most 0.2 s before the copies.
@@ -35,3 +34,22 @@ margin. They have their own names so that K3 and K8 hide no other violation.
 Of 10,000 accident schedules from seed 84000000, none failed. Of 10,000 compound ones, 53 showed K8, and 17 showed K3. One of those
 (84004605) had [another cause](bug-proposal-bypasses-witness.md), which is fixed.
 After that fix, the first 3,000 of them showed K8 13 times and K3 three times. In those three, the votes and the poles' last grants match a power failure with one stale disk or none.
+
+**A third review.** A model classified the failures of 4,200 compound schedules from seed 0, by what differs in their traces.
+
+| Count | Cause |
+|---|---|
+| 29 | K8: at most two results, delivered in the 0.2 s before the first copy |
+| 5 | [New bugs](bug-witnesses-ignore-evident-rollback.md). Four pass now. Seed 579 still fails, by a read in the 1.5 s before a new confirmation. |
+| 4 | K3, with all machines back within 0.6 s. In seeds 591 and 2145, the old state is that of original disks on machines without host records. |
+| 1 | Replicas differ in the plan and the revision of a frame, but not in its outcome. |
+
+Of 3,000 register schedules, 11 fail by such a plan or revision. In seed 1056, the only founded disk is corrupted before the first result,
+and the sector waits for a restore, as it must if three volumes are unmounted. None changes an outcome.
+
+The pairs above prove less than "impossible":
+
+- **K8** is unavoidable only with one fsync per frame. A second one would fix it at the cost of latency, and was not attempted.
+- **K5:** the nodes must serve, but need not decide the day before. They could serve that day after the correction, and skip the saved frames. Fences, live streams and
+  grant ledgers all assume that frames only increase, so that is a redesign, and was not attempted.
+- **K16** holds. The wait is already the safe answer, and resuming would widen K3 and K6.
