@@ -46,6 +46,11 @@ def test_unmarked_snapshots_that_return_within_a_second_change_no_result():
         assert AccidentCluster(generate_compound_accident(seed)).find_violations() == {}
 
 
+@mark_known_issue("the third member's votes end with the grants, so the poles confirm them")
+def test_unmarked_snapshots_beside_a_member_that_was_just_cut_off_change_no_result():
+    assert AccidentCluster(generate_compound_accident(8193)).find_violations() == {}
+
+
 @mark_known_issue("a restore drops a value of which only one copy holds a vote")
 def test_restore_beside_a_destroyed_node_keeps_the_results_from_before_the_copies():
     for seed in range(PATTERNS.index(draw_destroyed_node), 200 * len(PATTERNS), len(PATTERNS)):
