@@ -11,3 +11,6 @@
 **Cost.** Up to 2.5 s for each silent address, also when a standby first takes over.
 
 **Test.** `test_writes_reach_a_controller_at_its_second_address`.
+
+**ntcip-standby-leaves-working-address.** A tester model of that fix cut a standby's network for 1.5 s. Its link moved to a dead address and stayed there, so the next takeover took 3 s.
+The address that answered last now gets every write while another is tried, which costs a second datagram (`test_address_that_has_answered_gets_writes_while_another_is_tried`).

@@ -204,6 +204,28 @@ def test_writes_reach_a_controller_at_its_second_address(monkeypatch):
     asyncio.run(drive_second_address())
 
 
+def test_address_that_has_answered_gets_writes_while_another_is_tried(monkeypatch):
+    async def resolve_host(_):
+        return [HOST, "127.0.0.2"]
+
+    async def interrupt_controller():
+        controller = await start_controller()
+        silent = await start_controller("127.0.0.2", controller.port)
+        silent.lost_request_count = 10**6
+        async with drive_controller(controller, "cabinet"), asyncio.timeout(30):
+            controller.lost_request_count = 10**6
+            remaining_counts = []
+            for request_count in (1, 3):
+                while silent.lost_request_count > 10**6 - request_count:
+                    await asyncio.sleep(0.01)
+                remaining_counts.append(controller.lost_request_count)
+            assert remaining_counts[1] < remaining_counts[0]
+            controller.lost_request_count = 0
+
+    monkeypatch.setattr("polefuse.adapters.controller_link.resolve_host", resolve_host)
+    asyncio.run(interrupt_controller())
+
+
 def test_malformed_host_affects_only_its_controller(monkeypatch):
     async def drive_both():
         controller = await start_controller()

@@ -49,54 +49,59 @@ class ControllerLink(asyncio.DatagramProtocol):
     ) -> None:
         self.error = ""  # of the newest lookup or datagram
         self._settings, self._report_answer = settings, report_answer
-        self._transport: asyncio.DatagramTransport | None = None
-        self._address = ""
+        # By address. The one that answered last also gets the writes while another is tried.
+        self._transports: dict[str, asyncio.DatagramTransport] = {}
+        self._selected_address = self._answering_address = ""
         self._address_deadline_s = math.inf
         self._request_ids = itertools.count(secrets.randbelow(_REQUEST_ID_MODULUS))
         self._requests: dict[int, tuple[Write, GroupBits]] = {}  # by ID, oldest first
 
     @property
     def is_open(self) -> bool:
-        return self._transport is not None
+        return bool(self._transports)
 
     async def maintain_socket(self, report_open: Callable[[], None]) -> NoReturn:
         """Keep a socket for an address at which the controller answers, until cancelled."""
-        address = ""
         try:
             while True:
                 try:
-                    address = self._select_address(await resolve_host(self._settings.host), address)
-                    if address != self._address:
+                    addresses = await resolve_host(self._settings.host)
+                    address = self._selected_address = self._select_address(addresses)
+                    if address not in self._transports:
                         await self._open_socket(address)
                         report_open()
+                    kept = {address, self._answering_address}.intersection(addresses)
+                    self._close_other_sockets(kept)
                 except OSError as error:
                     self.error = str(error)
                 await asyncio.sleep(_LOOKUP_INTERVAL_S)
         finally:
-            if self._transport is not None:
-                self._transport.close()
+            self._close_other_sockets(set())
 
-    def _select_address(self, addresses: list[str], previous: str) -> str:
-        """Return previous unless it has failed, or is not one of addresses."""
+    def _select_address(self, addresses: list[str]) -> str:
+        """Return the selected address unless it has failed, or is not one of addresses."""
+        previous = self._selected_address
+        is_usable = previous in addresses and previous in self._transports
+        if is_usable and time.monotonic() < self._address_deadline_s:
+            return previous
+        self._address_deadline_s = math.inf
         if previous not in addresses:
             return addresses[0]
-        if previous == self._address and time.monotonic() < self._address_deadline_s:
-            return previous
         # A name server may vary the order of its answer.
         return min((item for item in addresses if item > previous), default=min(addresses))
 
     async def _open_socket(self, address: str) -> None:
-        transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+        self._transports[address], _ = await asyncio.get_running_loop().create_datagram_endpoint(
             lambda: self, family=socket.AF_INET6 if ":" in address else socket.AF_INET
         )
-        if self._transport is not None:
-            self._transport.close()
-        self._transport, self._address = transport, address
-        self._address_deadline_s = math.inf
+
+    def _close_other_sockets(self, kept_addresses: set[str]) -> None:
+        for address in self._transports.keys() - kept_addresses:
+            self._transports.pop(address).close()
 
     def send_write(self, bits: GroupBits) -> Write:
         """Send the requests that set all groups. The link must be open."""
-        assert self._transport is not None
+        assert self._transports
         write, groups, self.error = Write(bits, time.monotonic()), list(bits.items()), ""
         self._address_deadline_s = min(self._address_deadline_s, write.sent_s + _ADDRESS_TIMEOUT_S)
         for start in range(0, len(groups), _MAX_GROUPS_PER_REQUEST):
@@ -108,17 +113,17 @@ class ControllerLink(asyncio.DatagramProtocol):
                 del self._requests[next(iter(self._requests))]
             values = {(*_ACTUATION_OIDS[key[0]], key[1]): value for key, value in part.items()}
             request = encode_set_request(self._settings.community, request_id, values)
-            self._transport.sendto(request, (self._address, self._settings.port))
+            for address, transport in self._transports.items():
+                transport.sendto(request, (address, self._settings.port))
         return write
 
     def error_received(self, exc: Exception) -> None:
         self.error = str(exc)
 
     def datagram_received(self, data: bytes, addr: Any) -> None:
-        if (addr[0].partition("%")[0], addr[1]) != (
-            self._address.partition("%")[0],
-            self._settings.port,
-        ):
+        host = addr[0].partition("%")[0]
+        address = next((item for item in self._transports if item.partition("%")[0] == host), "")
+        if not address or addr[1] != self._settings.port:
             return
         try:
             response = parse_response(data)
@@ -126,6 +131,7 @@ class ControllerLink(asyncio.DatagramProtocol):
         except (ValueError, KeyError):
             return
         self._address_deadline_s = math.inf
+        self._selected_address = self._answering_address = address
         error = response.error
         if error and 0 < response.error_index <= len(part):
             # An agent that refuses one value applies none of the request's others.
