@@ -22,6 +22,10 @@ It asks for them every second. A new site's nodes look the same, so `site bootst
 The rule had been rejected at first, because it blocks every change if the third node is dead for good. But two of three disks are lost then, and the manual's remedy for that
 works: an empty server under the dead node's name and address lets all voters answer.
 
+**restore-cannot-replace-dead-address.** A tester model of that fix restored two nodes on new machines, and could not replace the third, whose address was gone.
+If every node that answers has a copy or an empty directory, and one a copy, marked votes now count for a change of the node list. Several disks are lost then, so no guarantee for one lost disk is affected
+(`test_copies_on_new_machines_replace_a_node_whose_address_is_gone`).
+
 **Cost.** With one of three machines new and another down since before that, nothing can be changed or revoked. There is one more endpoint, and one more optional field in a vote.
 
 **Limit.** An old vote file passes for current if the cache directory is lost and the file's times show no copy, as after a volume snapshot on a new machine.

@@ -46,6 +46,15 @@ class Configuration(Record, frozen=True):
         )
 
 
+class SectorEpoch(Record, frozen=True):
+    """The newest settings that a sector's replicas have decided, from that site revision."""
+
+    revision: int
+    sector: Sector
+    retention_frames: int
+    routing: str
+
+
 def derive_node_token(root_key: bytes) -> str:
     """Return the bearer token with which nodes read each other's configuration."""
     return hmac.digest(root_key, b"polefuse node token", "sha256").hex()

@@ -42,7 +42,13 @@ from polefuse.server.admin.histories import (
     recall_former_members,
     remove_initial_markers,
 )
-from polefuse.server.admin.lost_changes import describe_missing_input, has_history, list_copy_ids
+from polefuse.server.admin.lost_changes import (
+    awaits_restore,
+    describe_missing_input,
+    has_history,
+    list_copy_ids,
+    supersede_epochs,
+)
 from polefuse.server.admin.progress import wait_for_sectors
 from polefuse.server.admin.proposer import ConfigurationProposer
 from polefuse.server.admin.rebase import rebase_target
@@ -495,8 +501,8 @@ class Administrator:
                     with _report_as_applied(), self._lock_directory():
                         self._save_directory()
                     continue
-            if (epoch_revision := operator.fetch_epoch_revision()) > previous.revision:
-                self._skip_lost_revisions(epoch_revision)
+            if (successor := supersede_epochs(previous, operator.fetch_epochs())) != previous:
+                self._skip_lost_revisions(successor)
                 continue
             if recalled == previous:
                 break
@@ -512,20 +518,14 @@ class Administrator:
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
 
-    def _skip_lost_revisions(self, epoch_revision: int) -> None:
-        """Give the site a revision above epoch_revision, since a sector ignores all others.
-
-        It takes one step, because an interruption at epoch_revision would hide the difference.
-        """
+    def _skip_lost_revisions(self, site: Site) -> None:
+        """Move the running site to a result of supersede_epochs in one step."""
         if self._adopt_revisions(self.fetch_view()):  # A concurrent command may have decided it.
             return
         self.require_no_local_edits()
-        site = self.site
-        while site.revision <= epoch_revision:
-            site = seal_revision(site, site)
         self._push_configuration(Configuration(site, self.access))
         self._report(
-            f"The changes up to revision {epoch_revision} are given up; repeat them if necessary"
+            "The changes that only the sectors' copies have are given up; repeat them if necessary"
         )
         with _report_as_applied(), self._lock_directory():
             self._save_directory()
@@ -634,7 +634,9 @@ class Administrator:
 
         base = Configuration(self.site, self.access)
         describe = functools.partial(describe_missing_input, self.directory, base, has_bundle)
-        return ConfigurationProposer(self._client, base, view.reachable_ids, restored_ids, describe)
+        return ConfigurationProposer(
+            self._client, base, view.reachable_ids, restored_ids, describe, awaits_restore(view)
+        )
 
     def _report_discarded_change(self, proposer: ConfigurationProposer) -> None:
         if proposer.discard_reason:

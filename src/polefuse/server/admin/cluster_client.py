@@ -14,6 +14,7 @@ from polefuse.config.access import Role
 from polefuse.config.configuration import (
     KEY_PROOF_HEADER,
     Configuration,
+    SectorEpoch,
     derive_key_proof,
     derive_node_token,
 )
@@ -35,6 +36,10 @@ _DOCUMENT_TIMEOUT_S: Final = 20.0
 _MAX_PROOF_COUNT: Final = 100
 _BUNDLES_PATH: Final = "/v1/admin/bundles"
 _CONFIGURATION_PATH: Final = "/v1/admin/configuration"
+
+
+def _decode_epoch(body: bytes) -> SectorEpoch | None:
+    return None if body == b"null" else msgspec.json.decode(body, type=SectorEpoch)
 
 
 class ClusterError(Exception):
@@ -90,6 +95,12 @@ class ClusterClient:
         if isinstance(body, Failure):
             raise ClusterError(f"node {node.name}: {body.message}")
         return body
+
+    def fetch_epoch(self, node: Node, worker: int, sector: int) -> SectorEpoch | Failure | None:
+        """Return the newest epoch of that worker's replica of sector, or None if it is empty."""
+        path = f"/v1/admin/epochs/{sector}"
+        body = self._send_request(node, path, bytes, _DOCUMENT_TIMEOUT_S, worker=worker)
+        return body if isinstance(body, Failure) else _decode_epoch(body)
 
     def push_configuration(
         self, nodes: Sequence[Node], configuration: Configuration

@@ -10,6 +10,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from polefuse.config.configuration import SectorEpoch
 from polefuse.config.files import SECRET_MODE, read_file, replace_file
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
@@ -122,10 +123,21 @@ class HistoryOperator:
             for sector, replicas in self._wait_for_replicas(list_unheard_replicas).items()
         }
 
-    def fetch_epoch_revision(self) -> int:
-        """Return the highest site revision that is in force in any replica's copy."""
-        statuses = self._wait_for_replicas(_list_disk_errors).values()
-        return max(item.revision for replicas in statuses for item in replicas.values())
+    def fetch_epochs(self) -> set[SectorEpoch]:
+        """Return the newest epoch of each member's copy, and of each running former member's."""
+        statuses = self._client.fetch_statuses(self._site.nodes)
+        epochs = set()
+        for sector in self._sectors:
+            for replica in sector.replicas + sector.retiring:
+                node = self._site.get_node(replica.node)
+                if replica in sector.retiring and isinstance(statuses[node], Failure):
+                    continue
+                epoch = self._client.fetch_epoch(node, replica.worker, sector.id)
+                if isinstance(epoch, SectorEpoch):
+                    epochs.add(epoch)
+                elif epoch and replica in sector.replicas:
+                    raise ClusterError(f"node {node.name}: {epoch.message}; repeat the command")
+        return epochs
 
     def _fetch_holders(self, statuses: _Statuses) -> dict[int, set[int]]:
         """Return by sector ID the running nodes that store its history, or any if it has none."""

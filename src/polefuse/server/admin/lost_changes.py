@@ -1,12 +1,15 @@
 """What a command must know about nodes whose data directories are empty or are copies."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
 from polefuse.config.access import compute_key_id
-from polefuse.config.configuration import Configuration
+from polefuse.config.configuration import Configuration, SectorEpoch
+from polefuse.config.pole_edits import fill_empty_sector
+from polefuse.config.revisions import seal_revision
+from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_view import ClusterView
@@ -23,11 +26,52 @@ def list_copy_ids(view: ClusterView) -> set[int]:
     }
 
 
+def awaits_restore(view: ClusterView) -> bool:
+    """Return whether a node in view runs on a copy, and none on its original data directory."""
+    sectors = (item for status in view.statuses.values() for item in status.sectors)
+    return bool(list_copy_ids(view)) and not any(item.replication.is_confirmed for item in sectors)
+
+
 def has_history(status: NodeStatus) -> bool:
     """Return whether the data directory of the node with status holds a sector's history."""
     return bool(status.stored_histories) or any(
         item.replication.history_id for item in status.sectors
     )
+
+
+def supersede_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
+    """Return a revision of site that gives up the changes that only epochs have, or else site.
+
+    It is above all epochs, since a sector ignores other revisions, and it reserves their IDs.
+    """
+    intersection_ids = {key for item in site.sectors for key in item.used_intersection_ids}
+    pole_ids = {key for item in site.sectors for key in item.used_pole_ids}
+    sectors = []
+    for sector in site.sectors:
+        copies = [epoch.sector for epoch in epochs if epoch.sector.id == sector.id]
+        lost_ids = {key for item in copies for key in item.used_intersection_ids} - intersection_ids
+        lost_pole_ids = {key for item in copies for key in item.used_pole_ids} - pole_ids
+        intersection_ids |= lost_ids
+        pole_ids |= lost_pole_ids
+        sectors.append(
+            replace(
+                sector,
+                removed_intersection_ids=(*sector.removed_intersection_ids, *sorted(lost_ids)),
+                removed_pole_ids=(*sector.removed_pole_ids, *sorted(lost_pole_ids)),
+            )
+        )
+    expected_epochs = {
+        SectorEpoch(site.revision, fill_empty_sector(item), site.retention_frames, site.routing)
+        for item in site.sectors
+    }
+    if tuple(sectors) == site.sectors and all(
+        epoch.revision < site.revision or epoch in expected_epochs for epoch in epochs
+    ):
+        return site
+    site = seal_revision(replace(site, sectors=tuple(sectors)), site)
+    while any(site.revision <= epoch.revision for epoch in epochs):
+        site = seal_revision(site, site)
+    return site
 
 
 def describe_missing_input(

@@ -54,6 +54,9 @@ class ConfigurationProposer:
 
     describe_missing_input returns which secret or bundle of a lost change no longer exists, if any.
     Such a change is never decided again.
+
+    With awaits_restore, all nodes that answer have lost their disks. Those that lack their earlier
+    votes then count for a change of the node list, without which a restore needs every old address.
     """
 
     def __init__(
@@ -63,7 +66,9 @@ class ConfigurationProposer:
         reachable_ids: Collection[int],
         restored_ids: Collection[int] | None = None,
         describe_missing_input: Callable[[Configuration], str | None] = lambda _: None,
+        awaits_restore: bool = False,
     ) -> None:
+        self._awaits_restore = awaits_restore
         self._client = client
         self._restored_ids = reachable_ids if restored_ids is None else restored_ids
         self._describe_missing_input = describe_missing_input
@@ -158,7 +163,9 @@ class ConfigurationProposer:
             for node in [node for node, vote in promises.items() if vote.is_incomplete]:
                 del promises[node]
                 self._refusals[node] = f"has lost a later revision and {_LOSS_REMEDY}"
-        if not intersects_every_quorum(self._weights, promises):
+        changes_nodes = proposed.site.trusted_nodes != self._base.site.trusted_nodes
+        prepares_restore = self._awaits_restore and changes_nodes
+        if not (prepares_restore or intersects_every_quorum(self._weights, promises)):
             for node in [node for node, vote in promises.items() if vote.lacks_earlier_votes]:
                 del promises[node]
                 self._refusals[node] = (

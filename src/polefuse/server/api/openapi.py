@@ -5,7 +5,7 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from polefuse.config.configuration import Configuration
+from polefuse.config.configuration import Configuration, SectorEpoch
 from polefuse.config.topology import CentrePeriod, ReplicaUrl, SectorRoute, SiteTime, Topology
 from polefuse.config.votes import Proposal, Vote
 from polefuse.replication.interface import Permit
@@ -101,7 +101,7 @@ class _Operation(NamedTuple):
     id: str
     path: str
     summary: str
-    response_type: type
+    response_type: object  # a class, or a union of classes
     statuses: tuple[int, ...] = ()
     parameters: tuple[str, ...] = ()
     media_type: str = "application/json"
@@ -224,6 +224,13 @@ _OPERATIONS: Final = (
         Vote,
         (400, 401, 403, 409, 507),
         request_type=Proposal,
+    ),
+    _Operation(
+        "getEpoch",
+        "/v1/admin/epochs/{sector}",
+        "The newest settings that this replica's sector has decided. Needs an admin token.",
+        SectorEpoch | None,
+        (400, 401, 403, 404, 421, 503),
     ),
     _Operation(
         "putPermits",

@@ -10,12 +10,13 @@ from typing import Final
 from aiohttp import web
 
 from polefuse.replication.interface import ReadAnswer, ReadStatus
+from polefuse.replication.limits import MAX_FRAME
 from polefuse.replication.values import Configuration
 from polefuse.results.rendering import format_result_event, render_result
 from polefuse.results.rows import decode_results_and_hazards
 from polefuse.results.tables import AbstainReason
 from polefuse.server.api.live_subscriber import format_gap_event
-from polefuse.server.sector.settings import decode_settings
+from polefuse.server.sector.settings import build_outage, decode_settings
 from polefuse.server.sector_driver import SectorDriver
 
 _RETRY_INTERVAL_S: Final = 1.0
@@ -133,13 +134,26 @@ class Replay:
 
     def _is_after_removal(self) -> bool:
         is_removed = is_after_removal(self._driver, self._intersection, self.frame)
-        return is_removed and self._driver.knows_stale_frames(self._last_frame)
+        return is_removed and self._is_removal_final()
+
+    def _is_removal_final(self) -> bool:
+        """Return whether no later frame can have the intersection, as it can after a restore."""
+        driver = self._driver
+        if not self._is_removed() and driver.get_replication_status().is_reconfiguring:
+            return False
+        epoch = driver.get_epoch(MAX_FRAME)
+        while epoch and epoch.first_frame > self.frame:
+            outage = build_outage(epoch.configuration)
+            if render_result(outage, epoch.first_frame, self._intersection):
+                return False
+            epoch = driver.get_epoch(epoch.first_frame - 1)
+        return driver.knows_stale_frames(self._last_frame)
 
     def _detect_removal(self, outcome: bytes, has_intersection: bool) -> bool:
         """Return whether outcome proves that no later frame has the intersection."""
         if has_intersection == self._was_in_service or self._driver.is_frame_stale(self.frame):
             return False
-        if not (has_intersection or self._driver.knows_stale_frames(self._last_frame)):
+        if not (has_intersection or self._is_removal_final()):
             return False
         results, _ = decode_results_and_hazards(outcome)
         if len(results) and results["abstain_reason"][0] in _FILL_REASONS:

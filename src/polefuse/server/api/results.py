@@ -12,6 +12,7 @@ from typing import Final
 import msgspec
 from aiohttp import HttpVersion11, web
 
+from polefuse.config.configuration import SectorEpoch
 from polefuse.config.topology import SectorRoute, SiteTime
 from polefuse.constants import FRAME_PERIOD_NS, MILLISECOND_NS, REPLICA_COUNT
 from polefuse.replication.interface import Permit, ReadAnswer, ReadStatus
@@ -25,6 +26,7 @@ from polefuse.server.api.replay import Replay, is_after_removal
 from polefuse.server.api.responses import ApiError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.sector.centres import find_centre_period
+from polefuse.server.sector.settings import decode_settings
 from polefuse.server.sector_driver import SectorDriver
 
 _EVENT_STREAM_HEADERS: Final = {
@@ -141,6 +143,16 @@ class ResultEndpoints:
         for sector, permit in permits.items():
             self._drivers[sector].apply_permit(permit)
         return build_json_response(permits)
+
+    async def get_epoch(self, request: web.Request) -> web.Response:
+        """Answer with the newest SectorEpoch of this replica, or with null if it has none."""
+        epoch = self._find_sector_driver(request).get_epoch(MAX_FRAME)
+        if epoch is None or not epoch.configuration.payload:
+            return build_json_response(None)
+        item = decode_settings(epoch.configuration)
+        return build_json_response(
+            SectorEpoch(item.revision, item.sector, item.retention_frames, item.routing)
+        )
 
     async def get_route(self, request: web.Request) -> web.Response:
         """Answer with the sector and the replicas of an intersection."""

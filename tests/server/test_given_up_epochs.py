@@ -1,0 +1,94 @@
+"""Restores from copies whose sectors have a change that their configuration lacks."""
+
+import shutil
+
+import pytest
+
+from tests.server.cluster import Cluster, find_free_port, read_events
+from tests.server.test_histories import NAMES
+from tests.server.test_lost_changes import create_copies, install_copies, replace_directory
+
+pytestmark = pytest.mark.processes
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        yield cluster
+
+
+def install_overlapping_copies(cluster, monkeypatch, *change):
+    """Start new machines from backups that overlapped the site command change."""
+    shutil.copytree(cluster.directory.path, cluster.path / "site-early")
+    contents = {name: (cluster.path / name / "configuration.json").read_bytes() for name in NAMES}
+    cluster.run_command("site", *change)
+    create_copies(cluster)
+    for name, content in contents.items():
+        (cluster.path / f"{name}-copy/configuration.json").write_bytes(content)
+    replace_directory(cluster, "site", "site-early")
+    monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
+    install_copies(cluster, NAMES)
+
+
+def write_intersection_table(cluster, name, offset_deg):
+    sector, path = cluster.site.sectors[0], cluster.path / f"{name}.csv"
+    origin = sector.intersections[0]
+    rows = (
+        f"{sector.name},{name},{name}-{index},{origin.latitude + offset_deg + index / 5000},"
+        f"{origin.longitude},{180 * index}\n"
+        for index in range(2)
+    )
+    path.write_text("sector,intersection,pole,latitude,longitude,heading_deg\n" + "".join(rows))
+    return path
+
+
+def test_change_before_the_restore_hides_no_epoch(cluster, monkeypatch):
+    install_overlapping_copies(cluster, monkeypatch, "remove-intersections", "id:1")
+    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}")
+    assert "given up" in cluster.run_command("site", "restore", "--yes").stderr
+    assert len(cluster.receive_results(cluster.get_urls()[0], 1, 10)) == 10
+
+
+def test_ids_of_a_given_up_intersection_are_not_reused(cluster, monkeypatch):
+    table = write_intersection_table(cluster, "Elm", 0.01)
+    install_overlapping_copies(cluster, monkeypatch, "add-intersections", table)
+    pole_count = len(cluster.directory.load_site().sectors[0].poles)
+    cluster.run_command("site", "restore", "--yes")
+    cluster.run_command("site", "add-intersections", write_intersection_table(cluster, "Oak", 0.02))
+    added = cluster.site.get_intersection("Oak")
+    assert (added.id, added.poles[0].id) == (3, pole_count + 2)
+
+
+def test_replay_passes_a_given_up_removal(cluster, monkeypatch):
+    url = cluster.get_urls()[0]
+    first_frame = min(cluster.receive_results(url, 1, 5))
+    install_overlapping_copies(cluster, monkeypatch, "remove-intersections", "id:1")
+    cluster.run_command("site", "restore", "--yes")
+    last_frame = max(cluster.receive_results(url, 1, 5))
+
+    def find_last_replayed_frame():
+        path = f"/v1/intersections/1/results?until={last_frame}"
+        with cluster.open_request(url, path, {"Last-Event-ID": str(first_frame)}) as response:
+            return max(int(event.get("id", 0)) for event in read_events(response))
+
+    assert find_last_replayed_frame() == last_frame
+    cluster.run_command("site", "remove-intersections", "id:1")
+    assert find_last_replayed_frame() == last_frame
+
+
+def test_copies_on_new_machines_replace_a_node_whose_address_is_gone(cluster, monkeypatch):
+    create_copies(cluster)
+    for name in NAMES:
+        cluster.processes[name].terminate()
+        cluster.processes.pop(name).wait()
+    monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
+    for name in NAMES[:2]:
+        replace_directory(cluster, name, f"{name}-copy")
+        cluster.start_node(name)
+    cluster.wait_until_ready("/healthz")
+    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+    cluster.start_node("n3")
+    cluster.wait_until_ready("/healthz")
+    cluster.run_command("site", "replace-node", "n2", "n3", "--destroyed", expected_status=1)
+    cluster.run_command("site", "restore", "--yes")
+    assert len(cluster.receive_results(cluster.get_urls()[0], 0, 10)) == 10
