@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable, Iterable, Mapping
+import time
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 from http import HTTPStatus
 from typing import Final
 
@@ -12,7 +13,8 @@ import msgspec
 
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.node_proofs import NODE_PROOF_HEADER
-from polefuse.config.site import Node
+from polefuse.config.site import Node, Site
+from polefuse.config.votes import is_quorum
 from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
 from polefuse.server.api.node_endpoints import (
@@ -35,6 +37,10 @@ _NODES_PER_POLL: Final = 3
 _VOTE_POLL_INTERVAL_S: Final = 1.0
 # The supervisor does not answer while its disk stalls.
 _ADOPTION_TIMEOUT_S: Final = 5.0
+# Requests share a check for this time, which is shorter than the lead of a new epoch.
+_SITE_CHECK_LEASE_S: Final = 0.5
+_SITE_CHECK_TIMEOUT_S: Final = 2.0
+_SITE_CHECK_STAGGER_S: Final = 0.02  # between its requests, each of which may need a handshake
 _REQUEST_TIMEOUT: Final = aiohttp.ClientTimeout(total=30, sock_connect=1, sock_read=2)
 
 
@@ -44,6 +50,11 @@ class Decision(msgspec.Struct, frozen=True, array_like=True):
     site_revision: int
     access_revision: int
     checksum: str
+
+
+def _parse_tag(tag: str) -> Decision:
+    site_revision, access_revision, checksum = tag.strip('"').split("-", 2)
+    return Decision(int(site_revision), int(access_revision), checksum)
 
 
 class ConfigurationSynchronizer:
@@ -73,6 +84,8 @@ class ConfigurationSynchronizer:
         self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
         self._decisions: set[Decision] = set()
         self._served_tag: str | None = None  # of the latest peer that awaited no restore
+        # The latest one, with its site revision and its monotonic expiry time.
+        self._site_check: tuple[asyncio.Task[bool], int, float] | None = None
 
     @property
     def has_serving_peer(self) -> bool:
@@ -102,6 +115,55 @@ class ConfigurationSynchronizer:
                 if error := (await self._offer_document(RequestKind.DECISIONS, checksums)).error:
                     log_warning("configuration_refused", peer=self._node_id, error=error)
 
+    async def is_site_current(self) -> bool:
+        """Return whether a quorum of the voters serves no later site revision than this node."""
+        configuration, now_s = self._get_configuration(), time.monotonic()
+        task, revision, expiry_s = self._site_check or (None, 0, 0.0)
+        if task is None or revision != configuration.site.revision or now_s > expiry_s:
+            task = self._start_request(self._check_site_revision(configuration))
+            self._site_check = task, configuration.site.revision, now_s + _SITE_CHECK_LEASE_S
+        return await asyncio.shield(task)
+
+    def _start_request(self, request: Coroutine[None, None, bool]) -> asyncio.Task[bool]:
+        """Run request to its end, also if nothing awaits it any more."""
+        self._requests.add(task := asyncio.create_task(request))
+        task.add_done_callback(self._requests.discard)
+        return task
+
+    async def _check_site_revision(self, configuration: WorkerConfiguration) -> bool:
+        weights, deadline_s = configuration.vote_weights, time.monotonic() + _SITE_CHECK_TIMEOUT_S
+        agreeing = [node for node in weights if node.id == self._node_id]
+        remaining = [node for node in weights if node.id != self._node_id]
+        requests: dict[asyncio.Task[bool], Node] = {}
+        while not is_quorum(weights, agreeing):
+            if remaining:
+                node = remaining.pop()
+                request = self._confirm_site_revision(node, configuration.site)
+                requests[self._start_request(request)] = node
+            if not requests or time.monotonic() > deadline_s:
+                return False
+            finished, _ = await asyncio.wait(
+                requests, timeout=_SITE_CHECK_STAGGER_S, return_when=asyncio.FIRST_COMPLETED
+            )
+            for task in finished:
+                node = requests.pop(task)
+                if task.result():
+                    agreeing.append(node)
+        return True
+
+    async def _confirm_site_revision(self, node: Node, site: Site) -> bool:
+        """Return whether node serves site, or an earlier revision of it."""
+        with contextlib.suppress(Exception):  # as in _fetch_document
+            async with self._open_response(node, "/healthz", {}) as response:
+                await response.read()
+            headers = response.headers
+            return (
+                SERVING_HEADER in headers
+                and headers[ACCESS_REVISION_HEADER].startswith(f"{site.compute_identity()}-")
+                and _parse_tag(headers[CONFIGURATION_TAG_HEADER]).site_revision <= site.revision
+            )
+        return False
+
     async def poll_forever(self) -> None:
         """Call poll_nodes periodically."""
         while True:
@@ -112,8 +174,7 @@ class ConfigurationSynchronizer:
         """Ask several nodes and, if they fail, the rest. Return when one has answered."""
         chosen = self._choose_nodes()
         for nodes in (chosen, [node for node in self._list_peers() if node not in chosen]):
-            requests = [asyncio.create_task(self._poll_node(node)) for node in nodes]
-            self._requests = {*requests, *(task for task in self._requests if not task.done())}
+            requests = [self._start_request(self._poll_node(node)) for node in nodes]
             for request in asyncio.as_completed(requests):
                 if await request:
                     return
@@ -173,19 +234,23 @@ class ConfigurationSynchronizer:
             NODE_PROOF_HEADER: self._proofs[node.id][1],
         }
 
+    def _open_response(
+        self, node: Node, path: str, headers: dict[str, str]
+    ) -> contextlib.AbstractAsyncContextManager[aiohttp.ClientResponse]:
+        return self._session.get(
+            node.get_api_url() + path,
+            headers=headers | self._build_credential_headers(node),
+            allow_redirects=False,
+            ssl=self._tls.peer_client,
+        )
+
     async def _fetch_document(
         self, node: Node, path: str, headers: dict[str, str]
     ) -> tuple[int, bytes]:
         """Return the HTTP status and the body. An unreachable or incompatible node gives 503."""
-        headers = headers | self._build_credential_headers(node)
         # The resolver raises UnicodeError for some hosts, and the URL parser raises ValueError.
         with contextlib.suppress(Exception):
-            async with self._session.get(
-                node.get_api_url() + path,
-                headers=headers,
-                allow_redirects=False,
-                ssl=self._tls.peer_client,
-            ) as response:
+            async with self._open_response(node, path, headers) as response:
                 if not (problem := describe_incompatibility(response.headers)):
                     self._record_revision(node, response.headers)
                     return response.status, await response.read()
@@ -197,8 +262,7 @@ class ConfigurationSynchronizer:
         if identity == str(self._get_configuration().site.compute_identity()):
             self._access_revisions[node.id] = int(revision)
             if tag := headers.get(CONFIGURATION_TAG_HEADER):
-                site_revision, _, checksum = tag.strip('"').split("-", 2)
-                self.record_decisions([Decision(int(site_revision), int(revision), checksum)])
+                self.record_decisions([_parse_tag(tag)])
             if SERVING_HEADER in headers:
                 self._context.served_access_revision.value = int(revision)
             if CONFIRMED_HEADER in headers:

@@ -131,6 +131,7 @@ class _Worker:
             self._results,
             BundleEndpoints(self._context.bundles),
             self._throttle,
+            self._synchronizer.is_site_current,
         )
         tasks = [
             self._maintain_sectors(),

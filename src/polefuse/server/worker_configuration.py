@@ -12,6 +12,7 @@ from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration
 from polefuse.config.site import Node, Replica, Site
 from polefuse.config.topology import SectorRoute, build_topology
+from polefuse.config.votes import compute_vote_weights
 from polefuse.server.credentials import Credentials
 from polefuse.server.shared_document import SharedDocument, create_document
 
@@ -26,6 +27,7 @@ class WorkerConfiguration(NamedTuple):
     routes: dict[int, SectorRoute]  # by intersection ID, for the whole site
     scoped_names: dict[int, str]  # by ID, of the intersections that a limited token lists
     documents: tuple[SharedDocument, ...]
+    vote_weights: dict[Node, int]  # of the whole site's voters
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
     has_lost_revisions: bool = False  # see ConfigurationStore
     lost_access_revision: int = 0  # likewise
@@ -59,6 +61,7 @@ def build_worker_configurations(
         create_document(msgspec.json.encode(item)) for item in (configuration, topology)
     )
     checksum = configuration.compute_checksum() if configuration.is_decided else ""
+    weights = compute_vote_weights(site)
 
     def select_sectors(worker: Replica) -> WorkerConfiguration:
         sectors = [item for item in site.sectors if worker in item.replicas + item.retiring]
@@ -67,7 +70,7 @@ def build_worker_configurations(
             configuration.access, {pole.id for item in sectors for pole in item.poles}
         )
         return WorkerConfiguration(
-            own_site, access, credentials, checksum, routes, names, documents
+            own_site, access, credentials, checksum, routes, names, documents, weights
         )
 
     return [select_sectors(Replica(node.id, worker)) for worker in range(node.workers)]

@@ -1,6 +1,7 @@
 """The routes of the HTTP API, and the handling that they share."""
 
 import functools
+from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from typing import Final
 
@@ -10,7 +11,7 @@ from aiohttp.typedefs import Handler
 from polefuse.server.api.authorization import PEER_ROLE, SECTOR_STREAM_PATH, SITE_PATH, Authorizer
 from polefuse.server.api.bundle_endpoints import BundleEndpoints
 from polefuse.server.api.node_endpoints import NodeEndpoints
-from polefuse.server.api.responses import ApiError
+from polefuse.server.api.responses import ApiError, UnknownIdError
 from polefuse.server.api.results import ResultEndpoints
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.dashboard.endpoints import DashboardEndpoints
@@ -26,7 +27,13 @@ _PREFLIGHT_HEADERS: Final = {
 }
 
 
-async def _handle_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+# Returns whether a quorum has no later site revision than this node had at the call.
+SiteCheck = Callable[[], Awaitable[bool]]
+
+
+async def _handle_errors(
+    request: web.Request, handler: Handler, is_site_current: SiteCheck | None
+) -> web.StreamResponse:
     if request.method == "OPTIONS":
         return web.Response(status=HTTPStatus.NO_CONTENT, headers=_PREFLIGHT_HEADERS)
     try:
@@ -34,6 +41,9 @@ async def _handle_errors(request: web.Request, handler: Handler) -> web.StreamRe
             raise ApiError(HTTPStatus.BAD_REQUEST, "a request must have no Content-Encoding")
         return await handler(request)
     except ApiError as error:
+        if isinstance(error, UnknownIdError) and is_site_current and not await is_site_current():
+            message = f"{error}, but this node may have missed a change of the site"
+            return ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message).build_response()
         return error.build_response()
     except web.HTTPClientError as error:
         response = ApiError(HTTPStatus(error.status), error.reason.lower()).build_response()
@@ -61,13 +71,14 @@ def build_application(
     results: ResultEndpoints,
     bundles: BundleEndpoints,
     throttle: BackgroundThrottle,
+    is_site_current: SiteCheck | None = None,
 ) -> web.Application:
     """Return the HTTP API of one worker."""
 
     @web.middleware
     async def admit_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         await (results.throttle if "frame" in request.match_info else throttle).acquire_slice()
-        return await _handle_errors(request, handler)
+        return await _handle_errors(request, handler, is_site_current)
 
     application = web.Application(middlewares=[admit_request], client_max_size=_MAX_REQUEST_BYTES)
     application.on_response_prepare.extend([_add_shared_headers, node.add_revision_header])

@@ -26,6 +26,13 @@ class ApiError(Exception):
         return response
 
 
+class UnknownIdError(ApiError):
+    """The node's site lacks an ID. That proves nothing if the node has missed a revision."""
+
+    def __init__(self, message: str) -> None:
+        super().__init__(HTTPStatus.NOT_FOUND, message)
+
+
 def build_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> web.Response:
     """Return value as JSON; bytes are sent as they are."""
     body = value if isinstance(value, bytes) else msgspec.json.encode(value)

@@ -23,7 +23,7 @@ from polefuse.results.row_stream import format_outcome_record
 from polefuse.server.api.authorization import SCOPE_KEY, require_scope
 from polefuse.server.api.live_subscriber import LiveSubscriber
 from polefuse.server.api.replay import Replay, is_after_removal
-from polefuse.server.api.responses import ApiError, build_json_response
+from polefuse.server.api.responses import ApiError, UnknownIdError, build_json_response
 from polefuse.server.api.throttle import BackgroundThrottle
 from polefuse.server.sector.centres import find_centre_period
 from polefuse.server.sector.settings import decode_settings
@@ -122,7 +122,7 @@ class ResultEndpoints:
         intersection = _parse_integer("intersection", request.match_info["intersection"])
         if (route := self.routes.get(intersection)) is None:
             message = f"unknown intersection {request.match_info['intersection']}"
-            raise ApiError(HTTPStatus.NOT_FOUND, message)
+            raise UnknownIdError(message)
         return intersection, route
 
     def _find_driver(self, route: SectorRoute) -> SectorDriver:
@@ -228,7 +228,7 @@ class ResultEndpoints:
         sector = _parse_integer("sector", request.match_info["sector"])
         route = next((route for route in self.routes.values() if route.sector == sector), None)
         if route is None:
-            raise ApiError(HTTPStatus.NOT_FOUND, f"unknown sector {request.match_info['sector']}")
+            raise UnknownIdError(f"unknown sector {request.match_info['sector']}")
         return self._find_driver(route)
 
     async def _send_history(
@@ -298,7 +298,10 @@ class ResultEndpoints:
         removed_ids = {key for key in ids if key in self.routes and self.routes[key].is_removed}
         ids = [key for key in ids if key not in removed_ids] or ids
         for key in itertools.filterfalse(is_served, ids):
-            raise ApiError(HTTPStatus.NOT_FOUND, f"sector {sector} has no intersection {key}")
+            message = f"sector {sector} has no intersection {key}"
+            if key not in self.routes:
+                raise UnknownIdError(message)
+            raise ApiError(HTTPStatus.NOT_FOUND, message)
         is_smaller = not ids or len(ids) * _ROW_TO_OUTCOME_SIZE_RATIO >= len(
             driver.intersection_ids
         )

@@ -1,0 +1,34 @@
+"""Requests for IDs that a node does not know."""
+
+import shutil
+
+import pytest
+
+from tests.server.cluster import Cluster, wait_until
+from tests.server.test_given_up_epochs import write_intersection_table
+from tests.server.test_histories import restart_nodes
+
+
+@pytest.mark.processes
+def test_node_that_may_have_missed_an_addition_answers_503(tmp_path):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        current_url, _, stale_url = (node.get_api_url() for node in cluster.site.nodes)
+        cluster.kill_node("n2")
+        table = write_intersection_table(cluster, "Elm", 0.01)
+        cluster.run_command("site", "add-intersections", table)
+        frame, result = cluster.receive_results(current_url, 2, 1).popitem()
+        assert cluster.fetch(current_url, "/v1/intersections/3")[0] == 404
+        paths = (
+            f"/v1/intersections/2/results/{frame}",
+            f"/v1/intersections/2/history?first_frame={frame}&last_frame={frame}",
+            "/v1/sectors/0/results?intersections=2",
+            "/v1/sectors/1/results",
+        )
+        with restart_nodes(cluster, ("n0", "n1")):
+            cluster.start_node("n2")
+            wait_until(lambda: cluster.fetch_status("n2").get("sectors"))
+            assert [cluster.fetch(stale_url, path)[0] for path in paths] == [503] * len(paths)
+        assert cluster.fetch_saved(stale_url, paths[0]) == result
+        wait_until(lambda: cluster.fetch(stale_url, "/v1/intersections/3")[0] == 404)
