@@ -28,7 +28,10 @@ If every node that answers has a copy or an empty directory, and one a copy, mar
 
 **Cost.** With one of three machines new and another down since before that, nothing can be changed or revoked. There is one more endpoint, and one more optional field in a vote.
 
-**Limit.** An old vote file passes for current if the cache directory is lost and the file's times show no copy, as after a volume snapshot on a new machine.
+**snapshot-vote-passes-for-current.** The model that wrote this rule noted that a volume snapshot on a new machine keeps its files' times. Only the cache directory's copy now clears the mark,
+and the operator's `restored` marker sets it if that copy is no later than the snapshot's. So a node whose cache directory was merely cleared, or is read-only, also has to catch up after its start.
+
+**Limit.** An unmarked snapshot of a whole machine, and one of a version that kept no vote in the cache directory, still pass for current.
 The two survivors serve their old access list until the third node returns, since neither knows of another.
 
 **Tests.** `tests/server/test_forgotten_votes.py`. The in-process fixture now lets its three new nodes hear each other first, as a bootstrap does.

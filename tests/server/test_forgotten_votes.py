@@ -91,6 +91,27 @@ def test_copied_vote_on_a_new_machine_does_not_count(cluster):
         decide_change(cluster, MEMBERS[:2], OTHER)
 
 
+@pytest.mark.parametrize("includes_cache", [False, True])
+def test_vote_of_a_snapshot_counts_only_after_it_has_caught_up(cluster, includes_cache):
+    data_path, host_path = cluster.path / str(MEMBERS[1]), cluster.path / f"host-{MEMBERS[1]}"
+    paths = [data_path / "configuration-vote.json", *host_path.glob("votes/*")]
+    contents = {path: path.read_bytes() for path in paths}
+    decide_change(cluster, MEMBERS[1:], FIRST)
+    for path, content in contents.items():
+        path.write_bytes(content)
+    if includes_cache:
+        (data_path / "restored").touch()
+    else:
+        shutil.rmtree(host_path)
+    for _ in range(2):
+        cluster.restart_node(MEMBERS[1])
+        (data_path / "restored").unlink(missing_ok=True)
+        with pytest.raises(ClusterError, match="no record of its earlier votes"):
+            decide_change(cluster, MEMBERS[:2], OTHER)
+    cluster.recover_vote(MEMBERS[1], MEMBERS)
+    assert decide_change(cluster, MEMBERS[:2], OTHER) == FIRST
+
+
 def test_upgraded_node_that_has_never_voted_counts(tmp_path):
     content = msgspec.json.encode(StoredConfiguration(0, INITIAL))
     (tmp_path / "configuration.json").write_bytes(content)

@@ -115,6 +115,8 @@ class ConfigurationGossip:
                 )
                 self._synchronizer.record_decisions([decision, *message.missed_decisions])
         elif isinstance(message, ChunkRequest):
+            if configuration.is_placeholder:
+                return
             document, offset = configuration.configuration_json, message.offset
             content = bytes(document[offset : offset + _CHUNK_BYTES])
             self._queue_message(peer, Chunk(configuration.checksum, len(document), offset, content))

@@ -31,6 +31,7 @@ from polefuse.config.votes import (
 from polefuse.constants import SECOND_NS
 from polefuse.durability import sync_directory
 from polefuse.errors import InputError
+from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
 from polefuse.server.configuration_vote import (
     UNKNOWN_VOTE,
     HostVote,
@@ -116,6 +117,15 @@ class ConfigurationStore:
         if self._is_vote_unsaved:
             self._vote = Vote("", lacks_earlier_votes=_is_copied_file(self._path))
         self._host_vote = _load_optional_file(self._host_path, HostVote) or HostVote()
+        if stored and not self._saved and self._host_vote.vote == UNKNOWN_VOTE:
+            # Those versions kept no vote in host_directory either.
+            self._mark_host_vote(self._vote.lacks_earlier_votes)
+        # A snapshot of the whole machine has rolled back both copies of the vote.
+        if (directory / RESTORED_MARKER_NAME).exists() and self._host_vote.vote in (
+            self._vote,
+            Vote(""),
+        ):
+            self._mark_host_vote(lacks_earlier_votes=True)
         self._discarded_path = directory / "configuration-discarded.json"
         if copy and copy.checksum == _load_optional_file(self._discarded_path, str):
             self._host_copy, self._host_vote = None, HostVote(self._host_vote.vote)
@@ -188,6 +198,11 @@ class ConfigurationStore:
         return self._recovered.access.revision if self.has_lost_revisions and self._is_voter else 0
 
     @property
+    def is_placeholder(self) -> bool:
+        """Whether the installed files stand in for a damaged one, with no record of its revisions."""
+        return not self.is_verified and self._host_copy is None
+
+    @property
     def _is_voter(self) -> bool:
         return any(node.id == self._node for node in list_voters(self.configuration.site))
 
@@ -235,6 +250,11 @@ class ConfigurationStore:
                 _RESERVED_COPY_COUNT * self._path.stat().st_size
                 + _RESERVED_BYTES_PER_REPLICA * (replica_count + 1)
             )
+
+    def _mark_host_vote(self, lacks_earlier_votes: bool) -> None:
+        vote = replace(self._host_vote.vote, lacks_earlier_votes=lacks_earlier_votes)
+        self._host_vote = replace(self._host_vote, vote=vote)
+        save_host_record(self._host_path, self._host_vote)
 
     def _save_vote(self, vote: Vote, *, has_accepted: bool) -> None:
         # The vote replaces that of the previous round, to which a restart must not return.

@@ -44,7 +44,8 @@ def select_vote(base: Configuration, checksum: str, local: Vote, host: HostVote)
         vote,
         is_incomplete=is_incomplete,
         is_recovered=is_recovered,
-        lacks_earlier_votes=local.lacks_earlier_votes and host.vote.lacks_earlier_votes,
+        # local cannot vouch for itself, since it may be part of a volume snapshot.
+        lacks_earlier_votes=host.vote.lacks_earlier_votes,
     )
 
 

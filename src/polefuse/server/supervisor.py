@@ -58,7 +58,9 @@ _MAX_SILENT_CHECKS: Final = 30
 _SAVE_RETRY_INTERVAL_S: Final = 5.0
 _STOP_TIMEOUT_S: Final = 3.0
 _STOP_SIGNALS: Final = (signal.SIGINT, signal.SIGTERM)
-_UNVERIFIED_REASON: Final = "its configuration.json is damaged, and no other node has answered yet"
+_UNVERIFIED_REASON: Final = (
+    "its configuration.json is damaged; it waits for its peers or `site pull`"
+)
 _LOST_REVISIONS_REASON: Final = (
     "its data directory lacks a revision that it has used; it waits for its peers or `site restore`"
 )
@@ -117,6 +119,7 @@ class _Supervisor:
                 outdated_reason=reason,
                 has_lost_revisions=has_lost_revisions,
                 lost_access_revision=self._store.get_lost_access_revision(),
+                is_placeholder=self._store.is_placeholder,
                 lacks_earlier_votes=self._store.get_vote().lacks_earlier_votes,
             )
             for worker in workers

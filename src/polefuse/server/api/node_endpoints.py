@@ -139,6 +139,8 @@ class NodeEndpoints:
 
     async def get_configuration(self, request: web.Request) -> web.StreamResponse:
         """Answer with the site file and the access list in use."""
+        if self.configuration.is_placeholder and NODE_PROOF_HEADER in request.headers:
+            raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, self.configuration.outdated_reason)
         return await self._send_versioned_document(request, self.configuration.configuration_json)
 
     async def put_configuration(self, request: web.Request) -> web.Response:
