@@ -22,8 +22,11 @@ The [copy of the configuration in the cache directory](bug-revocation-forgotten-
 The second case still failed if the site had changed since the hidden history: the copy then had an older site beside a later access list, and was recovered only as a whole.
 Each document is now recovered by itself (`test_revocation_on_a_hidden_history_survives_a_mount`).
 
-**Open** if the site directory also lacks a revision of the access list (`hidden_history` in `tests/known_issues/`). The nodes and the command then see what they see in a restore
-with an old site directory, in which the revocation must succeed, and it gets a revision number that has other content on the volumes. The next command in that directory reports the conflict.
-Closing it needs a rule for merging two lines of access lists, which was not attempted.
+If the site directory also lacks a revision of the access list, the nodes and the command see what they see in a restore with an old site directory. The revocation must succeed there,
+so it gets a revision number that has other content on the volumes. Each node now records both lines in its cache directory. If the given-up line returns, the node also enforces the other line's
+revoked tokens and pole keys, and logs them. The nodes do not merge the lines into a new revision: without a round, two that are at different revisions would give one number two contents.
 
-**Tests.** `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`.
+**Open** (`hidden_history` in `tests/known_issues/`). The decided list lacks those revocations until they are repeated, as the next command in that directory demands. Until then a node that missed them
+does not enforce them. The returning list's root keys, authorities and last admin tokens stay valid, since nothing could be served or corrected without them.
+
+**Tests.** `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`; `tests/server/test_access_forks.py`.

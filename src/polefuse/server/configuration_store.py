@@ -8,6 +8,7 @@ from typing import Final, Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations, require_same_site
 from polefuse.config.files import read_file, replace_file
 from polefuse.config.revisions import (
@@ -32,6 +33,7 @@ from polefuse.constants import SECOND_NS
 from polefuse.durability import sync_directory
 from polefuse.errors import InputError
 from polefuse.replication.copy_detection import RESTORED_MARKER_NAME
+from polefuse.server.configuration_forks import AccessForks
 from polefuse.server.configuration_vote import (
     UNKNOWN_VOTE,
     HostVote,
@@ -84,6 +86,7 @@ class ConfigurationStore:
             another node or an administrator offers a configuration.
         has_lost_revisions: Whether a document in host_directory follows the one in use, as after
             the loss of directory. It is not adopted at once, since a restore may give it up.
+        enforced_access: The access list in use, with the revocations of AccessForks.
         host_bundle_directory: The directory for the bundles that this copy needs.
     """
 
@@ -99,6 +102,9 @@ class ConfigurationStore:
         self.host_bundle_directory = host_directory / "rollouts" / hash_content(key)
         copy = _load_optional_file(self._host_copy_path, StoredConfiguration)
         self._host_copy = copy.configuration if copy and copy.is_intact else None
+        self._forks_path = host_directory / "forks" / hash_content(key)
+        self._forks = _load_optional_file(self._forks_path, AccessForks) or AccessForks()
+        self._saved_forks = self._forks
         self._reserve = DiskReserve(directory)
         self._saved: Configuration | None = None
         self.configuration = installed
@@ -178,6 +184,9 @@ class ConfigurationStore:
     def save_configuration(self) -> None:
         """Make the configuration in use durable, if it is not yet."""
         configuration = self.configuration
+        if self._forks != self._saved_forks:
+            save_host_record(self._forks_path, self._forks)
+            self._saved_forks = self._forks
         if not self.is_verified or configuration is self._saved:
             return
         if self._is_vote_unsaved:
@@ -273,6 +282,18 @@ class ConfigurationStore:
             _choose_descendant(configuration.access, copy.access),
         )
         self.has_lost_revisions: bool = self._recovered != configuration
+        if is_decided(access := configuration.access):
+            self._forks = self._forks.record_access(access, self._recovered.access)
+        self.enforced_access: AccessList = self._forks.apply_revocations(access)
+        if self.enforced_access != access:
+            log_warning(
+                "revocations_not_listed",
+                tokens=[
+                    item.name for item in access.tokens if item not in self.enforced_access.tokens
+                ],
+                poles=sorted(self.enforced_access.revoked_poles - access.revoked_poles),
+                remedy="repeat these revocations, which were made on another data directory",
+            )
 
     def _discard_host_copy(self) -> None:
         try:

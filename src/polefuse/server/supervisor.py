@@ -113,7 +113,9 @@ class _Supervisor:
         has_lost_revisions = self._store.has_lost_revisions
         reason = _LOST_REVISIONS_REASON if has_lost_revisions else ""
         reason = reason if self._store.is_verified else _UNVERIFIED_REASON
-        workers = build_worker_configurations(configuration, context.node, credentials)
+        workers = build_worker_configurations(
+            configuration, context.node, credentials, self._store.enforced_access
+        )
         return [
             worker._replace(
                 outdated_reason=reason,

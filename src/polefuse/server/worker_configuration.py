@@ -44,7 +44,10 @@ class WorkerConfiguration(NamedTuple):
 
 
 def build_worker_configurations(
-    configuration: Configuration, node: Node, credentials: Credentials
+    configuration: Configuration,
+    node: Node,
+    credentials: Credentials,
+    enforced_access: AccessList | None = None,
 ) -> list[WorkerConfiguration]:
     """Return the configuration of each of node's workers."""
     site = configuration.site
@@ -68,7 +71,8 @@ def build_worker_configurations(
         sectors = [item for item in site.sectors if worker in item.replicas + item.retiring]
         own_site = replace(site, sectors=tuple(sectors) if checksum else ())
         access = _select_poles(
-            configuration.access, {pole.id for item in sectors for pole in item.poles}
+            enforced_access or configuration.access,
+            {pole.id for item in sectors for pole in item.poles},
         )
         return WorkerConfiguration(
             own_site, access, credentials, checksum, routes, names, documents, weights
