@@ -6,7 +6,7 @@
 
 **Cause.** Each node started from its installed files and waited for any peer's configuration. The other's installed files satisfied that wait.
 
-**Fix.** Such a node gives its peers no configuration, over the API or the peer links. One with a cached copy still does, because it recovers that copy and passes it on.
+**Fix.** Such a node gives its peers no configuration, over the API or the peer links. One with a cached copy does so once it has recovered that copy.
 
 **Cost.** Those nodes serve nothing until the third returns, or until `site pull`.
 

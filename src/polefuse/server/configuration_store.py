@@ -208,8 +208,8 @@ class ConfigurationStore:
 
     @property
     def is_placeholder(self) -> bool:
-        """Whether the installed files stand in for a damaged one, with no record of its revisions."""
-        return not self.is_verified and self._host_copy is None
+        """Whether the installed files stand in for a damaged configuration.json."""
+        return not self.is_verified and (self._host_copy is None or self.has_lost_revisions)
 
     @property
     def _is_voter(self) -> bool:

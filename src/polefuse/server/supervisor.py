@@ -274,8 +274,8 @@ def run_node(
     installed_credentials = InstalledCredentials(directory, installed_node)
     locked_directory = DataDirectory(data_directory)
     locked_directory.acquire_lock()
-    locked_directory.distribute_restored_marker()
     store = ConfigurationStore(data_directory, installed_node.id, installed, cache_directory)
+    locked_directory.distribute_restored_marker()  # The store has read it.
     configuration = store.configuration
     local_node = _select_node(configuration, installed_node)
     site_bundle = directory.resolve_bundle(configuration.site)
