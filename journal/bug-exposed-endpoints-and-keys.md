@@ -14,8 +14,9 @@ It told anyone on the signal network the controllers' addresses and whether each
 the subscriber token would send a secret that reads every result in clear text. It therefore has its own token, from `--listen-token-file`, and answers 401 without one.
 The cost is an upgrade step: a released Prometheus configuration sends no token, so `PolefuseAdapterDown` fires until it does.
 
-The list that a standby reads also has the addresses, and needs the same token. It stays open if no token is set, since a refused standby would write beside the primary
-after every upgrade. The test is `test_adapter_metrics_need_a_token`.
+The list that a standby read also had the addresses. A released pair has no token, and a refused standby would write beside the primary. The standby therefore names its own controllers, and gets only their leases.
+Without a token, anybody can still confirm a guessed intersection, address and group, since those are all that such a pair is sure to share. A token derived from the API token or the SNMP community would separate pairs in which those differ.
+The tests are `test_adapter_metrics_need_a_token` and `test_adapter_without_a_token_names_no_controller`.
 
 ## Every node can derive every pole key (open)
 

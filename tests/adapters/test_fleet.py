@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -129,6 +130,25 @@ def test_adapter_metrics_need_a_token(path, token, authorization):
     async def fetch_status():
         server = test_utils.TestServer(_build_application([], token))
         async with test_utils.TestClient(server) as client:
-            return (await client.get(path, headers={"Authorization": authorization})).status
+            method = "GET" if path == "/metrics" else "POST"
+            return (
+                await client.request(method, path, headers={"Authorization": authorization})
+            ).status
 
     assert asyncio.run(fetch_status()) == 401
+
+
+def test_adapter_without_a_token_names_no_controller():
+    settings = ControllerSettings(0, "cabinet", "private", ZONES)
+    actuator = SimpleNamespace(settings=settings, remaining_lease_s=0.25)
+
+    async def query_leases():
+        server = test_utils.TestServer(_build_application([actuator]))
+        async with test_utils.TestClient(server) as client:
+            for method in ("GET", "POST"):
+                response = await client.request(method, "/v2/controllers", json=[])
+                assert "cabinet" not in await response.text()
+            keys = [(0, "other", "vehicle-1"), *settings.keys]
+            assert await (await client.post("/v2/controllers", json=keys)).text() == "[0,0.25]"
+
+    asyncio.run(query_leases())

@@ -26,7 +26,7 @@ from polefuse.name_resolution import HostResolver
 _POLL_INTERVAL_S: Final = 0.1
 # A standby writes to a controller at most this long after the primary last listed it.
 _LEASE_S: Final = 0.5
-# Lists the intersection, the address, the name and the remaining lease of each driven group.
+# Takes a list of ControllerSettings.keys, and answers with the remaining lease of each.
 _LEASES_PATH: Final = "/v2/controllers"
 
 _logger = logging.getLogger(__name__)
@@ -73,18 +73,18 @@ def _build_application(
         _require_token(request, token)
         return web.Response(body=generate_latest(registry), content_type="text/plain")
 
-    async def list_controllers(request: web.Request) -> web.Response:
+    async def list_leases(request: web.Request) -> web.Response:
         if token:  # A refused standby would write to the controllers too.
             _require_token(request, token)
-        leases = [
-            (*key, item.remaining_lease_s) for item in actuators for key in item.settings.keys
-        ]
-        return web.Response(body=msgspec.json.encode([lease for lease in leases if lease[-1]]))
+        try:
+            keys = msgspec.json.decode(await request.read(), type=list[tuple[int, str, str]])
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise web.HTTPBadRequest(text=str(error)) from None
+        leases_s = {key: item.remaining_lease_s for item in actuators for key in item.settings.keys}
+        return web.Response(body=msgspec.json.encode([leases_s.get(key, 0) for key in keys]))
 
     application = web.Application()
-    application.add_routes(
-        [web.get("/metrics", get_metrics), web.get(_LEASES_PATH, list_controllers)]
-    )
+    application.add_routes([web.get("/metrics", get_metrics), web.post(_LEASES_PATH, list_leases)])
     return application
 
 
@@ -93,6 +93,8 @@ async def _follow_primary(
 ) -> None:
     """Keep the actuators suspended whose controllers accept the primary's writes."""
     timeout = aiohttp.ClientTimeout(total=_LEASE_S)
+    keys = [key for actuator in actuators for key in actuator.settings.keys]
+    query = msgspec.json.encode(keys)
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(resolver=HostResolver()),
         timeout=timeout,
@@ -101,7 +103,7 @@ async def _follow_primary(
         status = 0
         while True:
             with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
-                async with session.get(primary_url + _LEASES_PATH) as response:
+                async with session.post(primary_url + _LEASES_PATH, data=query) as response:
                     if status != response.status == HTTPStatus.UNAUTHORIZED:
                         _logger.warning(
                             "%s has another --listen-token-file, so both processes write",
@@ -110,8 +112,8 @@ async def _follow_primary(
                     status = response.status
                     response.raise_for_status()
                     body = await response.read()
-                leases = msgspec.json.decode(body, type=list[tuple[int, str, str, float]])
-                leases_s = {lease[:-1]: lease[-1] for lease in leases}
+                leases = msgspec.json.decode(body, type=list[float])
+                leases_s = dict(zip(keys, leases, strict=False))
                 for actuator in actuators:
                     if lease_s := max(leases_s.get(key, 0) for key in actuator.settings.keys):
                         actuator.suspend_writes(min(lease_s, _LEASE_S))
