@@ -279,7 +279,7 @@ def build_openapi() -> dict[str, Any]:
     }
 
 
-def _describe_operation(operation: _Operation, schemas: dict[type, Any]) -> dict[str, Any]:
+def _describe_operation(operation: _Operation, schemas: dict[object, Any]) -> dict[str, Any]:
     content = {operation.media_type: {"schema": schemas[operation.response_type]}}
     responses: dict[str, dict[str, Any]] = {"200": {"description": "Success.", "content": content}}
     for status in operation.statuses:
