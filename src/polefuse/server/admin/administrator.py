@@ -125,11 +125,10 @@ class Administrator:
 
         A restore may have given up those changes, and the poles then use the nodes' keys.
         """
-        sectors = (item for status in view.statuses.values() for item in status.sectors)
         if (
             self.access.revision > self._initial_access.revision
             and _changes_keys(self._initial_access, self.access)
-            and any(item.replication.is_confirmed for item in sectors)
+            and view.has_confirmed_replica
         ):
             raise InputError(
                 f"{self.directory.access_path} has revision {self.access.revision}, with changes "
@@ -457,9 +456,16 @@ class Administrator:
             raise InputError(f"{error.filename}: {error.strerror}; nothing was changed") from None
         self._commit_configuration(Configuration(step, self.access), view)
         self._report(f"Revision {step.revision}: {len(changed)} sector(s) change")
+        reachable_ids = [item.id for item in changed if not view.list_down_members(step, item)]
+        # The member that step replaces may have failed before its new sector started.
+        added += [
+            sector
+            for sector in list_interrupted_sectors(self.directory, step)
+            if view.has_confirmed_replica
+            if sector.retiring and sector.id in reachable_ids and not view.get_members(sector.id)
+        ]
         if added:
             HistoryOperator(self.directory, step, added).bootstrap_sectors()
-        reachable_ids = [item.id for item in changed if not view.list_down_members(step, item)]
         deferred_count = len(changed) - len(reachable_ids)
         deferred_count += wait_for_sectors(
             self._refresh_state, reachable_ids, moving_ids, self._report

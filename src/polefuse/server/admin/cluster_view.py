@@ -34,6 +34,10 @@ class ClusterView:
             for sector in status.sectors
         }
 
+    @property
+    def has_confirmed_replica(self) -> bool:
+        return any(item.replication.is_confirmed for item in self._sectors.values())
+
     def get_sector_status(self, node: int, sector: int) -> HostedSectorStatus | None:
         return self._sectors.get((node, sector))
 

@@ -28,8 +28,7 @@ def list_copy_ids(view: ClusterView) -> set[int]:
 
 def awaits_restore(view: ClusterView) -> bool:
     """Return whether a node in view runs on a copy, and none on its original data directory."""
-    sectors = (item for status in view.statuses.values() for item in status.sectors)
-    return bool(list_copy_ids(view)) and not any(item.replication.is_confirmed for item in sectors)
+    return bool(list_copy_ids(view)) and not view.has_confirmed_replica
 
 
 def has_history(status: NodeStatus) -> bool:
