@@ -262,6 +262,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [restore-times-out-during-history-copy](bug-restore-times-out-during-history-copy.md),
 [pull-trusts-lone-spare-node](bug-pull-trusts-lone-spare-node.md),
 [backup-epoch-outruns-configuration](bug-backup-epoch-outruns-configuration.md),
+[slow-link-stops-history-copy](bug-slow-link-stops-history-copy.md),
 [replacement-stalls-on-unstarted-sector](bug-replacement-stalls-on-unstarted-sector.md),
 [damaged-configurations-verify-each-other](bug-damaged-configurations-verify-each-other.md),
 [cut-off-node-denies-new-intersection](bug-cut-off-node-denies-new-intersection.md),

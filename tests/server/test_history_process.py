@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import ssl
 import struct
 import threading
 import time
@@ -30,7 +31,7 @@ from polefuse.replication.storage_requests import (
     WriteHistory,
     WriteVotes,
 )
-from polefuse.replication.values import Configuration, Epoch
+from polefuse.replication.values import Configuration, Epoch, HistoryEntry
 from polefuse.server.credentials import InstalledCredentials
 from polefuse.server.environment import NodeEnvironment
 from polefuse.server.history.connection import HistoryConnection
@@ -101,6 +102,28 @@ class Transfer:
             completion = self.executor.execute_request(job, lambda: False)
             thread.join()
         return completion
+
+
+def test_batch_may_take_longer_than_the_timeout_on_a_slow_link(tmp_path, monkeypatch):
+    def receive_slowly(stream, buffer):
+        time.sleep(0.1)
+        return receive_into(stream, buffer)
+
+    def serve_with_small_buffer(job, stream):
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 16 << 10)
+        serve_segment(job, stream)
+
+    transfer, receive_into = Transfer(tmp_path), ssl.SSLSocket.recv_into
+    entries = [HistoryEntry(frame, frame + 1, bytes(8192)) for frame in range(START, START + 120)]
+    monkeypatch.setattr(
+        "polefuse.server.history.jobs.read_batch", lambda _, start, stop: entries[start - START :]
+    )
+    monkeypatch.setattr("polefuse.server.history.connection._TIMEOUT_S", 2.0)
+    monkeypatch.setattr(ssl.SSLSocket, "recv_into", receive_slowly)
+    serve_segment = transfer.executor.serve_segment
+    transfer.executor.serve_segment = serve_with_small_buffer
+    assert transfer.fetch_segment().intact_stop == START + len(entries)
+    assert transfer.executor._pacer.get_fetched_bytes() > 8192 * len(entries)
 
 
 def test_segment_of_storage_format_1_is_scrubbed_and_copied_unchanged(tmp_path):

@@ -1,5 +1,8 @@
 """How long a command waits for a change, in virtual time."""
 
+import contextlib
+from types import SimpleNamespace
+
 import pytest
 from msgspec.structs import replace
 
@@ -224,3 +227,17 @@ def test_move_fails_while_a_new_member_is_cut_off(clock, isolated):
     with pytest.raises(ClusterError, match=f"n{isolated} is cut off"):
         wait_for_move(lambda: replicas)
     assert clock.now_s < 11
+
+
+@pytest.mark.parametrize("bytes_per_s", [10, 16_000])
+def test_transfer_within_one_segment_is_progress(clock, bytes_per_s):
+    def fetch_state():
+        worker, statuses = SimpleNamespace(fetched_history_bytes=bytes_per_s * clock.now_s), {}
+        for node_id, item in build_copying_replicas(4096 * (clock.now_s < 500)).items():
+            node = SITE.get_node(node_id)
+            statuses[node] = replace(build_node_status(node, item), workers=[worker])
+        return SITE, ClusterView(statuses)
+
+    with contextlib.suppress(ClusterError):
+        progress.wait_for_sectors(fetch_state, [0], (0,), lambda _: None)
+    assert clock.now_s == pytest.approx(500 if bytes_per_s > 10 else 120, abs=2)

@@ -66,6 +66,7 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     replica_failure_count: int = 0  # each restarts one replica
     # By node ID, the CredentialStatus.public_key of the nodes that have contacted this one.
     peer_public_keys: dict[int, bytes] = msgspec.field(default_factory=dict)
+    fetched_history_bytes: int = 0  # It shows progress within a segment, which the lag does not.
 
 
 class DiskUsage(msgspec.Struct, frozen=True):

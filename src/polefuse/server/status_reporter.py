@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from operator import attrgetter
 from typing import Final
 
@@ -43,7 +43,9 @@ class StatusReporter:
         links: PeerLinks,
         drivers: Mapping[int, SectorDriver],
         peer_public_keys: dict[int, bytes],
+        get_fetched_bytes: Callable[[], int],
     ) -> None:
+        self._get_fetched_bytes = get_fetched_bytes
         self._peer_public_keys = peer_public_keys
         self.sector_problems: dict[int, str] = {}  # by sector ID
         self._failures: dict[int, tuple[float, str]] = {}  # time and description, by sector ID
@@ -128,6 +130,7 @@ class StatusReporter:
             problems=self._list_problems(),
             replica_failure_count=self._failure_count,
             peer_public_keys=self._peer_public_keys,
+            fetched_history_bytes=self._get_fetched_bytes(),
         )
         self._exchange.publish_report(
             WorkerReport(site.revision, access.revision, checksum, credentials, worker, sectors)

@@ -87,7 +87,11 @@ class _Worker:
         self._identities = identities = PeerIdentities(context.node.id, context.data_directory.path)
         self._worker_load = load = WorkerLoad()
         self._reporter = StatusReporter(
-            context.status, self._links, self._drivers, identities.public_keys
+            context.status,
+            self._links,
+            self._drivers,
+            identities.public_keys,
+            history.pacer.get_fetched_bytes,
         )
         self._supervisor = SupervisorChannel(connection, self._apply_configuration)
         self._recovery: asyncio.Task[ChangeReply] | None = None

@@ -36,7 +36,7 @@ _Statuses = dict[int, dict[str, ReplicaStatus]]
 class HistoryOperator:
     """Acts on sectors of the running site.
 
-    Each wait fails with ClusterError after timeout_s in which no sector's lowest lag has fallen.
+    Each wait fails with ClusterError after timeout_s in which no history copy has progressed.
     """
 
     def __init__(
@@ -51,7 +51,7 @@ class HistoryOperator:
         self._site = site
         self._sectors = sectors
         self._timeout_s = timeout_s
-        self._uptimes_s: dict[str, float] = {}  # by node name
+        self._node_statuses: dict[str, NodeStatus] = {}  # the latest, by node name
 
     def bootstrap_sectors(self) -> int:
         """Start the sectors that have never been started, and return how many those were."""
@@ -95,7 +95,7 @@ class HistoryOperator:
             return True
         # A node that has run since before the first permit would still hold the history.
         path = _get_sent_path(self._directory, sector)
-        uptime_s = min(self._uptimes_s[name] for name in statuses[sector])
+        uptime_s = min(self._node_statuses[name].uptime_seconds for name in statuses[sector])
         return path.exists() and 0 <= time.time() - path.stat().st_mtime < uptime_s
 
     def fetch_members(self) -> dict[int, tuple[int, ...]]:
@@ -250,7 +250,9 @@ class HistoryOperator:
                 pending = statuses.message
             elif not (pending := next(list_pending(statuses), "")):
                 return statuses
-            elif meter.detect_progress(_list_lowest_lags(statuses)):
+            elif meter.detect_progress(_list_lowest_lags(statuses)) or meter.detect_transfer(
+                self._node_statuses.values()
+            ):
                 deadline_s = time.monotonic() + self._timeout_s
             if time.monotonic() > deadline_s:
                 raise ClusterError(f"after {self._timeout_s:g} s, {pending}")
@@ -264,7 +266,7 @@ class HistoryOperator:
         for node, answer in self._client.fetch_statuses(nodes).items():
             if isinstance(answer, Failure):
                 return Failure(f"node {node.name} is unreachable: {answer.message}")
-            self._uptimes_s[node.name] = answer.uptime_seconds
+            self._node_statuses[node.name] = answer
             checksums.add(answer.configuration_checksum)
             hosted = {item.id: item.replication for item in answer.sectors}
             for sector in (sector.id for sector in self._sectors if node.id in sector.node_ids):

@@ -13,6 +13,7 @@ from polefuse.server.admin.cluster_view import (
     describe_obstacle,
     list_pending_work,
 )
+from polefuse.server.status import NodeStatus
 
 _POLL_INTERVAL_S: Final = 0.25
 _REPORT_INTERVAL_S: Final = 5.0
@@ -24,6 +25,8 @@ _MAX_LISTED_REPLICA_COUNT: Final = 4
 _OBSTACLE_TIMEOUT_S: Final = 10.0
 # The lag of a stalled copy varies by less than this, as live frames are decided and saved.
 _MIN_COPIED_FRAME_COUNT: Final = FRAMES_PER_SECOND
+# The answers of sources that lack a frame are far smaller.
+_MIN_FETCHED_BYTES: Final = 32 << 10
 
 
 class ProgressMeter:
@@ -32,6 +35,18 @@ class ProgressMeter:
     def __init__(self) -> None:
         self._seen_states: set[int] = set()
         self._peak_frame_counts: dict[str, int] = {}  # since the last progress, by description
+        self._fetched_bytes: dict[int, int] = {}  # at the last progress, by node ID
+
+    def detect_transfer(self, statuses: Iterable[NodeStatus]) -> bool:
+        """Return whether a node has received more history. Its lag falls only by whole segments."""
+        has_progress = False
+        for status in statuses:
+            byte_count = sum(worker.fetched_history_bytes for worker in status.workers)
+            increase = byte_count - self._fetched_bytes.setdefault(status.node, byte_count)
+            if not 0 <= increase < _MIN_FETCHED_BYTES:
+                self._fetched_bytes[status.node] = byte_count
+                has_progress |= increase > 0
+        return has_progress
 
     def detect_progress(self, pending: Sequence[PendingWork]) -> bool:
         state = hash(tuple(item.description for item in pending))
@@ -81,7 +96,8 @@ def wait_for_sectors(
             is_required |= needs_work
         if not pending:
             break
-        if meter.detect_progress(pending):
+        is_copying = is_required and meter.detect_transfer(view.statuses.values())
+        if meter.detect_progress(pending) or is_copying:
             progress_s = now_s
         elif not is_required and now_s - progress_s > _OBSTACLE_TIMEOUT_S:
             report(

@@ -5,7 +5,7 @@ import socket
 import ssl
 import struct
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Annotated, Final, TypeVar
 
 import msgspec
@@ -15,6 +15,10 @@ from polefuse.replication.limits import MAX_FRAME
 from polefuse.server.peer_listener import HISTORY_PREAMBLE
 
 _TIMEOUT_S: Final = 10.0
+# A timeout covers a whole call, so a message is sent in slices of one TLS record.
+_SEND_SLICE_BYTES: Final = 16 << 10
+# Linux wakes a blocked sender only once a third of its buffer has left, which a slow link delays.
+_SEND_TIMEOUT_FACTOR: Final = 6
 _HEADER: Final = struct.Struct("<I")  # payload size
 _MAX_PAYLOAD_BYTES: Final = 32 << 20
 _TCP_INFO: Final = struct.Struct("68xI76xI")  # Linux's tcpi_rtt and tcpi_min_rtt, in microseconds
@@ -41,6 +45,7 @@ class HistoryConnection:
     def __init__(self, stream: ssl.SSLSocket) -> None:
         self._stream = stream
         self.close = stream.close
+        self.count_received_bytes: Callable[[int], None] = lambda _: None
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
     def identify_peer(self, node_ids: Iterable[int]) -> int:
@@ -64,7 +69,10 @@ class HistoryConnection:
         buffer = bytearray(_HEADER.size)
         msgspec.msgpack.Encoder().encode_into(message, buffer, _HEADER.size)
         _HEADER.pack_into(buffer, 0, len(buffer) - _HEADER.size)
-        self._stream.sendall(buffer)
+        self._stream.settimeout(_SEND_TIMEOUT_FACTOR * _TIMEOUT_S)
+        for start in range(0, len(buffer), _SEND_SLICE_BYTES):
+            self._stream.sendall(memoryview(buffer)[start : start + _SEND_SLICE_BYTES])
+        self._stream.settimeout(_TIMEOUT_S)
         return len(buffer)
 
     def receive_message(self, message_type: type[_Message]) -> _Message:
@@ -82,6 +90,7 @@ class HistoryConnection:
         while remaining:
             if not (byte_count := self._stream.recv_into(remaining)):
                 raise ConnectionResetError("the peer closed the connection")
+            self.count_received_bytes(byte_count)
             remaining = remaining[byte_count:]
         return buffer
 

@@ -126,6 +126,7 @@ class JobExecutor:
                 raise OSError("the node has left the site, or this replica has stopped")
             if node not in connections:
                 connections[node] = open_connection(node, job.addresses[node], tls)
+                connections[node].count_received_bytes = self._pacer.add_fetched_bytes
                 stack.callback(connections[node].close)
             start_s = time.monotonic()
             connection = connections.pop(node)  # After a failure, it is not used again.

@@ -17,12 +17,22 @@ class Pacer:
 
     def __init__(self) -> None:
         self._copy_share = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self._fetched_bytes = memoryview(mmap.mmap(-1, 8)).cast("q")
         self._available_s = 0.0
         self._lock = threading.Lock()
 
     def set_copy_share(self, copy_share: float) -> None:
         """Publish WorkerLoad.copy_share, from the worker."""
         self._copy_share[0] = copy_share
+
+    def add_fetched_bytes(self, byte_count: int) -> None:
+        """Count received history, from the history process."""
+        with self._lock:
+            self._fetched_bytes[0] += byte_count
+
+    def get_fetched_bytes(self) -> int:
+        """Return the total of add_fetched_bytes, in either process."""
+        return self._fetched_bytes[0]
 
     def charge_bytes(self, start_s: float, byte_count: float) -> float:
         """Account for a batch that began at the monotonic start_s; return when the next may."""
