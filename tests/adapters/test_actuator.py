@@ -171,7 +171,8 @@ def test_writes_follow_the_address_of_the_controller_s_name(monkeypatch):
         second = await start_controller("127.0.0.2", first.port)
         async with drive_controller(first, "localhost") as (actuator, _):
             # A connected socket would also keep this host's previous address.
-            assert actuator._link._transport.get_extra_info("peername") is None
+            (transport,) = actuator._link._transports.values()
+            assert transport.get_extra_info("peername") is None
             addresses.append("127.0.0.2")
             await wait_until(lambda: second.calls)
 
