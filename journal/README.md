@@ -342,6 +342,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [shared-stream-never-learns-removal](bug-shared-stream-never-learns-removal.md),
 [slow-camera-small-budget-loses-waiting-cars](bug-slow-camera-small-budget-loses-waiting-cars.md),
 [small-grants-omit-objects-unflagged](bug-small-grants-omit-objects-unflagged.md),
+[alternating-tokens-merge-adjacent-cars](bug-alternating-tokens-merge-adjacent-cars.md),
 [two-cameras-with-different-delays-lose-cars](bug-two-cameras-with-different-delays-lose-cars.md),
 [invalid-lines-hide-second-sensor](bug-invalid-lines-hide-second-sensor.md),
 [spare-stream-congests-link](bug-spare-stream-congests-link.md),

@@ -1,4 +1,4 @@
-# A corrected survey published shared road users twice (partly open)
+# A corrected survey published shared road users twice
 
 **Found by** a tester, a model, on real processes.
 
@@ -11,10 +11,7 @@ Objects that move together keep their distances, so they are never merged.
 
 **Cost.** One distance matrix per changed intersection, not timed. Of two pedestrians within 1 m that different poles see, one can lose its track at the survey.
 
-**Open.** An object that averaged a correct and a wrong pole follows only one of them. In one test it stayed 1.4 m beside the pedestrian for all 20 observed frames.
-A wider limit would merge real neighbours, and was not tried. `test_survey_corrects_an_object_that_averaged_two_poles` is expected to fail.
+**Averaged objects.** After that fix, an object that averaged a correct and a wrong pole still followed only one of them, and stayed 1.4 m beside its pedestrian.
+If an object's poles move apart by over 1 m, `compute_object_motions` now moves each pole's own mean measurement instead of the average.
 
-**Test.** `test_survey_duplicates_no_shared_object` in `tests/sector/test_maintenance.py`.
-
-**Later attempt.** If an object's poles move apart by over 1 m, `compute_object_motions` can move each pole's own mean measurement instead of the average.
-That passes the test of the averaged object, and the other survey tests.
+**Tests.** `test_survey_duplicates_no_shared_object` and `test_survey_corrects_an_object_that_averaged_two_poles` in `tests/sector/test_maintenance.py`.

@@ -1,6 +1,7 @@
 """Budgets that hold a small fraction of a pole's objects."""
 
 import numpy as np
+import pytest
 
 from polefuse.constants import SECOND_NS
 from polefuse.results.packing import unpack_outcome
@@ -41,8 +42,13 @@ def test_moving_cars_are_published_or_flagged_with_8_tokens_for_30_objects():
     assert (False, True) not in list_flags_and_misses(cluster, list_queues)
 
 
-@mark_known_issue("a pole cannot know whether another has sent an object that it has never sent")
-def test_complete_results_have_no_flag_with_a_dozen_tokens_for_four_poles():
+UNSENT_OBJECT_MARK = mark_known_issue(
+    "a pole cannot know whether another has sent an object that it has never sent"
+)
+
+
+@pytest.mark.parametrize("budget_mbit_s", [0.011, pytest.param(0.010, marks=UNSENT_OBJECT_MARK)])
+def test_complete_results_have_no_flag_with_a_dozen_tokens_for_four_poles(budget_mbit_s):
     detector = Detector(list_cars, rate_hz=4, noise_m=0.2)
-    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=0.011)
+    cluster = DetectorCluster(4 * [[detector]], budget_mbit_s=budget_mbit_s)
     assert (True, False) not in list_flags_and_misses(cluster, list_cars)

@@ -246,3 +246,11 @@ def test_intersection_is_added_while_a_node_is_down():
     del cluster.replicas[2]
     cluster.change_sector(intersections=cluster.all_intersections)
     assert len(cluster.run_frames(100)[-1].intersection_ids) == 3
+
+
+def test_survey_corrects_an_object_that_averaged_two_poles():
+    cluster = DetectorCluster([[Detector(list_waiting_users)]] * 3)
+    counts = count_errors_of_a_survey(cluster, list_waiting_users, [1, 2], 0, 25)
+    assert counts["road_users"]
+    assert not counts["missed"]
+    assert not counts["false"]

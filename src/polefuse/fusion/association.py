@@ -85,8 +85,8 @@ def _score_pairs(table: SlotTable, pole: Record, tokens: RecordArray, pairs: Rec
         slot_index, token = np.int64(pair.slot_index).item(), tokens[pair.token_row]
         if lacks_velocity(table.slots[slot_index]):
             pair.odds = max(pair.odds, compute_step_odds(table, slot_index, token))
-            if has_unsent_sighting(table, pole, slot_index, token):
-                pair.odds = 0.0
+        if has_unsent_sighting(table, pole, slot_index, token):
+            pair.odds = 0.0
         if contradicts_label(table, slot_index, token):
             pair.odds = 0.0
         pairs[count] = pair

@@ -8,8 +8,9 @@ from typing import Final
 
 from polefuse.constants import CLASS_COUNT, FRAME_PERIOD_S, PEDESTRIAN
 from polefuse.fusion.geometry import rotate_vector
+from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.links import find_link, get_link
-from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, X, Y, count_frames
+from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, count_frames
 from polefuse.fusion.tokens import MAX_VARIANCE
 from polefuse.jit import internal_kernel
 
@@ -44,14 +45,21 @@ def is_speed_plausible(token: Record, vx_m_s: float, vy_m_s: float) -> bool:
 
 @internal_kernel
 def has_unsent_sighting(table: SlotTable, pole: Record, slot_index: int, token: Record) -> bool:
-    """Return whether token is a step away from the slot, whose own candidate pole has not sent."""
+    """Return whether token is a step away from the slot, whose own candidate pole has not sent.
+
+    Two detections of one image are two road users. Feature tokens of one object can be further
+    apart, so they count only for a slot that lacks a velocity.
+    """
+    if not (table.parameters[0].reads_detections > 0 or lacks_velocity(table.slots[slot_index])):
+        return False
     slot, link_index = table.slots[slot_index], find_link(table.slots[slot_index], token.pole_row)
     if link_index == NO_LINK:
         return False
     link = get_link(table.links, slot_index, link_index)
     is_unsent = (pole.alive_mask & ~pole.sent_mask) >> link.token_index & 1
     is_same_sensor = link.sensor_mask >> token.sensor_index & 1
-    distance_m = abs(complex(token.x_m - slot.state[X], token.y_m - slot.state[Y]))
+    x_m, y_m = predict_position(slot, token)
+    distance_m = abs(complex(token.x_m - x_m, token.y_m - y_m))
     return bool(is_unsent and is_same_sensor and distance_m >= MIN_STEP_M)
 
 

@@ -166,21 +166,31 @@ def compute_object_motions(
         zip(new.intersection_ids.tolist(), (new.intersection_xy_m @ [1, 1j]).tolist(), strict=True)
     )
     slots = old_fusion.table.slots[old_fusion.table.slots["is_active"]]
+    links = old_fusion.table.links.reshape(old_fusion.slot_count, -1)
     motions = {}
-    for object_id, row, position_m, pole_rows, link_count in zip(
+    for object_id, row, position_m, pole_rows, link_count, residuals_m in zip(
         slots["object_id"].tolist(),
         slots["intersection_row"].tolist(),
         (slots["estimate"]["x_m"] + 1j * slots["estimate"]["y_m"]).tolist(),
         slots["link_pole_rows"].tolist(),
         slots["link_count"].tolist(),
+        links["mean_residual_m"][old_fusion.table.slots["is_active"]].tolist(),
         strict=True,
     ):
         if old_ids[row] in centres_m:
             position_m += complex(*old_fusion.origin_xy_m)
             unmoved_m = position_m - old_centres_m[row] + centres_m[old_ids[row]]
+            views = [
+                (*transforms[pole_row], residual_m)
+                for pole_row, residual_m in zip(pole_rows[:link_count], residuals_m, strict=False)
+                if pole_row in transforms
+            ]
+            moved_m = [rotation * position_m + offset_m for rotation, offset_m, _ in views]
+            # If its poles move apart, the object was an average of their different measurements.
+            is_average = any(abs(item - moved_m[0]) > _SHIFT_TOLERANCE_M for item in moved_m)
             motions[object_id] = [
-                (rotation * position_m + offset_m - unmoved_m, cmath.phase(rotation))
-                for rotation, offset_m in filter(None, map(transforms.get, pole_rows[:link_count]))
+                (item + is_average * rotation * residual_m - unmoved_m, cmath.phase(rotation))
+                for item, (rotation, _, residual_m) in zip(moved_m, views, strict=True)
             ]
     return motions
 
