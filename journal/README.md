@@ -210,6 +210,10 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [length-without-width-ignored](bug-length-without-width-ignored.md),
 [no-alarm-for-standing-user-of-one-pole](bug-no-alarm-for-standing-user-of-one-pole.md),
 [parked-cars-cause-alarms](bug-parked-cars-cause-alarms.md),
+[camera-and-radar-of-one-pole-merge-neighbours](bug-camera-and-radar-of-one-pole-merge-neighbours.md),
+[rider-box-erases-cyclist](bug-rider-box-erases-cyclist.md),
+[several-radars-outvote-camera](bug-several-radars-outvote-camera.md),
+[sparse-radar-confirms-low-score-clutter](bug-sparse-radar-confirms-low-score-clutter.md),
 [waiting-cyclist-takes-minority-label](bug-waiting-cyclist-takes-minority-label.md),
 [failover-erases-car-beside-standing-truck](bug-failover-erases-car-beside-standing-truck.md),
 [low-score-second-box-hides-car](bug-low-score-second-box-hides-car.md),

@@ -21,3 +21,9 @@ The table predates the rule that one image suffices beyond 1 m and the slots' un
 **Cost.** The last two rows: a member of a close group is published later. Two people who stay within 0.35 m become one.
 
 **Tests.** `tests/fusion/test_second_boxes.py`. **Still open.** Frequent, scattered boxes: known issue `frequent_second_box`.
+
+**An attempt to remove the cost** stopped counting images that lack both slots. In 40 sites of the last row, the missed share fell from 2.8% to 2.3%;
+it is 0.6% without `second_slots.py`. The change is kept, but does not suffice: known issue `noisy_group`.
+
+**PETS,** before and after all the bounds on detections and the calibration fixes since 06fa47c: fitted AP changes by at most 0.6. Without a fit, AP at 0.5 m
+falls from 76.8 to 73.8 with seven cameras and from 56.5 to 56.2 with four, on one seed. The cause was not investigated.

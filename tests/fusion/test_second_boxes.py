@@ -55,3 +55,16 @@ def test_pedestrians_in_a_close_group_are_all_published_and_keep_their_ids(case,
     outcomes = DetectionSite(case, [users]).run_frames(150)[10:]
     (ids,) = {frozenset(item.objects.object_ids[item.objects.scores >= 0.5]) for item in outcomes}
     assert len(ids) == len(users)
+
+
+@pytest.mark.parametrize("speed_m_s", [0, 4])
+@pytest.mark.parametrize(("score", "rider_score"), [(0.5, 0.9), (0.7, 0.9), (0.85, 0.99)])
+def test_rider_box_with_a_higher_score_does_not_erase_the_cyclist(score, rider_score, speed_m_s):
+    def add_riders(_, detections):
+        rider = {"class": "pedestrian", "score": rider_score}
+        return detections + [item | rider for item in detections]
+
+    users = [RoadUser(CYCLIST, 1, 0, create_path(-25 - 4j, speed_m_s))]
+    site = DisagreeingSite(Case(pole_count=2, scores=(score, score)), users, add_riders)
+    for outcome in site.run_frames(150)[15:]:
+        assert CYCLIST in outcome.objects.class_indices[outcome.objects.scores >= 0.5]

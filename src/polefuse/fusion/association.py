@@ -22,6 +22,7 @@ from polefuse.fusion.links import (
     get_link,
     get_track_row,
     prefetch_links,
+    record_sensor,
     record_sighting,
 )
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE
@@ -105,8 +106,8 @@ def _link_token(table: SlotTable, token: Record) -> None:
         if link_index == NO_LINK:
             return
     link = get_link(table.links, slot_index, link_index)
-    link.sensor_mask = link.sensor_mask * (link.frame == frame) | 1 << token.sensor_index
-    slot.update_frame = slot.alive_frame = link.frame = frame
+    slot.update_frame = slot.alive_frame = frame
+    record_sensor(link, token.sensor_index, frame)
     record_sighting(link, frame)
     record_votes(table, slot_index, link, token)
     link.token_index = token.index

@@ -68,6 +68,21 @@ def record_sighting(link: Record, frame: int) -> None:
 
 
 @internal_kernel
+def record_sensor(link: Record, sensor_index: int, frame: int) -> None:
+    """Record a sensor's token in frame.
+
+    joint_balance rises while over two thirds of the link's frames have tokens of all sensors.
+    """
+    if link.frame != frame and link.sensor_mask:
+        is_joint = link.sensor_mask == (1 << SENSORS_PER_POLE) - 1
+        balance = link.joint_balance + (1.0 if is_joint else -_MISSED_IMAGE_WEIGHT)
+        link.joint_balance = min(max(balance, -_MAX_IMAGE_BALANCE), _MAX_IMAGE_BALANCE)
+        link.sensor_mask = 0
+    link.sensor_mask |= 1 << sensor_index
+    link.frame = frame
+
+
+@internal_kernel
 def is_reporting(link: Record, frame: int) -> bool:
     """Return whether the link's pole still reports its slot."""
     is_recent = count_frames(link.alive_frame, frame) <= MAX_SILENT_LINK_FRAMES
@@ -89,7 +104,7 @@ def add_link(table: SlotTable, slot_index: int, pole_row: int) -> int:
     slot.link_pole_rows[link_index] = pole_row
     link = get_link(table.links, slot_index, link_index)
     link.first_frame, link.modality_mask, link.sensor_mask = frame, 0, 0
-    link.image_balance = link.mean_log_odds = link.missed_frames = 0.0
+    link.image_balance = link.joint_balance = link.mean_log_odds = link.missed_frames = 0.0
     link.label_frame = link.relabel_frame = frame - MAX_LINK_AGE
     link.split_frame = link.apart_frame = frame - MAX_LINK_AGE
     link.label_count, link.mean_residual_m, link.mean_square_residual_m2 = 0, 0j, 0.0

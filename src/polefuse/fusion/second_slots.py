@@ -21,7 +21,7 @@ from polefuse.fusion.links import (
 from polefuse.fusion.pair_features import get_motor_probability
 from polefuse.fusion.separation import are_separated, sum_variances
 from polefuse.fusion.slots import NO_LINK, SlotTable, X, Y, count_frames
-from polefuse.fusion.unanimity import has_other_label
+from polefuse.fusion.unanimity import QUANTIZATION_MARGIN, has_other_label
 from polefuse.jit import internal_kernel
 
 _RADIUS_M: Final = 2.0
@@ -49,12 +49,25 @@ def _rank_label(table: SlotTable, index: int) -> float:
 
 
 @internal_kernel
+def _has_steady_votes(table: SlotTable, index: int) -> bool:
+    """Return whether a pole reports the slot in most images, with a mean score from 0.5."""
+    has_votes = False
+    for link_index in range(table.slots[index].link_count):
+        link = get_link(table.links, index, link_index)
+        is_steady = link.image_balance > 0 and is_reporting(link, table.counters[0].frame)
+        has_votes |= is_steady and link.mean_log_odds > -QUANTIZATION_MARGIN
+    return has_votes
+
+
+@internal_kernel
 def _has_precedence(table: SlotTable, index: int, other_index: int) -> bool:
     """Return whether slot index is the older one or, of two labels in one image, the likelier."""
     slot, other = table.slots[index], table.slots[other_index]
     is_pedestrian = slot.estimate.class_probabilities[PEDESTRIAN] > 0.5
     has_two_labels = has_other_label(other, is_pedestrian, table.parameters[0])
     if has_two_labels and has_shared_view(table, index, other_index):
+        if is_pedestrian and _has_steady_votes(table, other_index):
+            return False  # a rider's box is true, so its score is no evidence against the cyclist
         return _rank_label(table, index) > _rank_label(table, other_index)
     lead_frames = count_frames(slot.birth_frame, other.birth_frame)
     return bool(lead_frames > 0 or (lead_frames == 0 and index < other_index))
@@ -95,6 +108,8 @@ def _weigh_views(table: SlotTable, index: int, original_index: int, distance_m: 
                 common_count += is_reporting(original_link, frame)
     if common_count == 0:
         return float(_SINGLE_VIEW_EVIDENCE * (slot.alive_frame == frame))
+    if slot.alive_frame != frame and table.slots[original_index].alive_frame != frame:
+        return 0.0  # an image that lacks both says nothing about their number
     shared_count = count_shared_poles(table, index, original_index)
     sigma_m = math.sqrt(sum_variances(slot, X) + sum_variances(table.slots[original_index], X))
     if shared_count and distance_m > _MAX_BOX_OFFSET_M + sigma_m:

@@ -72,6 +72,7 @@ LINK_DTYPE: Final = np.dtype(
         ("vote_balances", np.int16, SENSORS_PER_POLE),  # see unanimity.record_votes
         ("label_frame", np.int32),  # of the newest token without another label than the slot's
         ("image_balance", np.float32),  # see links.record_sighting
+        ("joint_balance", np.float32),  # see links.record_sensor
         ("mean_log_odds", np.float32),  # of a real object; a moving average over its tokens
         # See separation.py. The means are over label_count tokens since relabel_frame.
         *((name, np.int32) for name in ("relabel_frame", "split_frame", "apart_frame")),
@@ -252,7 +253,8 @@ SLOT_DTYPE: Final = np.dtype(
         ("distinct_evidence", np.float32),
         *((name, np.int32) for name in ("distinct_frame", "is_second_slot")),
         ("is_new_seed", np.int32),  # seeded from an object that had just appeared
-        ("padding", np.int32, 2),
+        # See unanimity._prefer_camera_labels.
+        *((name, np.int32) for name in ("has_camera_label", "camera_label_frame")),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

@@ -43,7 +43,7 @@ _MIN_AGREED_LOG_ODDS: Final = -math.log(2)
 _LOG_ODDS_GAIN: Final = 0.2  # per token
 # A token that is more probably real than false votes with its log-odds, within this range.
 _POSITIVE_VOTE_RANGE: Final = (1.0, 3.0)
-_QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
+QUANTIZATION_MARGIN: Final = 0.2  # of those log-odds
 _MAX_NEGATIVE_VOTE: Final = 0.75
 # No sensor can outvote one with a positive balance, which is limited to this many tokens.
 _MAX_BALANCE: Final = 8
@@ -64,7 +64,9 @@ _MAX_STANDING_SPEED_M_S: Final = 0.7
 _SEEDED_STANDING_FRAMES: Final = 20
 _MIN_LABEL_LEAD: Final = 0.5  # of a token's likeliest class over the next, as a log-likelihood
 # After a sensor's first detection of a slot, its class vote grows with its log-odds. A radar must
-# state a class even if it has no classifier, so its vote counts less than any camera's.
+# state a class even if it has no classifier, so its vote counts less than any camera's, and not at
+# all for _CAMERA_LABEL_FRAMES after one, however many radars there are.
+_CAMERA_LABEL_FRAMES: Final = 30
 _FULL_LABEL_LOG_ODDS: Final = 2.0
 _MIN_LABEL_WEIGHT: Final = 0.5
 _RADAR_LABEL_WEIGHT: Final = 0.25
@@ -84,7 +86,7 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
     log_odds, novelty = token.objectness + parameters.object_log_odds, sums.features.novelty
     positive = min(max(log_odds, _POSITIVE_VOTE_RANGE[0]), _POSITIVE_VOTE_RANGE[1])
     negative = max(log_odds, -_MAX_NEGATIVE_VOTE)
-    is_positive = log_odds > -_QUANTIZATION_MARGIN
+    is_positive = log_odds > -QUANTIZATION_MARGIN
     sums.existence_votes = novelty * select_lanes(is_positive, positive, 0.0)
     sums.negative_votes = novelty * select_lanes(is_positive, 0.0, negative)
     sums.existence_votes = min(sums.existence_votes, 1.0)  # one token alone confirms nothing
@@ -95,7 +97,9 @@ def add_votes(sums: Block, token: Block, parameters: Record) -> None:
     # A detector must label every candidate, also one that it does not consider real.
     weight = min(max(log_odds / _FULL_LABEL_LOG_ODDS, _MIN_LABEL_WEIGHT), 1.0)
     weight = select_lanes(token.sensor_index > 0, _RADAR_LABEL_WEIGHT, weight)
-    weight = is_positive * max(weight, sums.features.new_link_count)
+    weight = (is_positive & (token.is_label_ignored == 0)) * max(
+        weight, sums.features.new_link_count
+    )
     weight = novelty * max(weight, 1.0 - parameters.reads_detections)
     for index in range(CLASS_COUNT):
         sums.class_votes[index] = weight * (token.class_evidence[index] > second + _MIN_LABEL_LEAD)
@@ -128,17 +132,32 @@ def _find_label(evidence: NDArray[np.float32]) -> int:
 
 
 @internal_kernel
+def _prefer_camera_labels(slot: Record, token: Record, frame: int) -> None:
+    """Discard the class votes of radars before the first camera label, and soon after any."""
+    if token.sensor_index > 0:
+        is_recent = count_frames(slot.camera_label_frame, frame) <= _CAMERA_LABEL_FRAMES
+        token.is_label_ignored = is_recent and slot.has_camera_label > 0
+        return
+    if not slot.has_camera_label:
+        slot.label_votes = 0.0
+        for index in range(CLASS_COUNT):
+            slot.class_votes[index] = 0.0
+    slot.has_camera_label, slot.camera_label_frame = True, frame
+
+
+@internal_kernel
 def record_votes(table: SlotTable, slot_index: int, link: Record, token: Record) -> None:
     """Update the link's label and mean_log_odds, and its sensor's balance of positive tokens."""
     slot, parameters = table.slots[slot_index], table.parameters[0]
     log_odds = token.objectness + parameters.object_log_odds
-    is_positive = log_odds > -_QUANTIZATION_MARGIN
+    is_positive = log_odds > -QUANTIZATION_MARGIN
     balance = link.vote_balances[token.sensor_index]
     balance += 1 if is_positive else -int(parameters.negative_token_weight)
     link.vote_balances[token.sensor_index] = min(max(balance, -_MAX_BALANCE), _MAX_BALANCE)
     gain = 1.0 if link.first_frame == link.frame else _LOG_ODDS_GAIN
     link.mean_log_odds += gain * (log_odds - link.mean_log_odds)
     if is_positive and parameters.reads_detections:
+        _prefer_camera_labels(slot, token, link.frame)
         record_label(link, slot, token, _find_label(token.class_evidence))
         check_lane(table, slot_index, link)
     if not _reports_other_label(slot, token, parameters):
@@ -223,6 +242,10 @@ def seed_votes(slot: Record, class_index: int, score: float, parameters: Record)
     """Keep a published object confirmed, and count its class as one vote."""
     slot.existence_votes = (score >= 0.5) * (parameters.confirmation_votes + 1)
     slot.label_index, slot.label_votes = class_index, score >= 0.5
+    if score >= 0.5 and parameters.reads_detections:
+        # The published class may be a camera's, whose next token can follow those of the radars.
+        slot.has_camera_label, slot.camera_label_frame = True, slot.birth_frame
+        slot.class_votes[class_index] = _MAX_VOTE_NOVELTY
 
 
 @internal_kernel

@@ -1,0 +1,45 @@
+"""Road users that fusion merges with a neighbour, or confirms late or never."""
+
+from polefuse.constants import CYCLIST, PEDESTRIAN
+from tests.fusion.detection_site import Case, DetectionSite
+from tests.fusion.signal_traffic import RoadUser
+from tests.fusion.test_ambiguous_detections import create_path
+from tests.fusion.test_camera_and_radar import collect_low_score_classes
+from tests.fusion.test_detection_sweep import CAMERA_AND_RADAR, check_site
+from tests.known_issues.marks import mark_known_issue
+
+
+class DisjointSensorSite(DetectionSite):
+    def _detect_users(self, sensor, name, *arguments):
+        detections = super()._detect_users(sensor, name, *arguments)
+        return detections[1:] if name == "radar" else detections[:1]
+
+
+@mark_known_issue("labels and mean residuals are kept per pole, not per sensor")
+def test_neighbours_in_disjoint_sensors_of_one_pole_are_both_published():
+    users = [
+        RoadUser(PEDESTRIAN, 1, 0, create_path(-6 + 7j, 0)),
+        RoadUser(CYCLIST, 1, 0, create_path(-4.9 + 7j, 0)),
+    ]
+    case = Case(duration_s=20, pole_count=1, sensor_names=CAMERA_AND_RADAR)
+    check_site(DisjointSensorSite(case, [users]), min_count=100)
+
+
+@mark_known_issue("misses are counted per pole, and its sensors' tokens rarely share a frame")
+def test_low_scores_of_both_sensors_of_one_pole_confirm_a_road_user():
+    assert collect_low_score_classes(1) == {(PEDESTRIAN,)}
+
+
+@mark_known_issue("missed images count as evidence that a group's member is a second box")
+def test_noisy_group_is_published_promptly():
+    users = [
+        RoadUser(PEDESTRIAN, 1, 0, create_path(start_m + 0.7j * index, speed_m_s))
+        for start_m, speed_m_s in [(-8 + 8j, 0), (-15 - 6j, 1.4)]
+        for index in range(3)
+    ]
+    counts = []
+    for seed in range(10):
+        case = Case(seed, pole_count=1, noise_m=0.3, miss_probability=0.3, scores=(0.5, 0.9))
+        outcomes = DetectionSite(case, [users]).run_frames(150)[8:]
+        counts += [min((item.objects.scores >= 0.5).sum(), len(users)) for item in outcomes]
+    assert sum(counts) > 0.99 * len(users) * len(counts)
