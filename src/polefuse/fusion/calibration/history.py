@@ -799,6 +799,25 @@ def find_retested_members(group: Record, monitors: RecordArray) -> int:
     return mask & find_corrected_members(group, group.current.errors)
 
 
+@kernel
+def has_distinct_support(state: CalibrationState, group: Record, member_mask: int) -> bool:
+    """Return whether matches that parallel lanes cannot explain connect member_mask with the rest.
+
+    They are matches under group.current, so they may precede a new fault.
+    """
+    errors, mask = group.current.errors, ALL_CATEGORIES_MASK
+    for second in range(group.member_count):
+        for first in range(second):
+            if not _is_pair_changed(group, member_mask, first, second):
+                continue
+            replay = _replay_history(state, group, errors, (first, second), mask, 0.0)
+            sample_count = replay.matched_sample_count
+            is_distinct = 2 * replay.support > (1 + _DISTINCT_SAMPLE_SUPPORT) * sample_count
+            if is_distinct and replay.support >= _MIN_SUPPORT and not replay.is_coincidental:
+                return True
+    return False
+
+
 @internal_kernel
 def postpone_retests(group: Record) -> None:
     """Wait until the samples from before a new fault are gone, since they refute its correction."""

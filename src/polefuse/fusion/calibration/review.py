@@ -19,6 +19,7 @@ from polefuse.fusion.calibration.history import (
     find_component,
     find_min_latency,
     find_retested_members,
+    has_distinct_support,
     is_joint_candidate,
     needs_history,
 )
@@ -77,6 +78,8 @@ _CONNECT_POLES: Final = _Requirement(1, _SHORT_TRAVEL_M, 0.3, False)
 _CONFIRM_FAULT: Final = _Requirement(3, _SHORT_TRAVEL_M, 0.7, False)
 _CONFIRM_SECOND_FAULT: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, False)
 _CONFIRM_JOINT_SHIFT: Final = _Requirement(5, _SHORT_TRAVEL_M, 0.7, False)
+# Of an adopted correction. Its share includes the samples since a second fault.
+_CONFIRM_FIRST_FAULT: Final = _Requirement(8, _LONG_TRAVEL_M, 0.5, False)
 
 
 @internal_kernel
@@ -441,6 +444,14 @@ def _rests_on_retested_members(state: CalibrationState, group: Record, mask: int
     return proven_mask != active_mask and not (proven_mask & mask and proven_mask & ~mask)
 
 
+@internal_kernel
+def _may_join_lanes(state: CalibrationState, group: Record, mask: int) -> bool:
+    """Return whether parallel lanes can explain mask's past matches under group.current."""
+    if has_distinct_support(state, group, mask):
+        return False
+    return not _has_any_support(state, group, group.current.errors, mask, _CONFIRM_FIRST_FAULT)
+
+
 @kernel
 def check_delays(state: CalibrationState, group: Record, errors: Errors) -> bool:
     """Return False if errors exclude a pole or delay most poles, perhaps on a coincidence.
@@ -457,8 +468,11 @@ def check_delays(state: CalibrationState, group: Record, errors: Errors) -> bool
             delayed_mask |= is_delayed << member
             delayed_excess += 1 if is_delayed else -1
             is_excluding |= is_delayed and latency_s > MAX_LATENCY_S
+    if not delayed_mask:
+        return True
     is_retested = _rests_on_retested_members(state, group, delayed_mask)
-    if not delayed_mask or not (delayed_excess > 0 or is_excluding or is_retested):
+    is_retested = is_retested and _may_join_lanes(state, group, delayed_mask)
+    if not (delayed_excess > 0 or is_excluding or is_retested):
         return True
     requirement = _CONFIRM_SECOND_FAULT if is_retested else _CONFIRM_FAULT
     if not _has_any_support(state, group, errors, delayed_mask, requirement):
@@ -482,7 +496,10 @@ def check_candidate_users(state: CalibrationState, group: Record) -> bool:
         agreed_mask = find_agreed_members(group, ALL_CATEGORIES_MASK)
         has_partner = mask & mask - 1 == 0 and agreed_mask & mask != 0
         is_tested, requirement = has_partner or is_joint_candidate(group), _CONFIRM_JOINT_SHIFT
-    elif _rests_on_retested_members(state, group, mask):
+    elif _rests_on_retested_members(state, group, mask) and (
+        # A shift along the lane must not preempt a latency that waits for its confirmation.
+        group.has_lag_evidence > 0 or _may_join_lanes(state, group, mask)
+    ):
         is_tested, requirement = True, _CONFIRM_SECOND_FAULT
     else:  # Poles on adjacent pavements can agree on pedestrians by chance.
         agreed_mask = find_agreed_members(group, ALL_CATEGORIES_MASK & ~(1 << PEDESTRIAN_CATEGORY))
