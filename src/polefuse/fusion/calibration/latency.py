@@ -202,9 +202,14 @@ def detect_lag(
 
 @internal_kernel
 def defer_lag(group: Record, mask: int) -> None:
-    """Reduce the evidence of a lag that is not confirmed, so that it hides no other one."""
-    evidence = load_vector(group.lag_evidence, mask * LANE_COUNT)
-    store_vector(group.lag_evidence, mask * LANE_COUNT, _DEFERRED_RETENTION * evidence)
+    """Reduce the evidence of a lag that is not confirmed, so that it hides no other one.
+
+    Each superset of mask holds the same evidence, and would otherwise lead with a punctual member.
+    """
+    for superset in range(mask, (1 << group.member_count) - 1):
+        if superset & mask == mask:
+            evidence = load_vector(group.lag_evidence, superset * LANE_COUNT)
+            store_vector(group.lag_evidence, superset * LANE_COUNT, _DEFERRED_RETENTION * evidence)
 
 
 @internal_kernel
