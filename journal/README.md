@@ -250,6 +250,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [slow-camera-two-lanes-loses-cars](bug-slow-camera-two-lanes-loses-cars.md),
 [knock-after-correction-stays-uncorrected](bug-knock-after-correction-stays-uncorrected.md),
 [second-fault-excludes-healthy-pole](bug-second-fault-excludes-healthy-pole.md),
+[distorted-pole-never-excluded](bug-distorted-pole-never-excluded.md),
 [small-grants-shift-healthy-pole](bug-small-grants-shift-healthy-pole.md),
 [unobservable-pole-errors](bug-unobservable-pole-errors.md)
 

@@ -244,6 +244,13 @@ def check_members(
 
 
 @internal_kernel
+def mark_inconsistent(monitor: Record) -> None:
+    """Exclude the pole until its matches have removed the maximum evidence."""
+    monitor.miss_evidence[:] = 1.0
+    monitor.is_inconsistent = True
+
+
+@internal_kernel
 def is_confirmed(monitor: Record) -> bool:
     """Return whether the pole agrees so well that the others may be corrected to match it."""
     return bool(not monitor.is_excluded and monitor.miss_evidence.sum() < _RECOVERED_EVIDENCE)

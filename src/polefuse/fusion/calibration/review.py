@@ -35,6 +35,7 @@ from polefuse.fusion.calibration.state import (
     HISTORY_LENGTH,
     LATENCY,
     PEDESTRIAN_CATEGORY,
+    RANGE_SCALE,
     VOTE_BIN_COUNT,
     CalibrationState,
     X,
@@ -60,6 +61,9 @@ _MIN_DELAY_S: Final = 0.1
 _MAX_LAG_S: Final = float(MAX_DEVIATIONS[LATENCY])
 _MAX_VOTER_COUNT: Final = 48  # sightings, which bounds the time of a vote
 _RECENT_SAMPLE_COUNT: Final = 4
+# Of a pole's ranges. Least squares corrects a smaller error.
+_MIN_LOG_SCALE: Final = math.log(1.15)
+_MAX_LOG_SCALE: Final = math.log(4.0)
 
 
 class _Requirement(NamedTuple):
@@ -74,6 +78,8 @@ class _Requirement(NamedTuple):
 _REPLACE_SURVEY: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, True)
 _REPLACE_CORRECTION: Final = _Requirement(3, _LONG_TRAVEL_M, 0.75, True)
 _CONNECT_POLES: Final = _Requirement(1, _SHORT_TRAVEL_M, 0.3, False)
+_CONFIRM_REFLECTION: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, False)
+_COUNT_WITNESS: Final = _Requirement(2, _LONG_TRAVEL_M, 0.3, False)
 # These apply to proposals that have passed other tests.
 _CONFIRM_FAULT: Final = _Requirement(3, _SHORT_TRAVEL_M, 0.7, False)
 _CONFIRM_SECOND_FAULT: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, False)
@@ -129,6 +135,8 @@ def _match_sample(
 ) -> None:
     """Fill matches with what other_mask saw of each row of member's sample, under errors."""
     own = _get_sample(state, group, member, step)
+    # The samples include the current RANGE_SCALE. The difference is read as a logarithm.
+    scale = math.exp(errors[member, RANGE_SCALE] - group.current.errors[member, RANGE_SCALE])
     for index in range(own.row_count):
         match = matches[index]
         match.is_matched = match.is_in_view = False
@@ -137,6 +145,7 @@ def _match_sample(
         if not other_mask >> second & 1:
             continue
         shift_m, rotation, lag_s = compute_transform(group, errors, member, second)
+        rotation *= scale
         other_step = _find_step(group, step, lag_s)
         other = _get_sample(state, group, second, other_step)
         lag_s -= _measure_interval(group, other_step, step)
@@ -159,7 +168,7 @@ def _match_sample(
                 max_difference_m_s = min(_MAX_VELOCITY_DIFFERENCE_M_S, 1.5 * abs(velocity_m_s))
                 if own_m_s == 0 or abs(own_m_s - velocity_m_s) < max_difference_m_s:
                     match.is_matched = True
-                    match.velocity_m_s = velocity_m_s * rotation.conjugate()
+                    match.velocity_m_s = velocity_m_s * rotation.conjugate() / scale**2
 
 
 @internal_kernel
@@ -296,11 +305,27 @@ def _vote_for_turns(
             _vote(review, voter, turn_rad / math.tau, _TOLERANCE_M / abs(source_m) / math.tau)
 
 
+@internal_kernel
+def _vote_for_scales(
+    review: Record, voter: int, transform: Transform, own: Record, index: int, other: Record
+) -> None:
+    """Vote for each further range scale that puts row index of own on an object of other."""
+    for row in range(other.row_count):
+        interval_s = own.ages_s[index] - other.ages_s[row] + transform.lag_s
+        source_m = transform.rotation * own.offsets_m[index]
+        target_m = other.offsets_m[row] - other.velocities_m_s[row] * interval_s - transform.shift_m
+        product_m2, range_m = target_m * source_m.conjugate(), abs(source_m)
+        if abs(product_m2.imag) < _TOLERANCE_M * range_m < product_m2.real:
+            share = math.log(abs(target_m) / range_m) / (2 * _MAX_LOG_SCALE)
+            if abs(share) < 0.5:
+                _vote(review, voter, share, _TOLERANCE_M / abs(target_m) / (2 * _MAX_LOG_SCALE))
+
+
 @kernel
 def _fit_column(
     state: CalibrationState, group: Record, errors: Errors, member: int, column: int
 ) -> None:
-    """Change member's HEADING or LATENCY in errors as its newest unmatched sightings vote."""
+    """Change member's HEADING, LATENCY or RANGE_SCALE as its newest unmatched sightings vote."""
     review, voter = state.review[0], 0
     review.votes[:], review.voters[:] = 0.0, 0
     for step in _list_steps(group, HISTORY_LENGTH):
@@ -322,8 +347,11 @@ def _fit_column(
                         _vote_for_lags(review, voter, transform, own, index, other)
                     elif column == HEADING and other_step == step:
                         _vote_for_turns(review, voter, transform, own, index, other)
+                    elif column == RANGE_SCALE and other_step == step:
+                        _vote_for_scales(review, voter, transform, own, index, other)
     angle_rad = wrap_angle(review.votes.argmax() * math.tau / VOTE_BIN_COUNT)
-    errors[member, column] += angle_rad * (_MAX_LAG_S / math.pi if column == LATENCY else 1.0)
+    limit = _MAX_LAG_S if column == LATENCY else math.pi if column == HEADING else _MAX_LOG_SCALE
+    errors[member, column] += angle_rad * (limit / math.pi)
 
 
 @internal_kernel
@@ -403,6 +431,62 @@ def review_member(state: CalibrationState, group: Record, member: int) -> bool:
                 current[other, LATENCY] -= least_s * (mask >> other & 1)
             return True
     return False
+
+
+@internal_kernel
+def _mirror_samples(state: CalibrationState, group: Record, member: int) -> None:
+    """Reflect member's samples about its origin. A second call restores them exactly."""
+    for step in _list_steps(group, HISTORY_LENGTH):
+        sample = _get_sample(state, group, member, step)
+        for index in range(sample.row_count):
+            sample.offsets_m[index] = sample.offsets_m[index].conjugate()
+            sample.velocities_m_s[index] = sample.velocities_m_s[index].conjugate()
+
+
+@kernel
+def _has_two_witnesses(
+    state: CalibrationState, group: Record, errors: Errors, member: int, requirement: _Requirement
+) -> bool:
+    """Return whether member's matches under errors meet requirement, and involve two other poles.
+
+    One is not enough: a reflection about the line between two poles fits either of them.
+    """
+    if not _has_support(state, group, errors, member, ~(1 << member), requirement):
+        return False
+    witness_count = 0
+    for other in range(group.member_count):
+        if other != member and not state.monitors[group.pole_rows[other]].is_excluded:
+            witness_count += _has_support(state, group, errors, member, 1 << other, _COUNT_WITNESS)
+    return witness_count >= 2
+
+
+@kernel
+def is_distorted(state: CalibrationState, group: Record, member: int) -> bool:
+    """Return whether a large range scale or a mirrored axis explains member's past sightings.
+
+    Overwrites the bridge.
+    """
+    errors, active_mask = state.bridge[0].current.errors, _find_active_members(state, group)
+    other_mask = active_mask & ~(1 << member)
+    if other_mask in (0, active_mask) or not _is_unexplained(state, group, member):
+        return False
+    _restore_survey(group, errors, member, other_mask)
+    _fit_column(state, group, errors, member, RANGE_SCALE)
+    log_scale = errors[member, RANGE_SCALE] - group.current.errors[member, RANGE_SCALE]
+    is_scaled = abs(log_scale) > _MIN_LOG_SCALE
+    if is_scaled and _has_two_witnesses(state, group, errors, member, _REPLACE_SURVEY):
+        return True
+    _restore_survey(group, errors, member, other_mask)
+    # A reflection about the path of a road user preserves its matches.
+    if _has_support(state, group, group.current.errors, member, other_mask, _CONFIRM_FAULT):
+        return False
+    _mirror_samples(state, group, member)
+    is_mirrored = _has_two_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
+    if not is_mirrored:
+        _fit_column(state, group, errors, member, HEADING)
+        is_mirrored = _has_two_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
+    _mirror_samples(state, group, member)
+    return is_mirrored
 
 
 @internal_kernel

@@ -18,6 +18,7 @@ from polefuse.fusion.calibration.health import (
     check_members,
     clear_evidence,
     compute_suspicion,
+    mark_inconsistent,
     record_search,
 )
 from polefuse.fusion.calibration.history import (
@@ -47,7 +48,12 @@ from polefuse.fusion.calibration.matching import (
 from polefuse.fusion.calibration.noise import update_noise
 from polefuse.fusion.calibration.pooling import compute_heading_log_odds, pool_errors
 from polefuse.fusion.calibration.priors import MAX_LATENCY_S, find_corrected_members
-from polefuse.fusion.calibration.review import check_candidate_users, check_delays, review_member
+from polefuse.fusion.calibration.review import (
+    check_candidate_users,
+    check_delays,
+    is_distorted,
+    review_member,
+)
 from polefuse.fusion.calibration.search import copy_errors, search_errors, search_survey
 from polefuse.fusion.calibration.sightings import (
     add_sightings,
@@ -190,6 +196,16 @@ def _check_lag(state: CalibrationState, group: Record, mask: int, lag_s: float) 
     return False
 
 
+@internal_kernel
+def _exclude_distorted_members(state: CalibrationState, group: Record) -> None:
+    """Test one member for each sample, and those whose exclusion a few matches would end."""
+    for member in range(group.member_count):
+        monitor = state.monitors[group.pole_rows[member]]
+        is_due = monitor.is_inconsistent or member == group.sample_count % group.member_count
+        if is_due and is_distorted(state, group, member):
+            mark_inconsistent(monitor)
+
+
 @kernel
 def _review_history(state: CalibrationState, group: Record) -> None:
     """Replace or withdraw errors that past traffic contradicts. Call once for each sample."""
@@ -200,6 +216,7 @@ def _review_history(state: CalibrationState, group: Record) -> None:
             break
     changed_mask = changed_mask or withdraw_refuted_corrections(state, group)
     if not changed_mask:
+        _exclude_distorted_members(state, group)
         return
     for member in range(group.member_count):
         if changed_mask >> member & 1:
