@@ -251,6 +251,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [knock-after-correction-stays-uncorrected](bug-knock-after-correction-stays-uncorrected.md),
 [second-fault-excludes-healthy-pole](bug-second-fault-excludes-healthy-pole.md),
 [distorted-pole-never-excluded](bug-distorted-pole-never-excluded.md),
+[distant-survey-error-slows-calibration](bug-distant-survey-error-slows-calibration.md),
 [small-grants-shift-healthy-pole](bug-small-grants-shift-healthy-pole.md),
 [unobservable-pole-errors](bug-unobservable-pole-errors.md)
 

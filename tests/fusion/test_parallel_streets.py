@@ -72,8 +72,9 @@ def test_late_pole_does_not_discard_the_correction_of_another_pole(seed):
     check_correction_beside_late_pole(seed)
 
 
-def test_wrong_survey_beside_a_parallel_street_changes_no_pole_of_that_street():
-    check_correction_beside_late_pole(5)
+@pytest.mark.parametrize("seed", [2, 5, 8, 12])
+def test_wrong_survey_beside_a_parallel_street_changes_no_pole_of_that_street(seed):
+    check_correction_beside_late_pole(seed)
 
 
 def test_poles_keep_their_survey_beside_a_parallel_street_whose_pavement_touches_theirs():
