@@ -127,6 +127,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [clock-ahead-remedy-fails](bug-clock-ahead-remedy-fails.md),
 [departed-replica-never-expires](bug-departed-replica-never-expires.md),
 [outage-delays-expiry](bug-outage-delays-expiry.md),
+[clock-correction-deletes-history](bug-clock-correction-deletes-history.md),
+[slow-clock-serves-expired-frame](bug-slow-clock-serves-expired-frame.md),
 [expired-frame-served-again](bug-expired-frame-served-again.md),
 [full-backup-disk-never-frees](bug-full-backup-disk-never-frees.md),
 [future-host-expiry-deletes-history](bug-future-host-expiry-deletes-history.md),

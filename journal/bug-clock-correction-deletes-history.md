@@ -8,4 +8,6 @@ A result of one minute ago read HTTP 410 on every node, and its segment was dele
 **Cause.** `ServiceRecord.add_timed_frames` does not bound `timed_range` by the current frame. It extends over the saved frames of the future,
 so all members count the false outage towards retention.
 
-**Open.** `tests/known_issues/test_clock_correction.py` is expected to fail.
+**Fix.** [That change](bug-outage-delays-expiry.md) was undone before any release. The cost is that results expire late after a pause again.
+
+**Test.** `test_restart_with_corrected_clocks_expires_no_result` in `tests/replication/test_retention.py`.

@@ -19,7 +19,7 @@ costs one more small record and no fsync. In twelve power failures, only the las
 | K42 | All nodes were down for a month. | They start with clocks a month ahead. | Nothing expires, because deletion is final. |
 | K16 | `chown -R` | `cp -a` has put older data and cache directories back in place, which keeps inodes and modification times too. | Wait for `site restore`, which loses no result. |
 
-K42 is [fixed](bug-outage-delays-expiry.md) for an outage through which all processes ran.
+K42 could be narrowed, since a process that ran through an outage knows its length. [The attempt](bug-outage-delays-expiry.md) was undone.
 
 A second model checked these pairs. For K16, a change time could reveal a copied cache directory, but not one whose volume returns to a snapshot, or a run with another
 cache directory in between. For K8, all 16 failures in 400 schedules had a single vote, and were delivered at most 0.2 s before the copies.

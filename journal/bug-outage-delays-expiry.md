@@ -1,4 +1,4 @@
-# Results expired late after a pause or a partition (K42)
+# Results expire late after a pause or a partition (K42)
 
 **Found by** a reviewer model, from the documents.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Retention counted only served frames, because a restart with clocks ahead looks like an outage.
 
-**Fix.** Each replica reports the known frames since its start, or since the latest forward step of its group clock, so its monotonic clock has timed them.
+**Attempt (ad16da2).** Each replica reports the known frames since its start, or since the latest forward step of its group clock, so its monotonic clock has timed them.
 Frames in the reports of all three members count as served. A replica assumes that its peers count whatever it has reported, so it serves nothing that they have expired.
 
 **What failed.**
@@ -17,7 +17,7 @@ Frames in the reports of all three members count as served. A replica assumes th
 **Cost.** Two integers in each heartbeat. If a member fails within the second in which the reports cross, results that are past their period read 503 instead of 410
 until it returns or they expire. If that member has restarted, and the link between the other two fails too, one can serve a result that another has expired.
 
-**Still open: `expires`.** An outage during which a member restarts does not count. If all restart, that is [unavoidable](bug-indistinguishable-disk-states.md).
-If one survives, we did not attempt it: its report could predate a restart of the others with wrong clocks.
+**Undone.** A tester model showed that the attempt [deleted a history](bug-clock-correction-deletes-history.md) after a correction of the clocks.
+Bounding the reports by the current frame might prevent that case. But the attempt also let an expired result be served, and a late expiry loses nothing.
 
-**Tests.** The last three in `tests/replication/test_retention.py`. The expected failure now crashes the nodes instead of pausing them.
+**Open.** `test_result_expires_on_time_after_an_outage` is expected to fail. If all members restart, the delay is [unavoidable](bug-indistinguishable-disk-states.md).

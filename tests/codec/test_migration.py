@@ -1,4 +1,3 @@
-import shutil
 from pathlib import Path
 
 import numpy as np
@@ -7,11 +6,12 @@ import pytest
 from polefuse.codec.bundle import SHIPPED_NAMES, load_bundle
 from polefuse.codec.decoding import decode_measurements
 from polefuse.codec.encoding import encode_tokens
+from tests.archives import extract_archive
 
 
 @pytest.mark.parametrize("name", SHIPPED_NAMES)
 def test_format_1_keeps_its_hash_codes_and_measurements(tmp_path, name):
-    shutil.unpack_archive(Path(__file__).with_name("format_1.tar.xz"), tmp_path, filter="data")
+    extract_archive(Path(__file__).with_name("format_1.tar.xz"), tmp_path)
     bundle, expected = load_bundle(tmp_path / name), dict(np.load(tmp_path / f"{name}.npz"))
     assert bundle.hash == expected.pop("hash")
     rates = expected.pop("rates")

@@ -6,7 +6,6 @@ import json
 import re
 import shutil
 import sys
-import tarfile
 import time
 from pathlib import Path
 
@@ -16,6 +15,7 @@ from polefuse.config.certificates import create_authority
 from polefuse.config.revisions import compute_checksum, is_decided
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
+from tests.archives import extract_archive
 from tests.server.cluster import Cluster, find_free_port, wait_until
 
 pytestmark = pytest.mark.processes
@@ -60,8 +60,7 @@ class ReleasedCluster(Cluster):
     """The archived site on free ports, with new certificates, a minute after it was stopped."""
 
     def __init__(self, path, version):
-        with tarfile.open(Path(__file__).with_name(f"release-{version}.tar.xz")) as archive:
-            archive.extractall(path, filter="data")
+        extract_archive(Path(__file__).with_name(f"release-{version}.tar.xz"), path)
         assign_free_ports(path)
         self.open_site(path)
         authority = create_authority()

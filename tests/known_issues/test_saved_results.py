@@ -78,9 +78,9 @@ def test_power_failure_of_all_nodes_and_poles_is_saved_as_an_outage():
     assert {answer.status for answer in cluster.read_frames(frames)} == {ReadStatus.FOUND}
 
 
-@mark_known_issue("retention counts an outage only if all members ran throughout it")
+@mark_known_issue("retention counts only the frames that were served")
 def test_result_expires_on_time_after_an_outage():
-    faults = [build_fault(5, 100, FaultKind.CRASH, node) for node in NODES]
+    faults = [build_fault(5, 100, FaultKind.PAUSE, node) for node in NODES]
     cluster = build_cluster(*faults, is_single_fault=False, retention_frames=300)
     run_until(cluster, 115)
     assert read_frame(cluster, 0, get_frame(3 * SECOND_NS)).status is ReadStatus.EXPIRED

@@ -4,7 +4,6 @@ import itertools
 import json
 import os
 import shutil
-import tarfile
 import time
 from pathlib import Path
 
@@ -28,6 +27,7 @@ from polefuse.replication.storage_requests import (
 from polefuse.replication.values import Configuration, Epoch, HistoryEntry
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.sector.settings import build_sector_settings
+from tests.archives import extract_archive
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "compatibility" / "release-0.1.0.tar.xz"
 LOCATION = ReplicaLocation(site=7, sector=1, node=2)
@@ -108,8 +108,7 @@ def test_records_prove_their_owner_when_the_file_header_is_damaged(tmp_path, sou
 
 
 def test_files_of_storage_format_1_are_accepted_only_where_they_were_written(tmp_path):
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(ARCHIVE_PATH, tmp_path)
     site = SiteDirectory(tmp_path / "site").load_site()
     options = {"owns_epochs": build_sector_settings(site, site.sectors[0]).owns_epochs}
     own, other = DataDirectory(tmp_path / "node-0").list_sector_paths()

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from polefuse.constants import SECOND_NS
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.simulation.schedules.schedule import FaultKind
 from polefuse.simulation.schedules.trace import get_frame
 from tests.replication.scripted_schedules import build_fault
@@ -166,36 +165,11 @@ def test_returning_replica_serves_no_frame_that_has_expired_meanwhile(kind, dura
     assert statuses - {ReadStatus.UNKNOWN} == {ReadStatus.EXPIRED}
 
 
-@pytest.mark.parametrize("kind", [FaultKind.PAUSE, FaultKind.ISOLATE])
-@pytest.mark.parametrize(("nodes", "duration_s"), [(ALL_NODES, 100), ((0, 2), 23)])
-def test_result_expires_on_time_after_an_outage_without_restarts(kind, nodes, duration_s):
-    faults = [build_fault(5, duration_s, kind, node) for node in nodes]
-    cluster = build_cluster(*faults, is_single_fault=False, retention_frames=300)
-    cluster.environment.run_until((15 + duration_s) * SECOND_NS)
-    for age, status in ((295, ReadStatus.FOUND), (305, ReadStatus.EXPIRED)):
-        assert read_frame(cluster, 0, get_frame(cluster.environment.now_ns) - age).status is status
-
-
-@pytest.mark.parametrize("step_s", [-4, 4, DAY_S])
-@pytest.mark.parametrize("kind", [FaultKind.PAUSE, FaultKind.CRASH])
-def test_clock_step_during_an_outage_expires_nothing_early(step_s, kind):
-    faults = [build_fault(15, 25, kind if node else FaultKind.PAUSE, node) for node in ALL_NODES]
-    steps = build_steps(16, 100, step_s)
-    cluster = build_cluster(*faults, *steps, is_single_fault=False, retention_frames=600)
-    for time_s in range(45, 75):
-        # A group that follows a step serves the live frames of both times at once.
-        latest_frame = get_frame(max(time_s - 60, 0) * SECOND_NS) + LIVE_FRAMES
-        assert get_status_at(cluster, time_s, 1).first_retained_frame <= latest_frame
-
-
-@pytest.mark.parametrize("kind", [FaultKind.ISOLATE, FaultKind.DROP_RECEIVED])
-@pytest.mark.parametrize("restarts", [False, True])
-def test_replica_that_is_cut_off_after_a_pause_serves_no_expired_frame(kind, restarts):
-    for index in range(16):
-        cut_s = 30 + index / 4
-        faults = [build_fault(10, 20, FaultKind.PAUSE, node) for node in ALL_NODES]
-        faults += [build_fault(cut_s, 60, kind, 2)]
-        faults += restarts * [build_fault(cut_s, 0.1, FaultKind.CRASH, 2)]
-        cluster = build_cluster(*faults, is_single_fault=False, retention_frames=250)
-        frame = get_status_at(cluster, 36, 0).first_retained_frame - 1
-        assert read_frame(cluster, 2, min(frame, get_frame(9 * SECOND_NS))).outcomes == [], cut_s
+def test_restart_with_corrected_clocks_expires_no_result():
+    faults = *build_restart(5), *build_steps(5.5, 35, DAY_S), *build_restart(40)
+    cluster = build_cluster(*faults, is_single_fault=False, retention_frames=36_000)
+    frame = get_frame(2 * SECOND_NS)
+    cluster.environment.run_until(35 * SECOND_NS)
+    assert read_frame(cluster, 0, frame).status is ReadStatus.FOUND
+    cluster.environment.run_until(50 * SECOND_NS)
+    assert read_frame(cluster, 0, frame).status is ReadStatus.FOUND

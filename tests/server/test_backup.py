@@ -4,7 +4,6 @@ import errno
 import itertools
 import os
 import shutil
-import tarfile
 import time
 from pathlib import Path
 
@@ -34,6 +33,7 @@ from polefuse.server.bundle_store import BundleStore
 from polefuse.server.data_directory import DataDirectory
 from polefuse.server.departed_replicas import delete_expired_files
 from polefuse.server.node_assignment import read_assignment
+from tests.archives import extract_archive
 from tests.replication.test_replica_directory import (
     HISTORY_ID,
     LOCATION,
@@ -353,8 +353,7 @@ def test_bundles_are_copied_unless_damaged(paths):
 
 
 def test_only_the_assigned_sectors_are_required(tmp_path):
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(ARCHIVE_PATH, tmp_path)
     data = tmp_path / "node-0"
     record_stop(data)
     (data / "sector-9").mkdir()
@@ -366,8 +365,7 @@ def test_only_the_assigned_sectors_are_required(tmp_path):
 
 
 def test_backup_of_a_node_without_replicas_does_not_block_later_ones(tmp_path, monkeypatch):
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(ARCHIVE_PATH, tmp_path)
     data, backup = tmp_path / "node-0", tmp_path / "backup"
     record_stop(data)
     drained = read_assignment(data)._replace(sectors=[])
@@ -380,8 +378,7 @@ def test_backup_of_a_node_without_replicas_does_not_block_later_ones(tmp_path, m
 
 
 def test_backup_of_version_0_2_0_is_brought_up_to_date(tmp_path):
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(ARCHIVE_PATH, tmp_path)
     data, backup = tmp_path / "node-0", tmp_path / "backups" / "node-0"
     for path in data.glob("*/identity"):  # The extraction has given them new change times.
         source_id = b"%d %b" % (path.stat().st_ctime_ns, path.read_bytes())
@@ -405,8 +402,7 @@ def test_backup_of_version_0_2_0_is_brought_up_to_date(tmp_path):
 
 
 def test_backup_reports_a_lagging_sector_without_a_run_record(tmp_path):
-    with tarfile.open(ARCHIVE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+    extract_archive(ARCHIVE_PATH, tmp_path)
     [problem] = back_up_node(tmp_path / "node-0", tmp_path / "backup").problems
     assert "no record of when its node stopped" in problem
 

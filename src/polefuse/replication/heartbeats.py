@@ -128,5 +128,4 @@ class Heartbeats:
             stale_bounds=self._membership.epochs.stale_frames.bounds,
             restored_revision=restored.revision if restored else 0,
             withheld_bounds=self._losses.withheld.bounds,
-            timed_range=self._learner.service.timed_range,
         )

@@ -183,7 +183,6 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stale_bounds: list[int] = []  # of EpochList.stale_frames
     restored_revision: int = 0  # of EpochList.restored_target, while it is pending
     withheld_bounds: list[int] = []  # of DiskLosses.withheld
-    timed_range: tuple[int, int] = (0, 0)  # of its ServiceRecord
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

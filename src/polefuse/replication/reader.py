@@ -65,29 +65,17 @@ class Reader:
         expiry_ns = self._timeline.now.monotonic_ns + READ_TIMEOUT_NS
         read = _Read(request_id, first_frame, stop, expiry_ns, [])
         self._reads[read] = None
-        self._dispatch_read(read)
+        if (status := self._classify_frame(first_frame)) is not None:
+            self._answer_read(read, status, [])
+        else:
+            self._ask_node(read, self._membership.node)
 
     def poll_reads(self) -> None:
         """Hedge or fail the reads that are overdue."""
         for read in list(self._reads):
-            if self._timeline.now.monotonic_ns < read.deadline_ns:
-                continue
-            if read.asked_nodes:
+            if self._timeline.now.monotonic_ns >= read.deadline_ns:
                 self._continue_read(read)
-            else:
-                self._dispatch_read(read)
         self.deadline_ns = min((read.deadline_ns for read in self._reads), default=NEVER_NS)
-
-    def _dispatch_read(self, read: _Read) -> None:
-        """Ask the local disk, wait for the members to agree on the expiry, or answer."""
-        retry_ns = self._timeline.now.monotonic_ns + READ_HEDGE_NS
-        may_wait = self._learner.service.awaits_peers and retry_ns <= read.expiry_ns
-        if (status := self._classify_frame(read.start)) is None:
-            self._ask_node(read, self._membership.node)
-        elif status is ReadStatus.UNKNOWN and may_wait:
-            read.deadline_ns, self.deadline_ns = retry_ns, min(self.deadline_ns, retry_ns)
-        else:
-            self._answer_read(read, status, [])
 
     def _classify_frame(self, frame: int) -> ReadStatus | None:
         """Return the answer for frame if it needs no look-up."""

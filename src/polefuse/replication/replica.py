@@ -460,7 +460,6 @@ class Replica:
         self._tick_ns = self._early_tick_ns + self.is_ready * HEARTBEAT_SLACK_NS
         if self.is_ready:
             self._timeline.clock.anchor_clock(self._timeline.now)
-        learner.service.add_timed_frames(self._timeline, self._membership, learner.known)
         learner.advance_expiry()
         learner.delete_expired_history()
         learner.flush_history()
