@@ -249,6 +249,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [second-camera-erases-waiting-user](bug-second-camera-erases-waiting-user.md),
 [slow-camera-beside-fast-sensor](bug-slow-camera-beside-fast-sensor.md),
 [slow-camera-loses-cars](bug-slow-camera-loses-cars.md),
+[slow-camera-loss-drops-waiting-pedestrian](bug-slow-camera-loss-drops-waiting-pedestrian.md),
+[partial-uploads-move-correct-poles](bug-partial-uploads-move-correct-poles.md),
+[wrong-survey-attributed-to-correct-pole](bug-wrong-survey-attributed-to-correct-pole.md),
 [slow-camera-two-lanes-loses-cars](bug-slow-camera-two-lanes-loses-cars.md),
 [knock-after-correction-stays-uncorrected](bug-knock-after-correction-stays-uncorrected.md),
 [second-fault-excludes-healthy-pole](bug-second-fault-excludes-healthy-pole.md),
