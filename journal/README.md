@@ -358,6 +358,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [alternating-tokens-merge-adjacent-cars](bug-alternating-tokens-merge-adjacent-cars.md),
 [two-cameras-with-different-delays-lose-cars](bug-two-cameras-with-different-delays-lose-cars.md),
 [invalid-lines-hide-second-sensor](bug-invalid-lines-hide-second-sensor.md),
+[delayed-camera-pedestrian-withheld](bug-delayed-camera-pedestrian-withheld.md),
+[slow-camera-supersedes-prompt-camera](bug-slow-camera-supersedes-prompt-camera.md),
+[log-line-adds-blind-sensor](bug-log-line-adds-blind-sensor.md),
 [spare-stream-congests-link](bug-spare-stream-congests-link.md),
 [sudden-turn-uncorrected](bug-sudden-turn-uncorrected.md),
 [third-pole-off-disables-history-check](bug-third-pole-off-disables-history-check.md),

@@ -1,12 +1,13 @@
 """Two sensors of one pole, one of which is delayed or writes invalid lines."""
 
 import json
+import math
 
 import pytest
 
 from polefuse.pole import DetectionEncoder
 from polefuse.pole.encoder import NoView
-from tests.pole.detectors import Detector, DetectorCluster, build_cars
+from tests.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars
 from tests.pole.test_sensors import assert_correct
 from tests.sector.cluster import get_bundle
 
@@ -25,6 +26,57 @@ def test_cameras_with_different_delays_lose_no_car(rate_hz, delay_s, budget_mbit
     assert_correct(count_errors_of_two_cameras(rate_hz, delay_s, budget_mbit_s))
 
 
+def test_camera_that_lags_by_300_ms_causes_no_error_at_a_low_budget():
+    assert_correct(count_errors_of_two_cameras(7, 0.3, 0.03))
+
+
+def test_camera_that_lags_by_300_ms_loses_no_car():
+    counts = count_errors_of_two_cameras(7, 0.3, 1.6)
+    del counts["incomplete"]  # asserted in tests/known_issues/test_delayed_cameras.py
+    assert_correct(counts)
+
+
+def list_queued_cars(time_s):
+    """Return four queues, each of which waits for 8 s and then drives 56 m in 8 s."""
+    cars = []
+    for index, direction in enumerate((1, 1j, -1, -1j)):
+        cycle, phase_s = divmod(time_s + 8 * (index % 2), 16)
+        distance_m = 56 * cycle + 28 * (1 - math.cos(max(phase_s - 8, 0) / 8 * math.pi))
+        cars += [
+            RoadUser("car", direction * complex((start_m + distance_m + 70) % 112 - 70, -2))
+            for start_m in (-12, -19, -68, -75)
+        ]
+    return cars
+
+
+def count_errors_of_central_cars(rate_hz, delay_s):
+    def list_central_cars(time_s):
+        return [car for car in list_queued_cars(time_s) if abs(car.position_m) < 11]
+
+    wide = Detector(list_queued_cars, "wide", rate_hz, delay_s)
+    cluster = DetectorCluster([[wide, Detector(list_central_cars, "narrow")]])
+    return cluster.count_errors(list_central_cars, 400)
+
+
+@pytest.mark.parametrize(("rate_hz", "delay_s"), [(2, 0.3), (5, 0.2)])
+def test_slow_camera_does_not_supersede_new_tracks_of_a_fast_one(rate_hz, delay_s):
+    counts = count_errors_of_central_cars(rate_hz, delay_s)
+    assert counts["missed"] < 0.15 * counts["road_users"], counts
+
+
+def count_errors_of_adjacent_pedestrians(delay_s, arrival_s=0.17):
+    users = [RoadUser("pedestrian", -20 - 20j), RoadUser("pedestrian", -21 - 19j)]
+    prompt = Detector(lambda _: users[:1], "wide", 5)
+    delayed = Detector(lambda _: users[1:], "narrow", 5, delay_s, phase_s=arrival_s - delay_s)
+    return DetectorCluster([[prompt, delayed]]).count_errors(lambda _: users, 200)
+
+
+@pytest.mark.parametrize("delay_s", [0.2, 0.3])
+def test_pedestrian_of_a_delayed_camera_is_not_withheld(delay_s):
+    counts = count_errors_of_adjacent_pedestrians(delay_s)
+    assert counts["missed"] < 0.05 * counts["road_users"], counts
+
+
 def encode_beside_radar(line):
     encoder = DetectionEncoder(get_bundle("detections"), 0)
     lines = 2 * [line, {"sensor": "radar", "detections": []}]
@@ -39,12 +91,24 @@ def encode_beside_radar(line):
         {"sensor": " Camera", "detections": [], "frame_id": 1},
         {"sensor": "camera", "objects": []},
         {"detections": [], "time_s": float("nan")},
+        {"sensor": "camera", "detections": [], "message": "image"},
+        {"sensor": "camera", "time_s": 1.8e9, "objects": None},
     ],
 )
 def test_sensor_whose_lines_are_all_invalid_is_blind(line):
     assert encode_beside_radar(line).get("camera") is NoView.BLIND
 
 
-@pytest.mark.parametrize("line", [{"level": "info"}, [1], "sensor"])
+@pytest.mark.parametrize(
+    "line",
+    [
+        {"level": "info"},
+        [1],
+        "sensor",
+        {"level": "info", "sensor": "imx490", "fps": 10},
+        {"sensor": "imx490", "resolution": [1920, 1080]},
+        {"msg": "done", "sensor": "imx490", "time_s": 1.8e9, "detections": 3},
+    ],
+)
 def test_line_that_is_no_image_adds_no_sensor(line):
     assert list(encode_beside_radar(line)) == ["radar"]

@@ -39,6 +39,7 @@ from polefuse.pole.encoder import (
 from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
 _LOG_INTERVAL_S: Final = 10.0
+_LOG_RECORD_KEYS: Final = {"level", "levelname", "severity", "message", "msg"}
 _INVALID_SENSOR_FRAMES: Final = 10
 _MIN_BODY_RADII_M: Final = (0.8, 0.2)  # of a motor vehicle, and of any other road user
 
@@ -143,6 +144,19 @@ def _normalize_name(sensor: str) -> str:
     return sensor.strip().lower() or DEFAULT_SENSOR
 
 
+def _is_image(fields: Mapping[str, Any]) -> bool:
+    """Return whether an invalid line is meant as an image, unlike a log record naming a sensor."""
+    if fields.keys() & _LOG_RECORD_KEYS:
+        return isinstance(fields.get("detections"), list)
+    if "detections" in fields:
+        return True
+    has_objects = any(
+        isinstance(value, list) and all(isinstance(item, dict | list) for item in value)
+        for value in fields.values()
+    )
+    return "sensor" in fields and (has_objects or "time_s" in fields)
+
+
 class DetectionEncoder:
     """An Encoder for the images that other threads submit. pole is the pole's ID in the site."""
 
@@ -226,7 +240,7 @@ class DetectionEncoder:
         except msgspec.DecodeError:
             with contextlib.suppress(ValueError):
                 fields = json.loads(text)
-                if isinstance(fields, dict) and fields.keys() & {"sensor", "detections"}:
+                if isinstance(fields, dict) and _is_image(fields):
                     self._record_invalid_image(_normalize_name(str(fields.get("sensor") or "")))
             raise
 

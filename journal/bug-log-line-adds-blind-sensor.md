@@ -1,0 +1,13 @@
+# A log line added a blind sensor
+
+**Found by** a tester model, on real processes. A healthy detector also logged `{"level":"info","sensor":"imx490","fps":10}`, and all
+400 results were incomplete.
+
+**Cause.** The fix for [invalid lines](bug-invalid-lines-hide-second-sensor.md) took any object with a `sensor` key for an image.
+
+**Fix.** An invalid line is an image if it has `detections`, or `sensor` with `time_s` or a list of objects. With a key of a log record,
+such as `level` or `message`, it is one only if `detections` is a list.
+
+**Cost.** The rule is a heuristic. A line with `sensor` and `time_s` and no such key still counts, which errs towards the flag.
+
+**Test.** `test_line_that_is_no_image_adds_no_sensor` in `tests/pole/test_sensor_pairs.py`.
