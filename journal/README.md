@@ -112,6 +112,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [mqtt-writer-on-closed-socket](bug-mqtt-writer-on-closed-socket.md),
 [ntcip-first-address-only](bug-ntcip-first-address-only.md),
 [ntcip-waiting-user-below-score-084](bug-ntcip-waiting-user-below-score-084.md),
+[ntcip-idle-standby-leaves-working-address](bug-ntcip-idle-standby-leaves-working-address.md),
 [numeric-name-reads-other-intersection](bug-numeric-name-reads-other-intersection.md),
 [removed-intersection-blocks-new-subscriptions](bug-removed-intersection-blocks-new-subscriptions.md),
 [replay-hangs-on-partitioned-replica](bug-replay-hangs-on-partitioned-replica.md),
@@ -219,6 +220,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [waiting-cyclist-takes-minority-label](bug-waiting-cyclist-takes-minority-label.md),
 [failover-erases-car-beside-standing-truck](bug-failover-erases-car-beside-standing-truck.md),
 [low-score-second-box-hides-car](bug-low-score-second-box-hides-car.md),
+[low-score-reflection-published-as-car](bug-low-score-reflection-published-as-car.md),
 [low-score-clutter-published-as-confident](bug-low-score-clutter-published-as-confident.md),
 [distant-pole-flags-whole-results](bug-distant-pole-flags-whole-results.md),
 [agreed-low-scores-read-as-empty-road](bug-agreed-low-scores-read-as-empty-road.md),
@@ -321,6 +323,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [survey-shifts-other-poles-objects](bug-survey-shifts-other-poles-objects.md),
 [test-workers-share-ports](bug-test-workers-share-ports.md),
 [third-bundle-check-skipped](bug-third-bundle-check-skipped.md),
+[recovered-configuration-lacks-bundle](bug-recovered-configuration-lacks-bundle.md),
+[deleted-cache-blocks-revocation](bug-deleted-cache-blocks-revocation.md),
+[rotation-accepts-revoked-pole-key](bug-rotation-accepts-revoked-pole-key.md),
 [unfinished-drain-exits-0](bug-unfinished-drain-exits-0.md),
 [vector-loads-unchecked](bug-vector-loads-unchecked.md),
 [zone-loss-blocks-all-changes](bug-zone-loss-blocks-all-changes.md)

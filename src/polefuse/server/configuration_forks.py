@@ -31,18 +31,25 @@ class AccessFork(Record, frozen=True):
         if all(token in revoked_tokens for token in access.tokens if token.role == "admin"):
             # Without an admin token, no command could resolve the fork.
             revoked_tokens = {token for token in revoked_tokens if token.role != "admin"}
-        generations = access.key_generations
+        oldest_generations = other.key_generations | other.previous_key_generations
+        for pole in other.revoked_poles - self.base.revoked_poles:
+            next_generation = self.lost.key_generations.get(pole, 0) + 1
+            oldest_generations[pole] = max(oldest_generations.get(pole, 0), next_generation)
         revoked_poles = {
             pole
-            for pole in other.revoked_poles - self.base.revoked_poles
-            if generations.get(pole, 0) <= self.lost.key_generations.get(pole, 0)
+            for pole, oldest in oldest_generations.items()
+            if access.key_generations.get(pole, 0) < oldest
         }
-        oldest_generations = other.key_generations | other.previous_key_generations
-        revoked_poles.update(
-            pole for pole, oldest in oldest_generations.items() if generations.get(pole, 0) < oldest
+        return replace(
+            access,
+            tokens=tuple(token for token in access.tokens if token not in revoked_tokens),
+            revoked_poles=access.revoked_poles | revoked_poles,
+            previous_key_generations={
+                pole: generation
+                for pole, generation in access.previous_key_generations.items()
+                if generation >= oldest_generations.get(pole, 0)
+            },
         )
-        tokens = tuple(token for token in access.tokens if token not in revoked_tokens)
-        return replace(access, tokens=tokens, revoked_poles=access.revoked_poles | revoked_poles)
 
     def _is_on_lost_line(self, access: AccessList) -> bool:
         return descends_from(access, self.lost) or descends_from(self.lost, access)

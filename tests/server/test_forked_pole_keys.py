@@ -5,12 +5,10 @@ import shutil
 from polefuse.config.access import AccessList, create_token
 from polefuse.config.configuration import Configuration
 from polefuse.server.configuration_store import ConfigurationStore
-from tests.known_issues.marks import check_precondition, mark_known_issue
 from tests.server.test_access_forks import change_access
 from tests.server.test_configuration_rounds import SITE
 
 
-@mark_known_issue("AccessFork takes a rotation, which keeps the old key valid, for `keys add-pole`")
 def test_rotation_after_a_mount_accepts_no_revoked_key(tmp_path):
     installed = Configuration(SITE, AccessList((create_token("admin", "admin")[1],)))
 
@@ -24,7 +22,7 @@ def test_rotation_after_a_mount_accepts_no_revoked_key(tmp_path):
     shutil.rmtree(tmp_path / "data")
     (tmp_path / "volume").rename(tmp_path / "data")
     store = start_store()
-    check_precondition(1 in store.enforced_access.revoked_poles, "pole 1 is revoked")
+    assert 1 in store.enforced_access.revoked_poles
     change_access(store, key_generations={1: 1, 2: 1}, previous_key_generations={1: 0})
     access = store.enforced_access
     assert 1 in access.revoked_poles or 1 not in access.previous_key_generations
