@@ -28,13 +28,57 @@ None was kept. The cells for `SharedWorkers` are the percentage of results and t
 Early abstains do not help once frames have no owner, and the onset gets there first. The third row also made workers abstain in 23%
 of the first 4 s at a cost factor of 1.5, where they had served every frame.
 
+## Ranges of abstains
+
+This attempt is `experiments/suspended_ranges.patch`, which `git apply` takes. It is not in the product, because it trades late outcomes for wrong answers:
+
+- A tester model found that a node which rejoins during a range serves abstains up to 0.9 s before their capture. Reads should be bounded by the capture time.
+- Once, after repeated power failures, a replay waited 40 s for one undelivered frame. The cause is unknown.
+- Restores during a range are untested on real processes.
+
+About 40 other faults on real processes gave no frame two outcomes, and brief CPU spikes cost about as much as before.
+
+A trace of real workers showed a second cause. Only decisions gave latencies, and a total collapse has none, so no worker became overloaded.
+
+- A busy worker without any decision for 300 ms is overloaded, and its heartbeats say so at once.
+- Such a worker, or an overloaded one with a decision after 500 ms, is suspended.
+  `SuspensionScheduler` then decides ranges of future frames in ordinary two-phase rounds. Their value names the proposer as the owner, and
+  can carry an epoch. This replaces the sweep, which started ten single rounds at once.
+- A vote more than three frames ahead lies beyond the fence's clock bound, so it has the fenced weight, and needs both other members.
+  Spin found no violation with `EARLY_VOTES` in `register/early_votes`, nor with two frames (22 million states) or three ballots (7 million).
+- A busy member starts no takeover of a late frame while one of its rounds is over 250 ms old.
+
+| Late outcomes | Before | After |
+|---|---|---|
+| `SharedWorkers` at a cost factor of 3.3, from 4 s on | All | None; about 80 of 180 in the first 3 s |
+| `known-26-overload-collapse`, of 2,500 in seconds 5 to 15 | 2,500 | 75 and 175; most of the first 4 to 5 s |
+| `known-27-fault-during-overload`, frames in eight pauses, one simultaneous pair of runs | 25 | 35 |
+
+The script allows 25, so it still fails. Four runs of nearly final versions gave 75 to 450. The host was busy. Suspended real workers
+used 10.5% of a core, against 17.3% in full service, with a flat profile, and the script leaves them 11 to 12%.
+The script also ends before the first timeout of a suspension. Each attempt to resume in a lasting overload can make about a second late.
+
+| Tried on the way | Result |
+|---|---|
+| A lead of 7 frames | 2,000 of 2,500 late on real processes. A lead of 20 was no better than 11 (425 against 475), and would cross `EPOCH_LEAD_FRAMES`. |
+| A clock bound that covers the whole lead, so that two members suffice | Every restart with one peer took 0.8 s longer, and more frames needed a restore after two destructions. |
+| Resume whenever utilization is below 0.7 | The real workers collapsed again every 4 s. |
+| Suspend after a decision at 300 ms | 44 instead of 62 late frames at the onset at a cost factor of 2.6, but only 6 to 20% results from 2.5 to 2.7. |
+| Resume with half of the frames, as in the real runs above | With a dead node at a cost factor of 1.7, 58% results and 5% late, which fails a test. Two thirds gives 72% and 0.3%, but 57 to 65% and up to 4.7% at neighbouring factors, so the margin is small. |
+| Order the proposers by who has sent a message recently | Long queues made all three start at once. |
+
+**Costs.**
+
+- A suspension serves no result for at least 2 s. A worker whose utilization stays above 0.35 after a stall serves none for 20 s.
+- Its abstains have no author, so they do not count as served. Retention pauses, and the oldest few retained frames can read 503 meanwhile.
+- Early votes are fenced, so a restore reports the abstains that were not yet in the history files as lost. After unmarked snapshots of
+  all members, they can be decided again. Both showed once in 300 accident and compound schedules with forced suspensions.
+
+**Tests.** `test_lasting_overload_of_twice_the_capacity_gives_abstains_on_time` in `tests/sector/test_shedding.py`,
+`tests/replication/test_suspension.py`, and `test_vote_beyond_the_margin_of_the_clock_bound_is_fenced`.
+
 ## What is left to try
 
-At a cost factor of 3, even one-phase abstains fill the workers, so no timing rule is enough. A range of frames must share one round:
-
-1. One member, chosen as in the last row, prepares all frames from the oldest undecided one to the newest that may be voted on.
-2. It proposes one `overload` abstain without a plan for the range, which names it as the next owner.
-3. It repeats that at the owner's ballot, three frames at a time, until its queues have drained.
-
-The acceptors already vote on ranges. But `Learner.advance_stream`, `TakeoverScheduler` and the owner's ballot look spans up by their first
-frame, and the seals of a change need single owned frames. Step 3 needs the earlier votes, and a new check of the fence in `spec/`.
+- Detection takes 300 to 700 ms, in which standbys add takeovers. Measuring the wait of each peer message would be faster.
+- A range at the owner's ballot would halve the cost and the latency of a round. Its ballot must rank below the owner's for single frames.
+- The register schedules report no work to `WorkerLoad`, so their saturated group never suspends. With a forced suspension, a change of members ends.
