@@ -16,7 +16,9 @@ The cost is an upgrade step: a released Prometheus configuration sends no token,
 
 The list that a standby read also had the addresses. A released pair has no token, and a refused standby would write beside the primary. The standby therefore names its own controllers, and gets only their leases.
 Without a token, anybody can still confirm a guessed intersection, address and group, since those are all that such a pair is sure to share. A token derived from the API token or the SNMP community would separate pairs in which those differ.
-The tests are `test_adapter_metrics_need_a_token` and `test_adapter_without_a_token_names_no_controller`.
+At first, an adapter without a token refused a local Prometheus too, which silenced its alerts. The script `alert-two-files-one-controller` showed that.
+Loopback now needs no token unless one is set, as it needs no TLS on a node.
+The tests are `test_adapter_metrics_need_a_token`, `test_adapter_without_a_token_serves_metrics_on_loopback` and `test_adapter_without_a_token_names_no_controller`.
 
 ## Every node can derive every pole key (open)
 

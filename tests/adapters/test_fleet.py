@@ -126,7 +126,10 @@ def test_two_files_of_one_controller_have_their_own_metrics_and_leases():
     ("path", "token"), [("/metrics", None), ("/metrics", TOKEN), ("/v2/controllers", TOKEN)]
 )
 @pytest.mark.parametrize("authorization", ["", "Bearer", "Bearer other", f"Basic {TOKEN}"])
-def test_adapter_metrics_need_a_token(path, token, authorization):
+def test_adapter_metrics_need_a_token(path, token, authorization, monkeypatch):
+    if token is None:
+        monkeypatch.setattr("aiohttp.web.Request.remote", "192.0.2.1")
+
     async def fetch_status():
         server = test_utils.TestServer(_build_application([], token))
         async with test_utils.TestClient(server) as client:
@@ -136,6 +139,14 @@ def test_adapter_metrics_need_a_token(path, token, authorization):
             ).status
 
     assert asyncio.run(fetch_status()) == 401
+
+
+def test_adapter_without_a_token_serves_metrics_on_loopback():
+    async def fetch_status():
+        async with test_utils.TestClient(test_utils.TestServer(_build_application([]))) as client:
+            return (await client.get("/metrics")).status
+
+    assert asyncio.run(fetch_status()) == 200
 
 
 def test_adapter_without_a_token_names_no_controller():

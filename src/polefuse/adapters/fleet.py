@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ipaddress
 import logging
 from collections.abc import Iterator, Sequence
 from http import HTTPStatus
@@ -70,7 +71,8 @@ def _build_application(
     registry.register(_FleetCollector(actuators))
 
     async def get_metrics(request: web.Request) -> web.Response:
-        _require_token(request, token)
+        if token or not (request.remote and ipaddress.ip_address(request.remote).is_loopback):
+            _require_token(request, token)
         return web.Response(body=generate_latest(registry), content_type="text/plain")
 
     async def list_leases(request: web.Request) -> web.Response:
