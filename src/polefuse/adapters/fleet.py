@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ipaddress
 import logging
 from collections.abc import Iterator, Sequence
 from http import HTTPStatus
@@ -21,6 +20,7 @@ from polefuse.adapters.ntcip import DetectorActuator
 from polefuse.adapters.site_clock import SiteClock
 from polefuse.client import Client
 from polefuse.config.access import hash_token
+from polefuse.config.site import is_loopback_host
 from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
 
@@ -71,7 +71,7 @@ def _build_application(
     registry.register(_FleetCollector(actuators))
 
     async def get_metrics(request: web.Request) -> web.Response:
-        if token or not (request.remote and ipaddress.ip_address(request.remote).is_loopback):
+        if token or not is_loopback_host(request.remote or ""):
             _require_token(request, token)
         return web.Response(body=generate_latest(registry), content_type="text/plain")
 
