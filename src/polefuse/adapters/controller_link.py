@@ -1,12 +1,13 @@
 """Writing detector bits to one NTCIP 1202 v03 controller."""
 
 import asyncio
+import contextlib
 import itertools
 import math
 import secrets
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, Final, NoReturn
 
@@ -24,7 +25,7 @@ _MAX_GROUPS_PER_REQUEST: Final = 16
 _REQUEST_ID_MODULUS: Final = 2**31
 _MAX_UNANSWERED_COUNT: Final = 128
 _LOOKUP_INTERVAL_S: Final = 0.5  # resolve_host caches the addresses for longer
-# After this time without an answer to its writes, the link tries the host's next address.
+# After this time without an answer, writes go to all addresses of the host.
 _ADDRESS_TIMEOUT_S: Final = 2.0
 
 
@@ -49,10 +50,9 @@ class ControllerLink(asyncio.DatagramProtocol):
     ) -> None:
         self.error = ""  # of the newest lookup or datagram
         self._settings, self._report_answer = settings, report_answer
-        # By address. The one that answered last also gets the writes while another is tried.
-        self._transports: dict[str, asyncio.DatagramTransport] = {}
-        self._selected_address = self._answering_address = ""
-        self._address_deadline_s = math.inf
+        self._transports: dict[str, asyncio.DatagramTransport] = {}  # by address
+        self._answering_address = ""
+        self._address_deadline_s = -math.inf  # until which only that address gets the writes
         self._request_ids = itertools.count(secrets.randbelow(_REQUEST_ID_MODULUS))
         self._requests: dict[int, tuple[Write, GroupBits]] = {}  # by ID, oldest first
 
@@ -61,34 +61,28 @@ class ControllerLink(asyncio.DatagramProtocol):
         return bool(self._transports)
 
     async def maintain_socket(self, report_open: Callable[[], None]) -> NoReturn:
-        """Keep a socket for an address at which the controller answers, until cancelled."""
+        """Keep a socket for each address of the controller, until cancelled."""
         try:
             while True:
-                try:
-                    addresses = await resolve_host(self._settings.host)
-                    address = self._selected_address = self._select_address(addresses)
-                    if address not in self._transports:
-                        await self._open_socket(address)
+                with self._record_error():
+                    addresses = set(await resolve_host(self._settings.host))
+                    was_open = self.is_open
+                    for address in addresses - self._transports.keys():
+                        with self._record_error():
+                            await self._open_socket(address)
+                    self._close_other_sockets(addresses)
+                    if self.is_open and not was_open:
                         report_open()
-                    kept = {address, self._answering_address}.intersection(addresses)
-                    self._close_other_sockets(kept)
-                except OSError as error:
-                    self.error = str(error)
                 await asyncio.sleep(_LOOKUP_INTERVAL_S)
         finally:
             self._close_other_sockets(set())
 
-    def _select_address(self, addresses: list[str]) -> str:
-        """Return the selected address unless it has failed, or is not one of addresses."""
-        previous = self._selected_address
-        is_usable = previous in addresses and previous in self._transports
-        if is_usable and time.monotonic() < self._address_deadline_s:
-            return previous
-        self._address_deadline_s = math.inf
-        if previous not in addresses:
-            return addresses[0]
-        # A name server may vary the order of its answer.
-        return min((item for item in addresses if item > previous), default=min(addresses))
+    @contextlib.contextmanager
+    def _record_error(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self.error = str(error)
 
     async def _open_socket(self, address: str) -> None:
         self._transports[address], _ = await asyncio.get_running_loop().create_datagram_endpoint(
@@ -103,7 +97,9 @@ class ControllerLink(asyncio.DatagramProtocol):
         """Send the requests that set all groups. The link must be open."""
         assert self._transports
         write, groups, self.error = Write(bits, time.monotonic()), list(bits.items()), ""
-        self._address_deadline_s = min(self._address_deadline_s, write.sent_s + _ADDRESS_TIMEOUT_S)
+        addresses = list(self._transports)
+        if self._answering_address in addresses and write.sent_s < self._address_deadline_s:
+            addresses = [self._answering_address]
         for start in range(0, len(groups), _MAX_GROUPS_PER_REQUEST):
             part = dict(groups[start : start + _MAX_GROUPS_PER_REQUEST])
             request_id = next(self._request_ids) % _REQUEST_ID_MODULUS
@@ -113,8 +109,8 @@ class ControllerLink(asyncio.DatagramProtocol):
                 del self._requests[next(iter(self._requests))]
             values = {(*_ACTUATION_OIDS[key[0]], key[1]): value for key, value in part.items()}
             request = encode_set_request(self._settings.community, request_id, values)
-            for address, transport in self._transports.items():
-                transport.sendto(request, (address, self._settings.port))
+            for address in addresses:
+                self._transports[address].sendto(request, (address, self._settings.port))
         return write
 
     def error_received(self, exc: Exception) -> None:
@@ -130,8 +126,8 @@ class ControllerLink(asyncio.DatagramProtocol):
             write, part = self._requests.pop(response.request_id)
         except (ValueError, KeyError):
             return
-        self._address_deadline_s = math.inf
-        self._selected_address = self._answering_address = address
+        self._address_deadline_s = time.monotonic() + _ADDRESS_TIMEOUT_S
+        self._answering_address = address
         error = response.error
         if error and 0 < response.error_index <= len(part):
             # An agent that refuses one value applies none of the request's others.

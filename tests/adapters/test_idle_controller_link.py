@@ -2,16 +2,17 @@
 
 import asyncio
 
+import pytest
+
 from benchmarks.controllers import HOST
 from polefuse.adapters.controller_link import ControllerLink
 from tests.adapters.test_actuator import build_settings, start_controller
-from tests.known_issues.marks import mark_known_issue
 
 
-@mark_known_issue("one unanswered write moves an idle link to the next address")
-def test_idle_standby_keeps_the_working_address(monkeypatch):
+@pytest.mark.parametrize("addresses", [[HOST, "127.0.0.2"], ["127.0.0.3", "127.0.0.2", HOST]])
+def test_idle_standby_keeps_the_working_address(monkeypatch, addresses):
     async def resolve_host(_):
-        return [HOST, "127.0.0.2"]
+        return addresses
 
     async def write_after_suspension():
         controller, is_open = await start_controller(), asyncio.Event()
