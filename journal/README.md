@@ -282,6 +282,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [replacement-stalls-on-unstarted-sector](bug-replacement-stalls-on-unstarted-sector.md),
 [damaged-configurations-verify-each-other](bug-damaged-configurations-verify-each-other.md),
 [cut-off-node-denies-new-intersection](bug-cut-off-node-denies-new-intersection.md),
+[lost-pole-key-reused](bug-lost-pole-key-reused.md),
 [old-access-list-in-use](bug-old-access-list-in-use.md),
 [survey-id-with-space-adds-pole](bug-survey-id-with-space-adds-pole.md),
 [distant-revision-of-another-line](bug-distant-revision-of-another-line.md),

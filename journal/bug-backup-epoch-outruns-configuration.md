@@ -16,7 +16,7 @@ The next tester model found three gaps in that fix, on real processes:
 - **restore-at-equal-revision-keeps-lost-epoch.** A change before the restore made the numbers equal. The command now fetches each copy's newest epoch, from one more admin endpoint, and compares its content.
 - **restore-reuses-given-up-ids.** The next intersection got the ID, the saved results and the pole key of a given-up one. The copies' unknown IDs are now recorded as removed.
   IDs that were issued after all copies, or in a given-up new sector, are still reused. For the former, nothing that the restore reads differs from a site that never had them.
-  A random key generation for each added pole would still lock the old pole out, at one more access revision per addition. That was not attempted (`lost_pole_s_key` in `tests/known_issues/`).
+  [Their keys are not](bug-lost-pole-key-reused.md).
 - **replay-stops-at-given-up-removal.** A replay took any removal for final. It now ends there only if no later epoch has the intersection.
 
 **Tests.** `test_restore_replaces_an_epoch_that_is_later_than_the_site` and `tests/server/test_given_up_epochs.py`.

@@ -7,7 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from polefuse.cli.admin_options import SiteOption, connect_administrator, report_progress
-from polefuse.config.access import create_token, hash_token
+from polefuse.config.access import create_key_generation, create_token, hash_token
 from polefuse.config.site import MAX_NAME_LENGTH, Node
 from polefuse.errors import InputError
 from polefuse.server.admin import rotation
@@ -40,9 +40,10 @@ def add_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
     with connect_administrator(site) as administrator:
         access, pole_id = administrator.access, administrator.site.get_pole(pole).id
         administrator.directory.load_pole_keys(
-            [pole_id], access
+            [pole_id], access, administrator.site
         )  # fails before the old key stops working
-        generations = access.key_generations | {pole_id: access.key_generations.get(pole_id, 0) + 1}
+        generation = create_key_generation(access.key_generations.get(pole_id, 0))
+        generations = access.key_generations | {pole_id: generation}
         revoked_poles = access.revoked_poles - {pole_id}
         previous = {key: n for key, n in access.previous_key_generations.items() if key != pole_id}
         administrator.change_access(

@@ -3,7 +3,8 @@
 import hashlib
 import hmac
 import secrets
-from collections.abc import Iterable, Sequence
+import time
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Final, Literal
 
 import msgspec
@@ -73,26 +74,40 @@ def select_root_keys(known_keys: Sequence[bytes], access: AccessList) -> tuple[b
     return tuple(keys[key_id] for key_id in access.root_key_ids) or (known_keys[0],)
 
 
+def create_key_generation(previous: int) -> int:
+    """Return a generation above previous, and above those of earlier, given-up access lists."""
+    # The random part separates two commands whose clocks are both behind previous.
+    return max(previous, time.time_ns() // 1000) + 1 + secrets.randbits(16)
+
+
 def derive_valid_keys(
-    root_keys: Sequence[bytes], access: AccessList, poles: Iterable[int]
+    root_keys: Sequence[bytes], access: AccessList, key_salts: Mapping[int, str]
 ) -> dict[int, list[bytes]]:
-    """Return by pole ID the AES keys of those of poles that have any, the current key first."""
+    """Return the AES keys of the poles that have any, the current key first.
+
+    key_salts and the result are by pole ID.
+    """
     keys = {}
-    for pole in poles:
+    for pole, salt in key_salts.items():
         generations = [access.key_generations.get(pole, 0)]
         if pole in access.previous_key_generations:
             generations.append(access.previous_key_generations[pole])
         if root_keys and pole not in access.revoked_poles:
+            labels = [f"polefuse pole key {pole} {item} {salt}".rstrip() for item in generations]
             keys[pole] = [
-                hmac.digest(key, b"polefuse pole key %d %d" % (pole, generation), "sha256")[
-                    :POLE_KEY_BYTES
-                ]
+                hmac.digest(key, label.encode(), "sha256")[:POLE_KEY_BYTES]
                 for key in root_keys
-                for generation in generations
+                for label in labels
             ]
     return keys
 
 
-def derive_pole_keys(root_key: bytes, access: AccessList, poles: Iterable[int]) -> dict[int, bytes]:
+def derive_pole_keys(
+    root_key: bytes,
+    access: AccessList,
+    poles: Iterable[int],
+    key_salts: Mapping[int, str] | None = None,
+) -> dict[int, bytes]:
     """Return the current AES key of each of poles that is not revoked, by pole ID."""
-    return {pole: keys[0] for pole, keys in derive_valid_keys([root_key], access, poles).items()}
+    salts = {pole: (key_salts or {}).get(pole, "") for pole in poles}
+    return {pole: keys[0] for pole, keys in derive_valid_keys([root_key], access, salts).items()}

@@ -5,6 +5,7 @@ from collections.abc import Callable, Container, Iterable
 from msgspec.structs import replace
 
 from polefuse.config.geography import LocalProjection
+from polefuse.config.revisions import hash_content
 from polefuse.config.site import Intersection, Pole, Sector, Site
 from polefuse.errors import InputError
 
@@ -72,6 +73,22 @@ def correct_pose(pole: Pole, east_m: float, north_m: float, heading_deg: float) 
     latitude, longitude = projection.unproject_position(east_m, north_m)
     heading_deg = round((pole.heading_deg + heading_deg) % 360, 3)
     return replace(pole, latitude=latitude, longitude=longitude, heading_deg=heading_deg)
+
+
+def assign_key_salts(current: Site, target: Site) -> Site:
+    """Return target, in which the poles of current keep their key_salt and the others get one.
+
+    A restore can forget an ID. The salt keeps that pole's key from fitting another pole, while a
+    repetition of the given-up change yields the keys that are already installed.
+    """
+    salts = current.key_salts
+
+    def assign_salt(pole: Pole, intersection: Intersection) -> Pole:
+        fields = intersection.name, pole.name, pole.latitude, pole.longitude
+        return replace(pole, key_salt=salts.get(pole.id, hash_content(repr(fields).encode())))
+
+    items = target.iterate_intersections()
+    return replace_poles(target, (assign_salt(pole, item) for item in items for pole in item.poles))
 
 
 def record_removals(current: Site, target: Site) -> Site:

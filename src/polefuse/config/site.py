@@ -125,7 +125,7 @@ class Replica(Record, frozen=True, order=True):
     worker: Id
 
 
-class Pole(Record, frozen=True):
+class Pole(Record, frozen=True, omit_defaults=True):
     """A sensor pole. heading_deg is the compass bearing of its x axis, clockwise from north."""
 
     id: Id
@@ -133,6 +133,8 @@ class Pole(Record, frozen=True):
     latitude: Latitude
     longitude: Longitude
     heading_deg: Annotated[float, Meta(ge=0, le=360)]
+    # An input of the key of a pole that was added to a running site; see assign_key_salts.
+    key_salt: str = ""
 
 
 class Intersection(Record, frozen=True):
@@ -232,6 +234,11 @@ class Site(Record, frozen=True):
     def trusted_nodes(self) -> list[Node]:
         """The nodes without the destroyed ones, which stay listed until their replicas retire."""
         return [node for node in self.nodes if node.id not in self.destroyed_node_ids]
+
+    @property
+    def key_salts(self) -> dict[int, str]:
+        """The key_salt of each pole, by pole ID."""
+        return {pole.id: pole.key_salt for sector in self.sectors for pole in sector.poles}
 
     def compute_identity(self) -> int:
         """Return the 64-bit number by which stored files name this site."""

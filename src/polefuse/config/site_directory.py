@@ -135,11 +135,12 @@ class SiteDirectory:
         return read_file(self._get_root_key_path(node), _parse_root_keys)
 
     def load_pole_keys(
-        self, poles: Collection[int], access: AccessList | None = None
+        self, poles: Collection[int], access: AccessList | None = None, site: Site | None = None
     ) -> dict[int, bytes]:
         """Return the current key of each of poles that is not revoked, by pole ID."""
-        access = access or self.load_access()
-        return derive_pole_keys(select_root_keys(self.load_root_keys(), access)[0], access, poles)
+        access, site = access or self.load_access(), site or self.load_site()
+        root_key = select_root_keys(self.load_root_keys(), access)[0]
+        return derive_pole_keys(root_key, access, poles, site.key_salts)
 
     def find_public_key(self, node: Node) -> bytes | None:
         """Return the public key of node.pem, unless it is missing or a namesake's."""
@@ -207,7 +208,7 @@ class SiteDirectory:
 
     def write_pole_files(self, site: Site, access: AccessList, poles: Collection[int]) -> None:
         """Write the key files of those of poles that are not revoked."""
-        keys = self.load_pole_keys(poles, access)
+        keys = self.load_pole_keys(poles, access, site)
         create_directory(self.path / "poles", SECRET_DIRECTORY_MODE)
         pole_files = (
             build_pole_file(site, sector, pole, keys[pole.id])

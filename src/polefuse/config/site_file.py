@@ -137,9 +137,10 @@ def _format_sector(sector: Sector) -> Iterator[str]:
             f"latitude = {item.latitude}\nlongitude = {item.longitude}\npoles = [\n"
         )
         for pole in item.poles:
+            salt = f", key_salt = {quote_toml_string(pole.key_salt)}" if pole.key_salt else ""
             yield (
                 f"  {{ id = {pole.id}, name = {quote_toml_string(pole.name)}, "
                 f"latitude = {pole.latitude}, longitude = {pole.longitude}, "
-                f"heading_deg = {pole.heading_deg} }},\n"
+                f"heading_deg = {pole.heading_deg}{salt} }},\n"
             )
         yield "]\n"

@@ -232,8 +232,8 @@ class _Worker:
         root_keys = (
             () if configuration.outdated_reason else configuration.credentials.secrets.root_keys
         )
-        poles = [pole.id for pole in sector.poles]
-        driver.set_pole_keys(derive_valid_keys(root_keys, configuration.access, poles))
+        key_salts = {pole.id: pole.key_salt for pole in sector.poles}
+        driver.set_pole_keys(derive_valid_keys(root_keys, configuration.access, key_salts))
         driver.set_can_own(bool(root_keys))
 
     async def _maintain_sectors(self) -> None:

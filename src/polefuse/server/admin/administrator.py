@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations, validate_change
 from polefuse.config.migration import plan_next_step
-from polefuse.config.pole_edits import record_removals
+from polefuse.config.pole_edits import assign_key_salts, record_removals
 from polefuse.config.revisions import (
     choose_revision,
     compute_checksum,
@@ -289,7 +289,7 @@ class Administrator:
 
         Earlier commands' moves are awaited only off the nodes in vacated_ids, and off removed ones.
         """
-        target = record_removals(self.site, target)
+        target = assign_key_salts(self.site, record_removals(self.site, target))
         # An unfinished move is part of the running site, and not of the state to reach.
         target = replace(target, sectors=tuple(replace(s, retiring=()) for s in target.sectors))
         validate_change(self.site, target)

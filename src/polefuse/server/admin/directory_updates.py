@@ -1,5 +1,6 @@
 """Writes a decided configuration, and the key files that follow from it, to the site directory."""
 
+import contextlib
 from collections.abc import Hashable, Iterator
 
 from polefuse.config.access import AccessList
@@ -19,7 +20,7 @@ def prepare_key_files(
     new_nodes = [node for node in target.nodes if node.id not in node_ids]
     pole_ids = {pole for sector in current.sectors for pole in sector.used_pole_ids}
     if new_nodes or any(not pole_ids.issuperset(item.used_pole_ids) for item in target.sectors):
-        directory.load_pole_keys([], access)
+        directory.load_pole_keys([], access, current)
     if new_nodes:
         directory.load_authority(access)
     try:
@@ -64,6 +65,9 @@ def save_credentials(directory: SiteDirectory, site: Site, access: AccessList) -
 def _list_outdated_poles(directory: SiteDirectory, site: Site, access: AccessList) -> Iterator[int]:
     """Compare with the pole files themselves, since site.toml may be edited. Needs no root key."""
     saved = directory.load_access() if directory.access_path.exists() else None
+    keys: dict[int, bytes] = {}
+    with contextlib.suppress(InputError):
+        keys = directory.load_pole_keys(site.key_salts, access, site)
     for sector in site.sectors:
         addresses = list_replica_addresses(site, sector)
         for pole in (pole for pole in sector.poles if pole.id not in access.revoked_poles):
@@ -73,7 +77,8 @@ def _list_outdated_poles(directory: SiteDirectory, site: Site, access: AccessLis
                 yield pole.id
                 continue
             has_key = saved and _get_key_inputs(saved, pole.id) == _get_key_inputs(access, pole.id)
-            if not has_key or (file.name, file.replicas) != (pole.name, addresses):
+            expected = pole.name, addresses, keys.get(pole.id, file.key)
+            if not has_key or (file.name, file.replicas, file.key) != expected:
                 yield pole.id
 
 
