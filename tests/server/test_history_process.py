@@ -126,6 +126,20 @@ def test_batch_may_take_longer_than_the_timeout_on_a_slow_link(tmp_path, monkeyp
     assert transfer.executor._pacer.get_fetched_bytes() > 8192 * len(entries)
 
 
+def test_repeated_fetch_of_a_segment_is_no_progress(tmp_path, monkeypatch):
+    def fail_write(*_):
+        raise OSError("the disk has failed")
+
+    transfer, byte_counts = Transfer(tmp_path), []
+    monkeypatch.setattr("polefuse.server.history.jobs.read_batch", lambda *_: ENTRIES)
+    monkeypatch.setattr("polefuse.server.history.jobs.HistoryFiles.stage_entries", fail_write)
+    for _ in range(3):
+        with pytest.raises(OSError, match="the disk has failed"):
+            transfer.fetch_segment()
+        byte_counts.append(transfer.executor._pacer.get_fetched_bytes())
+    assert byte_counts[-1] == byte_counts[0] > 0
+
+
 def test_segment_of_storage_format_1_is_scrubbed_and_copied_unchanged(tmp_path):
     transfer, data, index = Transfer(tmp_path, history_id=0), bytearray(), bytearray()
     for entry in ENTRIES:

@@ -1,4 +1,4 @@
-"""The jobs of a history process. Each states all that it needs, so the process holds no state.
+"""The jobs of a history process. Each states all that it needs, and depends on no earlier one.
 
 The process writes only staged files, which nothing reads before the worker has installed them.
 It is therefore harmless if it outlives its worker or a replica.
@@ -77,6 +77,8 @@ class JobExecutor:
         self._pacer = pacer
         self._fetch_semaphore = threading.Semaphore(_MAX_CONCURRENT_FETCHES)
         self._write_lock = threading.Lock()  # A vote waits behind one batch per worker at most.
+        # The most that one fetch has received, by replica directory and first frame of the segment.
+        self._fetched_bytes: dict[Path, dict[int, int]] = {}
 
     def execute_request(
         self, job: RequestJob, is_cancelled: Callable[[], bool]
@@ -119,6 +121,7 @@ class JobExecutor:
         subject = PEER_PROTOCOL_VERSION, job.replica.location.sector, job.replica.history_id
         connections: dict[int, HistoryConnection] = {}
         write_start_s = time.monotonic()
+        count_received_bytes = self._build_progress_counter(job.replica.path, request)
 
         def request_batch(node: int, frame: int) -> list[HistoryEntry]:
             self._check_link(node)
@@ -126,7 +129,7 @@ class JobExecutor:
                 raise OSError("the node has left the site, or this replica has stopped")
             if node not in connections:
                 connections[node] = open_connection(node, job.addresses[node], tls)
-                connections[node].count_received_bytes = self._pacer.add_fetched_bytes
+                connections[node].count_received_bytes = count_received_bytes
                 stack.callback(connections[node].close)
             start_s = time.monotonic()
             connection = connections.pop(node)  # After a failure, it is not used again.
@@ -152,6 +155,21 @@ class JobExecutor:
 
         with contextlib.ExitStack() as stack:
             return stage_segment(files, request, fetch_batch, throttle_read)
+
+    def _build_progress_counter(self, path: Path, request: FetchSegment) -> Callable[[int], None]:
+        """Return a function that counts the bytes by which request exceeds earlier attempts."""
+        if request.is_first:
+            self._fetched_bytes.pop(path, None)
+        peak_bytes, received_bytes = self._fetched_bytes.setdefault(path, {}), 0
+
+        def count_received_bytes(byte_count: int) -> None:
+            nonlocal received_bytes
+            received_bytes += byte_count
+            if (new_bytes := received_bytes - peak_bytes.get(request.start, 0)) > 0:
+                peak_bytes[request.start] = received_bytes
+                self._pacer.add_fetched_bytes(new_bytes)
+
+        return count_received_bytes
 
     def _open_files(self, replica: ReplicaFiles) -> HistoryFiles:
         replica.path.stat()  # open_file_system would create a directory that has been removed.
