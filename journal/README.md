@@ -137,6 +137,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [busy-standby-rebuilds-slowly](bug-busy-standby-rebuilds-slowly.md),
 [indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
 [witnesses-ignore-evident-rollback](bug-witnesses-ignore-evident-rollback.md),
+[peers-forget-rolled-back-writes](bug-peers-forget-rolled-back-writes.md),
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
 [mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
 [returned-results-have-one-copy](bug-returned-results-have-one-copy.md),
@@ -279,6 +280,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [pull-trusts-lone-spare-node](bug-pull-trusts-lone-spare-node.md),
 [backup-epoch-outruns-configuration](bug-backup-epoch-outruns-configuration.md),
 [slow-link-stops-history-copy](bug-slow-link-stops-history-copy.md),
+[refetched-history-counts-as-progress](bug-refetched-history-counts-as-progress.md),
 [replacement-stalls-on-unstarted-sector](bug-replacement-stalls-on-unstarted-sector.md),
 [damaged-configurations-verify-each-other](bug-damaged-configurations-verify-each-other.md),
 [cut-off-node-denies-new-intersection](bug-cut-off-node-denies-new-intersection.md),

@@ -7,4 +7,12 @@ With a correct clock, that node answered 503.
 
 **Cause.** `Learner.may_have_expired` bounds the peers' expiry by the current frame, even if the clock is not synchronized.
 
-**Open.** `tests/known_issues/test_slow_clock_expiry.py` is expected to fail.
+**Fix.** After a start, a replica answers 503 until a confirmed peer has reported what was served, or the clock is confirmed, by the poles or by a running group.
+
+Refusing only if the clock is behind the newest served frame would miss a clock that is slow by less than the time that the node was down, as on a
+machine that boots with the time of its shutdown. That node has the same state as one that was down only briefly.
+
+**Cost.** A node that starts without any peer, and without poles that have kept the time, serves no history. Other starts wait for one heartbeat.
+`test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down` therefore gained a pole, and keeps its assertions.
+
+**Test.** `test_lone_replica_with_a_slow_clock_serves_no_expired_frame` in `tests/replication/test_retention.py`.

@@ -13,7 +13,6 @@ The first two change only the value that a round proposes where the witnesses al
 **Cost.** Those frames read as lost, 20 s after the restart.
 
 **Still open.** Of 2,000 traceless rollbacks from seed 3, nine change an outcome, as they did before. In eight, all machines are back within 1 s. In seed 8193, two return to
-older snapshots, and the third was cut off for the last 0.4 s, so its losing proposals are adopted. That both others lack their votes on frames that the third
-has stored could reveal this, until they copy those frames. That was not attempted.
+older snapshots, and the third was cut off for the last 0.4 s, so its losing proposals are adopted. [A later fix](bug-peers-forget-rolled-back-writes.md) covers it.
 
-**Tests.** The last three in `tests/replication/test_lost_votes.py`.
+**Tests.** Those seeds, in `tests/replication/test_lost_votes.py`.

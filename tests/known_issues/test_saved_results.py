@@ -42,13 +42,13 @@ def test_unmarked_snapshots_just_before_the_grants_end_change_no_result():
 
 @mark_known_issue("the machines are back so soon that the last grants match a true outage")
 def test_unmarked_snapshots_that_return_within_a_second_change_no_result():
-    for seed in (71000007, 71000565, 84000171, 84000297, 84002067):
+    for seed in (84000171, 84000297):
         assert AccidentCluster(generate_compound_accident(seed)).find_violations() == {}
 
 
-@mark_known_issue("the third member's votes end with the grants, so the poles confirm them")
-def test_unmarked_snapshots_beside_a_member_that_was_just_cut_off_change_no_result():
-    assert AccidentCluster(generate_compound_accident(8193)).find_violations() == {}
+@mark_known_issue("the third member knows no write after a snapshot, and poles confirm its votes")
+def test_unmarked_snapshots_just_before_a_member_is_cut_off_change_no_result():
+    assert AccidentCluster(generate_compound_accident(93001053)).find_violations() == {}
 
 
 @mark_known_issue("a restore drops a value of which only one copy holds a vote")

@@ -11,6 +11,7 @@ from polefuse.replication.proposer import Proposer
 from polefuse.replication.replica import Replica
 from polefuse.replication.replica_directory import ReplicaDirectory
 from polefuse.replication.storage import Storage
+from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import (
     Accident,
@@ -153,6 +154,8 @@ def test_planted_fault_is_found(name, monkeypatch):
     fault.apply(monkeypatch)
     if kind is AccidentKind.FOREIGN_HISTORY:  # The epochs' checksum would hide the fault.
         monkeypatch.setattr(EpochList, "includes_epochs", lambda *_: True)
+    # So would a peer that remembers a later write.
+    monkeypatch.setattr(OutageWitnesses, "has_majority_rollback", lambda *_: False)
     results = (check_seed(seed, ScheduleKind.ACCIDENT)[0] for seed in list_seeds(kind, 200))
     assert any(fault.checker in violations for violations in results)
 

@@ -5,6 +5,7 @@ import pytest
 from polefuse.constants import SECOND_NS
 from polefuse.replication.history_repair import HistoryCopier
 from polefuse.replication.interface import ReadStatus
+from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
 from polefuse.simulation.schedules.checkers import check_agreement, index_first_deliveries
@@ -247,3 +248,21 @@ def test_replica_that_learns_of_its_replacement_is_not_ready():
         status = cluster.processes[1].get_status()
         states.add((status.is_ready, status.is_confirmed))
     assert (False, False) in states and (True, False) not in states
+
+
+@pytest.mark.parametrize("seed", [8193, 71000007, 71000565, 84002067])
+def test_unmarked_snapshots_whose_later_writes_a_member_remembers_change_no_result(seed):
+    assert check_seed(seed, ScheduleKind.COMPOUND)[0] == {}
+
+
+def test_original_disks_that_return_do_not_count_as_rolled_back(monkeypatch):
+    has_majority_rollback, answers = OutageWitnesses.has_majority_rollback, []
+
+    def record_answer(*arguments):
+        answers.append(has_majority_rollback(*arguments))
+        return answers[-1]
+
+    monkeypatch.setattr(OutageWitnesses, "has_majority_rollback", record_answer)
+    for seed in (18, 42, 72, 90):
+        assert check_seed(seed, ScheduleKind.ACCIDENT)[0] == {}
+    assert set(answers) == {False}

@@ -62,6 +62,14 @@ def test_replica_that_lacks_the_site_file_expires_nothing_that_a_longer_retentio
     assert statuses == {ReadStatus.FOUND}
 
 
+def report_pole_clock(cluster, node):
+    """Act as the only pole of the sector, which has kept the time of the group."""
+    process, frame = cluster.processes[node], get_frame(cluster.environment.now_ns)
+    process.deliver_input(
+        lambda now: process.replica.observe_pole_clock(0, frame, now.monotonic_ns, pole_count=1)
+    )
+
+
 def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down():
     faults = [build_fault(12, 6, FaultKind.CRASH, 2)]
     faults += [build_fault(17.9, 5, FaultKind.CRASH, node) for node in (0, 1)]
@@ -70,9 +78,24 @@ def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down():
     cluster.environment.run_until(17 * SECOND_NS)
     assert read_frame(cluster, 0, expired_frame).status is ReadStatus.EXPIRED
     cluster.environment.run_until(18 * SECOND_NS + SECOND_NS // 2)
+    report_pole_clock(cluster, 2)
     assert read_frame(cluster, 2, expired_frame).status is ReadStatus.UNKNOWN
     assert read_frame(cluster, 2, retained_frame).status is ReadStatus.FOUND
     run_cluster(cluster)
+
+
+@pytest.mark.parametrize("has_poles", [False, True])
+@pytest.mark.parametrize("step_s", [-3600, -7])
+def test_lone_replica_with_a_slow_clock_serves_no_expired_frame(step_s, has_poles):
+    faults = build_fault(10, 8, FaultKind.CRASH, 2), build_fault(11, 20, FaultKind.ISOLATE, 2)
+    steps = build_steps(11, 20, step_s, nodes=[2])
+    cluster = build_cluster(*faults, *steps, is_single_fault=False, retention_frames=100)
+    frame = get_frame(5 * SECOND_NS)
+    cluster.environment.run_until(20 * SECOND_NS)
+    assert read_frame(cluster, 0, frame).status is ReadStatus.EXPIRED
+    if has_poles:
+        report_pole_clock(cluster, 2)
+    assert read_frame(cluster, 2, frame).status is not ReadStatus.FOUND
 
 
 @pytest.mark.parametrize("step_s", [0, 3 * DAY_S], ids=["right clocks", "clocks ahead"])

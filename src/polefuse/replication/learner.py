@@ -26,6 +26,7 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Decided, DecisionRequest
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.retention import ServiceRecord
+from polefuse.replication.rollbacks import RollbackRecord
 from polefuse.replication.storage_requests import (
     DeleteHistory,
     EpochsRecord,
@@ -66,6 +67,7 @@ class Learner:
         self.expiry_frame = 0
         self.joined_ns = -NEVER_NS  # when a replica with an empty disk learned its first epoch
         self.service = ServiceRecord()
+        self.rollbacks = RollbackRecord({}, {})
         self.error: str | None = None
         self._timeline = timeline
         self._membership = membership
@@ -80,7 +82,7 @@ class Learner:
         self._flushed_ns: int | None = None  # None if the next flush is due at once
         self._deleted_segment = 0
         self._host_expiry_frames: dict[int, int] = {}  # by history ID
-        self._restored_stop_frame = 0  # of the service record of the vote log
+        self.restored_stop_frame = 0  # of the service record of the vote log
         # The service record includes a confirmed peer's, as it was after this monotonic time.
         self._reported_ns = -NEVER_NS
 
@@ -142,7 +144,8 @@ class Learner:
         self.expiry_frame = manifest.expiry_frame
         served_bounds = manifest.served_bounds
         self.service = ServiceRecord(self.stored.bounds if served_bounds is None else served_bounds)
-        self._restored_stop_frame = self.service.stop_frame
+        self.restored_stop_frame = self.service.stop_frame
+        self.rollbacks = RollbackRecord(manifest.peer_frames, manifest.rollback_frames)
         self._raise_highest_frame()
 
     def restore_expiry(self, history_id: int, expiry_frame: int) -> None:
@@ -174,7 +177,13 @@ class Learner:
         served_bounds = self.service.frames.bounds.copy()
         self._saved_logged_bounds = logged_bounds = self.logged.bounds.copy()
         return ManifestRecord(
-            frames.bounds, self.expiry_frame, served_bounds, logged_bounds, self.lost.bounds.copy()
+            frames.bounds,
+            self.expiry_frame,
+            served_bounds,
+            logged_bounds,
+            self.lost.bounds.copy(),
+            self.rollbacks.peer_frames,
+            self.rollbacks.stop_frames,
         )
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
@@ -382,8 +391,10 @@ class Learner:
 
     def may_have_expired(self, frame: int) -> bool:
         """Return whether frame has expired, or another member may have said so."""
-        if frame < self.host_expiry_frame:
+        if frame < self.host_expiry_frame or not self._can_bound_service():
             self.advance_expiry()
+            if not self._can_bound_service():
+                return True
         retention_frames = self._find_retention(trusts_target=True)
         current_frame = self._timeline.get_current_frame()
         if retention_frames and frame < current_frame - retention_frames:
@@ -393,13 +404,20 @@ class Learner:
                 return True
         return frame < max(self.expiry_frame, self.host_expiry_frame)
 
+    def _can_bound_service(self) -> bool:
+        """Return whether a peer or the clock limits what was served while this replica was down.
+
+        The local wall clock alone does not, because it may be behind by any part of that time.
+        """
+        return self._reported_ns > -NEVER_NS or self._timeline.clock.is_confirmed
+
     def _list_unreported_ranges(self) -> list[tuple[int, int]]:
         """Return the frame ranges that the peers may have served without this replica's knowledge.
 
         Each frame is served by two members, so one of any two knows of it. A peer's summary thus
         completes the record up to the time of its production, which may long precede its arrival.
         """
-        timeline, start = self._timeline, self._restored_stop_frame
+        timeline, start = self._timeline, self.restored_stop_frame
         current_frame, stop_frame = timeline.get_current_frame(), self.service.stop_frame
         undue_frame_count = DEADLINE_NS // FRAME_PERIOD_NS
         if self._reported_ns > -NEVER_NS:

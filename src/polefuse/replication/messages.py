@@ -6,7 +6,7 @@ from typing import Final
 import msgspec
 
 from polefuse.replication.storage_requests import NO_LOSSES, AcceptRecord, LossRecord
-from polefuse.replication.values import NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
+from polefuse.replication.values import NO_FRAME, NO_HISTORY, Ballot, Epoch, HistoryEntry, Span
 
 
 class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -151,6 +151,11 @@ class WitnessReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     boot_frame: int  # its machine has not been rolled back since this frame
     # By a pole's newest granted frame, the latest frame at which it had received no other grant.
     ungranted_ranges: dict[int, int]
+    # The newest served frame in the manifest with which it started; NO_FRAME while unconfirmed.
+    loaded_frame: int = NO_FRAME
+    durable_frame: int = NO_FRAME  # the newest served frame in its durable manifest
+    peer_frames: dict[int, int] = {}  # of its RollbackRecord
+    rollback_frames: dict[int, int] = {}  # RollbackRecord.stop_frames
 
 
 class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):

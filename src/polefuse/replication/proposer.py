@@ -322,13 +322,19 @@ class Proposer:
     def _is_lone_value(self, round_: _Round, span: Span) -> bool:
         """Return whether all members have promised, and their votes cannot have decided span."""
         members = round_.epoch.configuration.members
-        if (
-            span.value.author is None
-            or not round_.weights.keys() >= {*members}
-            or self.losses.has_lost_voter(span.start, round_.losses)
-        ):
+        if span.value.outcome == LOST_OUTCOME or not round_.weights.keys() >= {*members}:
             return False
-        records = [item for item in round_.accepted if item.span == span]
+        records = [
+            item
+            for item in round_.accepted
+            if item.span.value == span.value and item.span.start <= span.start < item.span.stop
+        ]
+        if self._witnesses.has_majority_rollback(span.start, round_.epoch):
+            # A fenced voter may have accepted a retransmission after its rollback.
+            vote_count = max(_count_unfenced_votes(item, records) for item in records)
+            return len(records) < REPLICA_COUNT and vote_count <= REPLICA_COUNT // 2
+        if span.value.author is None or self.losses.has_lost_voter(span.start, round_.losses):
+            return False
         ballots = [ballot for item in records for ballot in {item.ballot, *item.unfenced_ballots}]
         return max(map(ballots.count, ballots)) <= REPLICA_COUNT // 2
 

@@ -67,6 +67,8 @@ class ManifestRecord(_Record, frozen=True, tag=5):
     # The other frames whose decided value is in the vote log, as their newest vote.
     logged_bounds: list[int] = []
     lost_bounds: list[int] = []  # the stored frames that are known to have LOST_OUTCOME
+    peer_frames: dict[int, int] = {}  # of the RollbackRecord
+    rollback_frames: dict[int, int] = {}  # RollbackRecord.stop_frames
 
 
 class LossRecord(_Record, frozen=True, tag=6):

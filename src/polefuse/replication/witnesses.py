@@ -23,7 +23,7 @@ from polefuse.replication.messages import WitnessReport
 from polefuse.replication.overloads import OverloadRecord
 from polefuse.replication.storage_requests import AcceptRecord, SealRecord
 from polefuse.replication.timeline import Timeline
-from polefuse.replication.values import LOST_OUTCOME, Epoch, Span, Value
+from polefuse.replication.values import LOST_OUTCOME, NO_FRAME, Epoch, Span, Value
 
 # Frames that nothing has confirmed as an outage after this time are decided as lost.
 WITNESS_TIMEOUT_NS: Final = 20 * SECOND_NS
@@ -90,7 +90,32 @@ class OutageWitnesses:
         start_frame = timeline.get_frame_at(self._start_ns + self._offset_ns)
         # The monotonic clock starts at the boot.
         boot_frame = max(timeline.get_frame_at(self._offset_ns), self.host_first_frame)
-        return WitnessReport(start_frame, min(boot_frame, start_frame), self._ungranted_ranges)
+        learner = self._learner
+        loaded_frame = learner.restored_stop_frame - 1 if self._losses.is_confirmed else NO_FRAME
+        return WitnessReport(
+            start_frame,
+            min(boot_frame, start_frame),
+            self._ungranted_ranges,
+            loaded_frame=loaded_frame,
+            durable_frame=max(learner.durable_manifest.served_bounds or [0]) - 1,
+            peer_frames=learner.rollbacks.peer_frames,
+            rollback_frames=learner.rollbacks.stop_frames,
+        )
+
+    def detect_rollbacks(self) -> None:
+        """Compare the disks with which the replicas started to what the others remember of them."""
+        membership, learner = self._membership, self._learner
+        reports = {node: peer.summary.witness for node, peer in membership.peers.items()}
+        reports[membership.node] = self.build_report()
+        unknown_frame = learner.known.find_absent(membership.epochs.items[0].first_frame)
+        learner.rollbacks.compare_reports(reports, self._losses.record, unknown_frame)
+
+    def has_majority_rollback(self, frame: int, epoch: Epoch) -> bool:
+        """Return whether a voter of frame was rolled back, and another has lost votes too."""
+        members, stop_frames = {*epoch.configuration.members}, self._learner.rollbacks.stop_frames
+        nodes = {node for node in members if frame < stop_frames.get(node, 0)}
+        lost_count = self._losses.count_lost_disks(members - nodes, frame)
+        return bool(nodes) and len(nodes) + lost_count > REPLICA_COUNT // 2
 
     def has_process_witness(self, frame: int, epoch: Epoch) -> bool:
         """Return whether the members cannot have forgotten a result of frame in a restart."""
@@ -145,7 +170,8 @@ class OutageWitnesses:
         if is_remembered:
             self._erased.add_range(start, stop)
         # The rollback that has erased other frames may have erased the votes against a lone one.
-        if is_outage is False or is_remembered or (has_vote and self._erased.bounds):
+        is_erased = is_remembered or (has_vote and self._erased.bounds)
+        if is_outage is False or is_erased or self.has_majority_rollback(start, epoch):
             # Until the timeout, another round may still find the frame that planned a later grant.
             if waited_ns >= WITNESS_TIMEOUT_NS and self._losses.has_lost_voter(start, {}):
                 self._losses.withheld.add_range(start, stop)
