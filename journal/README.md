@@ -138,6 +138,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
 [witnesses-ignore-evident-rollback](bug-witnesses-ignore-evident-rollback.md),
 [peers-forget-rolled-back-writes](bug-peers-forget-rolled-back-writes.md),
+[obsolete-heartbeat-stops-reads](bug-obsolete-heartbeat-stops-reads.md),
+[unused-founding-blocks-bootstrap](bug-unused-founding-blocks-bootstrap.md),
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
 [mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
 [returned-results-have-one-copy](bug-returned-results-have-one-copy.md),

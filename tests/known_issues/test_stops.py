@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
-from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import Schedule
 from tests.known_issues.marks import mark_known_issue
@@ -56,13 +55,3 @@ def test_two_nodes_resume_after_a_blackout_that_costs_one_disk():
     cluster = start_cluster()
     restart_after_blackout(cluster)
     assert list_fused_poles(cluster.run_frames(300))
-
-
-@mark_known_issue("a host record beside three empty disks may stand for unmounted volumes")
-def test_sector_starts_after_its_only_founded_disk_is_corrupted():
-    assert check_seed(1056)[0] == {}
-
-
-@mark_known_issue("a delayed heartbeat of a replacement makes its original await a confirmation")
-def test_reads_continue_after_a_delayed_heartbeat_of_replacement_disks():
-    assert check_seed(579, ScheduleKind.COMPOUND)[0] == {}

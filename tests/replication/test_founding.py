@@ -5,8 +5,10 @@ import itertools
 import pytest
 
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS, SECOND_NS
+from polefuse.replication.interface import Permit
+from polefuse.simulation.schedules.__main__ import check_seed
 from polefuse.simulation.schedules.checkers import find_violations
-from polefuse.simulation.schedules.cluster import Cluster
+from polefuse.simulation.schedules.cluster import HISTORY_ID, Cluster
 from polefuse.simulation.schedules.schedule import FaultKind, Schedule
 from polefuse.simulation.schedules.trace import FIRST_FRAME, get_capture_ns
 from tests.replication.scripted_schedules import (
@@ -15,6 +17,7 @@ from tests.replication.scripted_schedules import (
     build_fault,
     build_return_of_retired_members,
 )
+from tests.replication.test_clock_steps import build_restart
 
 
 def connect_groups(cluster, *groups):
@@ -52,6 +55,29 @@ def test_only_one_of_two_founded_revisions_decides_frames(first_group, duration_
         environment.run_until(environment.now_ns + 5 * SECOND_NS)
         connect_groups(cluster, {0, 1, 2, 3})
         assert find_violations(cluster.run_schedule()) == {}
+
+
+def test_sector_starts_after_its_only_founded_disk_is_corrupted():
+    assert check_seed(1056)[0] == {}
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_empty_disks_accept_another_permit_only_if_no_machine_has_voted(has_served):
+    cluster = Cluster(Schedule(0, build_restart(2), is_single_fault=False))
+    if not has_served:
+        found_alone(cluster, 2)
+    cluster.environment.run_until(2 * SECOND_NS - 1)
+    cluster.environment.active_faults.clear()
+    cluster.environment.run_until(2 * SECOND_NS + 1)
+    for node, disk in enumerate(cluster.disks):
+        host_record = disk.read_host_record()
+        disk.restore_snapshot({})
+        disk.write_host_record(host_record if node == 2 else b"")
+    cluster.environment.run_until(5 * SECOND_NS)
+    for process in cluster.processes.values():
+        process.deliver_input(process.replica.apply_permit, Permit(HISTORY_ID))
+    cluster.environment.run_until(8 * SECOND_NS)
+    assert cluster.processes[2].get_status().is_ready is not has_served
 
 
 @pytest.mark.parametrize("members", [(0, 3, 4), (3, 4, 5)])

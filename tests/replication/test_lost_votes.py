@@ -5,6 +5,7 @@ import pytest
 from polefuse.constants import SECOND_NS
 from polefuse.replication.history_repair import HistoryCopier
 from polefuse.replication.interface import ReadStatus
+from polefuse.replication.membership import MutableMembership
 from polefuse.replication.witnesses import OutageWitnesses
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.accidents import Accident, AccidentCluster, AccidentKind
@@ -241,7 +242,12 @@ def test_brief_interruption_of_grants_confirms_no_longer_outage(seed):
     assert check_seed(seed, ScheduleKind.COMPOUND)[0] == {}
 
 
-def test_replica_that_learns_of_its_replacement_is_not_ready():
+def test_reads_continue_after_a_delayed_heartbeat_of_replacement_disks():
+    assert check_seed(579, ScheduleKind.COMPOUND)[0] == {}
+
+
+def test_replica_that_learns_of_its_replacement_is_not_ready(monkeypatch):
+    monkeypatch.setattr(MutableMembership, "is_heartbeat_obsolete", lambda *_: False)
     cluster, states = AccidentCluster(generate_compound_accident(579)), set()
     for index in range(120, 150):
         run_until(cluster, index / 10)

@@ -31,6 +31,7 @@ class HostRecord(msgspec.Struct, array_like=True, gc=False):
     earlier_positions: dict[int, Position] = {}  # of the other directories, oldest first
     first_frame: int = 0  # A rollback before this frame has left no trace here.
     expiry_frame: int = 0  # the highest of any manifest
+    is_unused: bool = False  # The directories have held nothing but epochs, not even a vote.
 
     def find_position(self, changed_ns: int) -> Position | None:
         """Return the position that the directory with changed_ns has reached, if it is listed."""

@@ -206,6 +206,17 @@ class MutableMembership(Membership):
         """Note that a message from node has just arrived."""
         self._message_times_ns[node] = self._timeline.now.monotonic_ns
 
+    def is_heartbeat_obsolete(self, node: int, message: Heartbeat) -> bool:
+        """Return whether message passed between other incarnations than the two in contact now."""
+        peer = self.peers.get(node)
+        return (
+            peer is not None
+            and peer.is_fresh
+            and peer.summary.incarnation != message.summary.incarnation
+            and message.echo is not None
+            and message.echo.incarnation != self.identity.incarnation
+        )
+
     def record_heartbeat(self, node: int, message: Heartbeat) -> None:
         """Make message the latest report of node."""
         summary, echo, now_ns = message.summary, message.echo, self._timeline.now.monotonic_ns

@@ -489,6 +489,8 @@ class Replica:
         self._writer.write_checkpoint(records)
 
     def _receive_heartbeat(self, node: int, message: messages.Heartbeat) -> None:
+        if self._membership.is_heartbeat_obsolete(node, message):
+            return
         previous = self._membership.peers.get(node)
         if previous is None or previous.summary.incarnation != message.summary.incarnation:
             self._tick_ns = self._timeline.now.monotonic_ns  # A restarted peer waits for its fence.

@@ -110,6 +110,7 @@ class Storage:
                 return None
             records += request.records
         is_plain = _TRACKED_RECORD_TYPES.isdisjoint(map(type, records))
+        is_plain &= not self._host.is_unused  # The first vote syncs the host record.
         return self._vote_log.encode_append(records) if records and is_plain else None
 
     def complete_votes(self, requests: list[StorageRequest]) -> list[StorageCompletion]:
@@ -195,7 +196,7 @@ class Storage:
             is_copy=self._is_copy,
             host_first_frame=host.first_frame if is_followed and not self._is_copy else MAX_FRAME,
             host_expiry_frame=host.expiry_frame,
-            host_history_id=host.history_id,
+            host_history_id=NO_HISTORY if host.is_unused else host.history_id,
             host_confirmations=host.confirmations if is_followed else [],
         )
 
@@ -219,6 +220,7 @@ class Storage:
             return
         host, changed_ns = self._host, self._fingerprint.changed_ns
         is_new = host.history_id != history_id or host.changed_ns != changed_ns
+        was_unused = host.is_unused or host.history_id == NO_HISTORY
         if host.history_id != history_id:
             host = self._host = HostRecord(
                 history_id, changed_ns, (0, 0), [], {}, self._start_frame
@@ -227,6 +229,8 @@ class Storage:
             # Within one run, only a command such as chmod changes the fingerprint.
             host.select_directory(changed_ns, keeps_latest=not self._has_written_host_record)
         self._has_written_host_record = True
+        if was_unused:
+            host.is_unused, is_new = not any(map(_shows_history, written)), True
         host.position = max(host.position, self._vote_log.position)
         for record in written:
             if isinstance(record, ManifestRecord):
@@ -246,6 +250,15 @@ class Storage:
                 self._directory.history_id = record.epochs[0].history_id
                 return record.epochs
         return []
+
+
+def _shows_history(record: LogRecord) -> bool:
+    """Return whether record can stem from a decided frame. The first takes all three votes."""
+    if isinstance(record, ManifestRecord):
+        return bool(record.stored_bounds or record.served_bounds)
+    if isinstance(record, LossRecord):
+        return bool(record.confirmations)
+    return not isinstance(record, EpochsRecord)
 
 
 def _is_vote_append(request: StorageRequest) -> bool:

@@ -232,7 +232,7 @@ class StorageCompletion(msgspec.Struct, frozen=True):
     # Of a LoadVotes: the HostRecord shows that the files were not rolled back since this frame.
     host_first_frame: int = MAX_FRAME
     host_expiry_frame: int = 0  # of a LoadVotes: that of the HostRecord
-    host_history_id: int = NO_HISTORY  # of a LoadVotes: that of the HostRecord
+    host_history_id: int = NO_HISTORY  # of a LoadVotes: that of the HostRecord, unless is_unused
     misplaced_file_error: str | None = None  # of a ReadHistory; it may concern any file
     # Of a LoadVotes: the confirmations in the HostRecord.
     host_confirmations: list[tuple[int, int]] = msgspec.field(default_factory=list)
