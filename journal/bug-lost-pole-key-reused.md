@@ -3,7 +3,7 @@
 **Found by** a tester model, on real processes.
 
 **Symptom.** An intersection was added after the backups and the copy of the site directory. After the restore, the next new poles got its IDs and keys,
-so the forgotten poles' uploads counted for another intersection. `keys add-pole` likewise issued a given-up key again.
+so the forgotten poles' uploads counted for another intersection. `keys add-pole` likewise issued a given-up key again, also a revoked one, as a second tester model showed.
 
 **Cause.** A key depended only on the root key and on two counters, the ID and the generation, which a restore sets back.
 

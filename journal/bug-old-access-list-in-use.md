@@ -13,8 +13,12 @@ The first version deadlocked, as an existing test showed: the peer recovered its
 
 **Cost.** That header, and one more field in an announcement. On a node that a command did not reach, new requests wait for about 0.5 s.
 
+**A node that started beside that peer** still served the token until the first announcement, as a tester model noticed. The peer's answer to the poll before the start now has the cached revision too.
+A restore may give that revision up, so the node asks such a peer again every 250 ms (`test_node_that_starts_beside_a_recovering_peer_never_serves_the_token`).
+
 **Open while the node reaches no peer that knows** (`isolated_node` in `tests/known_issues/`). No general fix exists. On a site of five voters, cut off two that share a sector: that is a single fault
 for the sector, so they must deliver its results, while the other three may decide a revocation. The two receive the same messages whether or not that happens.
 A lease would help only a node that is alone, and would end all reads from a last surviving node. That was not built.
+It could not pass the test either, which asks the lone node to serve one token and to refuse another. That node has the same disk and the same messages whichever of the two was revoked.
 
 **Test.** `test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token`.

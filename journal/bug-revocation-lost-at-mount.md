@@ -26,7 +26,10 @@ If the site directory also lacks a revision of the access list, the nodes and th
 so it gets a revision number that has other content on the volumes. Each node now records both lines in its cache directory. If the given-up line returns, the node also enforces the other line's
 revoked tokens and pole keys, and logs them. The nodes do not merge the lines into a new revision: without a round, two that are at different revisions would give one number two contents.
 
-**Open** (`hidden_history` in `tests/known_issues/`). The decided list lacks those revocations until they are repeated, as the next command in that directory demands. Until then a node that missed them
-does not enforce them. The returning list's root keys, authorities and last admin tokens stay valid, since nothing could be served or corrected without them.
+**hidden_history.** A node that had missed those revocations did not enforce them. They now enter the [set that all nodes merge](bug-deleted-cache-blocks-revocation.md), which has no revision number.
+The returning list's root keys, authorities and last admin tokens stay valid, since nothing could be served or corrected without them.
 
-**Tests.** `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`; `tests/server/test_access_forks.py`.
+**repeated-revocations-lock-out-new-key.** A tester model repeated two lost revocations in another order. Both lines then had the same content and checksum, so the current one passed for the lost one,
+and the nodes refused the key of the next `keys add-pole`. A fork now compares whole lineages.
+
+**Tests.** `tests/server/test_merged_revocations.py`, `test_no_revocation_is_saved_only_below_the_mount_points` and `tests/server/test_lost_rounds.py`; `tests/server/test_access_forks.py`.

@@ -1,4 +1,4 @@
-"""A voter that has lost only its cache directory, which the manual allows to delete."""
+"""A voter that has lost only its cache directory."""
 
 import contextlib
 import shutil

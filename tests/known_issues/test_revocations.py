@@ -7,14 +7,8 @@ import pytest
 from tests.known_issues.marks import mark_known_issue
 from tests.server.cluster import Cluster, wait_until
 from tests.server.test_key_accidents import add_token, fetch_token_statuses
-from tests.server.test_unmounted_volumes import revoke_pole_on_hidden_history
 
 pytestmark = pytest.mark.processes
-
-
-@mark_known_issue("the revocation gets a revision number that has other content on the volumes")
-def test_revocation_from_an_old_directory_on_a_hidden_history_survives_a_mount(tmp_path):
-    assert revoke_pole_on_hidden_history(tmp_path, has_old_site_directory=True) == {1}
 
 
 @mark_known_issue("a node cannot tell a partition from the failure of its peers")

@@ -137,7 +137,7 @@ def test_replaced_machine_votes_only_after_it_has_caught_up(tmp_path, monkeypatc
             patch.setenv("CACHE_DIRECTORY", str(tmp_path / "new-cache"))
             cluster.start_node("n1")
         cluster.wait_until_ready("/healthz")
-        refusal = cluster.run_command("keys", "revoke-pole", "id:1", *options, expected_status=1)
+        refusal = cluster.run_command("keys", "add-pole", "id:1", *options, expected_status=1)
         assert "n1 has no record of its earlier votes" in refusal.stderr
         cluster.start_node("n2")
         cluster.wait_until_ready()

@@ -100,6 +100,24 @@ def test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token(tmp_path
         wait_until(lambda: fetch_token_statuses(cluster, "n2", token) == {401})
 
 
+@pytest.mark.processes
+def test_node_that_starts_beside_a_recovering_peer_never_serves_the_token(tmp_path):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        token = add_token(cluster, "cabinet")
+        cluster.kill_node("n2")
+        cluster.run_command("keys", "revoke-token", "cabinet")
+        for name in ("n0", "n1"):
+            cluster.processes[name].terminate()
+            cluster.processes.pop(name).wait()
+        shutil.rmtree(tmp_path / "n1")
+        cluster.start_node("n1")
+        cluster.wait_until_ready("/healthz")
+        cluster.start_node("n2")
+        assert wait_until(lambda: fetch_token_statuses(cluster, "n2", token) - {503}) == {401}
+
+
 def lose_revisions(path, node):
     cluster = ReliableCluster(path, 0)
     (path / str(node)).mkdir(exist_ok=True)

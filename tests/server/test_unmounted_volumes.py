@@ -38,8 +38,8 @@ def test_two_nodes_added_during_an_unmount_block_no_revocation(tmp_path):
         cluster.run_command("keys", "revoke-pole", "id:1")
 
 
-def revoke_pole_on_hidden_history(tmp_path, has_old_site_directory):
-    """Return the revoked poles after a mount hides the old history on which one was revoked."""
+@pytest.mark.processes
+def test_revocation_on_a_hidden_history_survives_a_mount(tmp_path):
     cluster = Cluster(tmp_path, 1, 1)
     cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
     with cluster:
@@ -48,15 +48,10 @@ def revoke_pole_on_hidden_history(tmp_path, has_old_site_directory):
         for name in ("first", "second"):
             add_token(cluster, name)
         with unmount_volumes(cluster):
-            install_copies(cluster, ("n0", "site") if has_old_site_directory else ("n0",))
+            install_copies(cluster, ("n0",))
             cluster.run_command("keys", "revoke-pole", "id:1")
         client = ClusterClient(cluster.directory, "admin")
-        return client.fetch_configuration(cluster.site.nodes[0]).access.revoked_poles
-
-
-@pytest.mark.processes
-def test_revocation_on_a_hidden_history_survives_a_mount(tmp_path):
-    assert revoke_pole_on_hidden_history(tmp_path, has_old_site_directory=False) == {1}
+        assert client.fetch_configuration(cluster.site.nodes[0]).access.revoked_poles == {1}
 
 
 @pytest.mark.processes

@@ -22,7 +22,7 @@ TokenArgument = Annotated[str, typer.Argument(help="Name of a token, such as tha
 def list_credentials(site: SiteOption = Path()) -> None:
     """List the API tokens, and the poles whose key was revoked or replaced."""
     with connect_administrator(site) as administrator:
-        access = administrator.access
+        access = administrator.enforced_access
     for token in access.tokens:
         scope = f" of intersections {list(token.intersections)}" if token.intersections else ""
         typer.echo(f"token {token.name!r}: {token.role}{scope}")
@@ -42,7 +42,8 @@ def add_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
         administrator.directory.load_pole_keys(
             [pole_id], access, administrator.site
         )  # fails before the old key stops working
-        generation = create_key_generation(access.key_generations.get(pole_id, 0))
+        oldest = administrator.revocations.oldest_generations.get(pole_id, 0)
+        generation = create_key_generation(max(access.key_generations.get(pole_id, 0), oldest))
         generations = access.key_generations | {pole_id: generation}
         revoked_poles = access.revoked_poles - {pole_id}
         previous = {key: n for key, n in access.previous_key_generations.items() if key != pole_id}
@@ -83,7 +84,7 @@ def add_token(
         raise InputError("--intersection limits only a subscriber token, so omit --admin")
     with connect_administrator(site) as administrator:
         access = administrator.access
-        if any(entry.name == name for entry in access.tokens):
+        if any(entry.name == name for entry in administrator.enforced_access.tokens):
             raise InputError(f"token {name!r} already exists")
         token, entry = create_token(name, "admin" if admin else "subscriber")
         scope = {administrator.resolve_intersection_id(item) for item in intersections or ()}

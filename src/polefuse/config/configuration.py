@@ -13,6 +13,7 @@ from polefuse.config.revisions import (
     is_decided,
     seal_revision,
 )
+from polefuse.config.revocations import Revocations
 from polefuse.config.site import Record, Sector, Site, validate_new_host, validate_site
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
@@ -44,6 +45,18 @@ class Configuration(Record, frozen=True):
             self.site if is_decided(self.site) else seal_revision(self.site),
             self.access if is_decided(self.access) else seal_revision(self.access),
         )
+
+
+class SharedConfiguration(Record, frozen=True, omit_defaults=True):
+    """A Configuration as nodes and commands exchange it, with the revocations that it may lack."""
+
+    site: Site
+    access: AccessList
+    revocations: Revocations | None = None
+
+    @property
+    def configuration(self) -> Configuration:
+        return Configuration(self.site, self.access)
 
 
 class SectorEpoch(Record, frozen=True):

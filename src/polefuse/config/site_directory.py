@@ -9,6 +9,7 @@ admin/                            secrets that stay with the administrator
 admin/bootstrap/sector-ID         exists until that sector's history is started
 admin/bootstrap/sector-ID.sent    exists from then until its replicas are ready
 admin/new-nodes/ID-NAME           exists from before a node is added until it has its secrets
+admin/revocations.json            the revocations that access.json may lack, if there are any
 """
 
 import fcntl
@@ -46,6 +47,7 @@ from polefuse.config.files import (
 )
 from polefuse.config.node_secrets import extract_public_key
 from polefuse.config.pole_file import PoleFile, build_pole_file, format_pole_file
+from polefuse.config.revocations import Revocations
 from polefuse.config.site import Node, Site, validate_site
 from polefuse.config.site_file import SiteHeader, format_site, parse_header, parse_site
 from polefuse.durability import create_directory, sync_directory
@@ -70,6 +72,7 @@ class SiteDirectory:
         self.access_path = path / "access.json"
         self.ca_path = path / "ca.pem"
         self._ca_key_path = path / "admin" / "ca.key"
+        self._revocations_path = path / "admin" / "revocations.json"
 
     def get_certificate_path(self, node: Node) -> Path:
         """Return the PEM file with node's private key and certificate."""
@@ -125,6 +128,18 @@ class SiteDirectory:
     def load_access(self) -> AccessList:
         """Read access.json."""
         return read_file(self.access_path, msgspec.json.Decoder(AccessList).decode)
+
+    def load_revocations(self) -> Revocations:
+        """Read revocations.json, which need not exist."""
+        if not self._revocations_path.exists():
+            return Revocations()
+        return read_file(self._revocations_path, msgspec.json.Decoder(Revocations).decode)
+
+    def add_revocations(self, revocations: Revocations) -> None:
+        """Merge revocations into revocations.json."""
+        saved = self.load_revocations()
+        if (merged := saved | revocations) != saved:
+            replace_file(self._revocations_path, msgspec.json.encode(merged), SECRET_MODE)
 
     def load_token(self, role: Role) -> str:
         """Read the initial bearer token of role."""

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
 from polefuse.config.revisions import descends_from
+from polefuse.config.revocations import Revocations
 from polefuse.config.site import Record
 
 
@@ -22,43 +23,35 @@ class AccessFork(Record, frozen=True):
             return self
         return replace(self, replacement=access)
 
-    def apply_revocations(self, access: AccessList) -> AccessList:
-        """Return access without the credentials that only the other line has revoked."""
+    def find_revocations(self, access: AccessList) -> Revocations:
+        """Return the revocations of the other line if access lacks one of them."""
         other = self.replacement
         if other is None or not self._is_on_lost_line(access):
-            return access
-        revoked_tokens = set(self.base.tokens) - set(other.tokens)
-        if all(token in revoked_tokens for token in access.tokens if token.role == "admin"):
-            # Without an admin token, no command could resolve the fork.
-            revoked_tokens = {token for token in revoked_tokens if token.role != "admin"}
+            return Revocations()
+        digests = frozenset(item.sha256 for item in set(self.base.tokens) - set(other.tokens))
         oldest_generations = other.key_generations | other.previous_key_generations
         for pole in other.revoked_poles - self.base.revoked_poles:
-            next_generation = self.lost.key_generations.get(pole, 0) + 1
-            oldest_generations[pole] = max(oldest_generations.get(pole, 0), next_generation)
-        revoked_poles = {
-            pole
-            for pole, oldest in oldest_generations.items()
-            if access.key_generations.get(pole, 0) < oldest
-        }
-        return replace(
-            access,
-            tokens=tuple(token for token in access.tokens if token not in revoked_tokens),
-            revoked_poles=access.revoked_poles | revoked_poles,
-            previous_key_generations={
-                pole: generation
-                for pole, generation in access.previous_key_generations.items()
-                if generation >= oldest_generations.get(pole, 0)
-            },
-        )
+            generations = (item.key_generations.get(pole, 0) for item in (self.lost, other))
+            oldest_generations[pole] = max(generations) + 1
+        revocations = Revocations(digests, oldest_generations)
+        return revocations if revocations.restrict_access(access) != access else Revocations()
 
     def _is_on_lost_line(self, access: AccessList) -> bool:
-        return descends_from(access, self.lost) or descends_from(self.lost, access)
+        return _extends_line(access, self.lost) or _extends_line(self.lost, access)
+
+
+def _extends_line(access: AccessList, ancestor: AccessList) -> bool:
+    """Unlike descends_from, this tells apart two lines that have reached the same content."""
+    checksums = access.lineage[::-1][access.revision - ancestor.revision :]
+    pairs = zip(checksums, reversed(ancestor.lineage), strict=False)
+    return descends_from(access, ancestor) and all(own == other for own, other in pairs)
 
 
 class AccessForks(Record, frozen=True):
     """The content of the file in the cache directory."""
 
     items: tuple[AccessFork, ...] = ()
+    revocations: Revocations | None = None  # a copy of ConfigurationStore.revocations
 
     def record_access(self, access: AccessList, recoverable: AccessList) -> "AccessForks":
         """Return the forks once the node uses access, while its cache directory has recoverable."""
@@ -66,14 +59,5 @@ class AccessForks(Record, frozen=True):
         if recoverable != access:
             items = [item for item in items if item.replacement]
             items.append(AccessFork(access, recoverable))
-        return AccessForks(
-            tuple(
-                item for item in items if item.replacement or not descends_from(access, item.lost)
-            )
-        )
-
-    def apply_revocations(self, access: AccessList) -> AccessList:
-        """Return the list to enforce instead of access."""
-        for item in self.items:
-            access = item.apply_revocations(access)
-        return access
+        items = [item for item in items if item.replacement or not _extends_line(access, item.lost)]
+        return replace(self, items=tuple(items))

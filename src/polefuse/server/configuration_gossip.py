@@ -41,6 +41,7 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True, tag=0):
     checksum: str
     missed_decisions: list[Decision]
     lost_access_revision: int = 0  # which only the sender's cache directory has
+    revocations_checksum: str = ""
 
 
 class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -142,6 +143,7 @@ class ConfigurationGossip:
                 configuration.checksum,
                 missed_decisions,
                 configuration.lost_access_revision,
+                configuration.revocations_checksum,
             )
             for peer in connected_peers:
                 self._queue_message(peer, announcement)
@@ -171,6 +173,7 @@ class ConfigurationGossip:
         return (
             item.access_revision > configuration.access.revision
             or item.site_revision > configuration.site.revision
+            or item.revocations_checksum not in ("", configuration.revocations_checksum)
         )
 
     def _queue_message(self, peer: Replica, message: GossipMessage) -> None:

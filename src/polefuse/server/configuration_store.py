@@ -9,7 +9,12 @@ import msgspec
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
-from polefuse.config.configuration import Configuration, merge_configurations, require_same_site
+from polefuse.config.configuration import (
+    Configuration,
+    SharedConfiguration,
+    merge_configurations,
+    require_same_site,
+)
 from polefuse.config.files import read_file, replace_file
 from polefuse.config.revisions import (
     Document,
@@ -19,6 +24,7 @@ from polefuse.config.revisions import (
     is_decided,
     seal_released_revision,
 )
+from polefuse.config.revocations import Revocations
 from polefuse.config.site import Record
 from polefuse.config.votes import (
     Proposal,
@@ -42,7 +48,7 @@ from polefuse.server.configuration_vote import (
     update_host_vote,
 )
 from polefuse.server.disk_reserve import DiskReserve
-from polefuse.server.logs import log_error, log_warning
+from polefuse.server.logs import log_error, log_info, log_warning
 
 _Stored = TypeVar("_Stored")
 
@@ -59,12 +65,14 @@ class StoredConfiguration(Record, frozen=True):
     configuration: Configuration
     format_version: Literal[1, 2] = 1
     checksum: str = ""  # since format_version 2
+    revocations: Revocations | None = None
 
     def compute_checksum(self) -> str:
-        """Return the checksum of node and configuration."""
+        """Return the checksum of node, configuration and revocations."""
         site, access = self.configuration.site, self.configuration.access
         fields = self.node, self.configuration.compute_checksum(), site.lineage, access.lineage
-        return hash_content(msgspec.json.encode(fields))
+        suffix = self.revocations.compute_checksum() if self.revocations else ""
+        return hash_content(msgspec.json.encode(fields) + suffix.encode())
 
     @property
     def is_intact(self) -> bool:
@@ -86,7 +94,8 @@ class ConfigurationStore:
             another node or an administrator offers a configuration.
         has_lost_revisions: Whether a document in host_directory follows the one in use, as after
             the loss of directory. It is not adopted at once, since a restore may give it up.
-        enforced_access: The access list in use, with the revocations of AccessForks.
+        revocations: Those that were made without a round, or on another line of access lists.
+        enforced_access: The access list in use, restricted by revocations.
         host_bundle_directory: The directory for the bundles that this copy needs.
     """
 
@@ -105,10 +114,12 @@ class ConfigurationStore:
         self._forks_path = host_directory / "forks" / hash_content(key)
         self._forks = _load_optional_file(self._forks_path, AccessForks) or AccessForks()
         self._saved_forks = self._forks
+        self._saved_revocations = Revocations()
         self._reserve = DiskReserve(directory)
         self._saved: Configuration | None = None
         self.configuration = installed
         stored = self._load_configuration(installed)
+        self.revocations = self._saved_revocations | self._forks.revocations
         self.is_verified = stored is not None or not self._path.exists()
         if stored:
             access = seal_released_revision(installed.access, stored.access, stored.site)
@@ -162,6 +173,14 @@ class ConfigurationStore:
         if conflicts:
             raise conflicts[0]
 
+    def adopt_shared_configuration(self, offered: SharedConfiguration) -> None:
+        """Merge the revocations of offered, which cannot conflict, and call adopt_configuration."""
+        require_same_site(self.configuration.site, offered.site)
+        if (revocations := self.revocations | offered.revocations) != self.revocations:
+            self.revocations = revocations
+            self._use_configuration(self.configuration)
+        self.adopt_configuration(offered.configuration)
+
     def adopt_accepted_proposal(self, decided_checksums: set[str]) -> None:
         """Adopt the successor that this node has accepted, if it has one of decided_checksums."""
         vote = self.get_vote()
@@ -187,20 +206,23 @@ class ConfigurationStore:
         if self._forks != self._saved_forks:
             save_host_record(self._forks_path, self._forks)
             self._saved_forks = self._forks
-        if not self.is_verified or configuration is self._saved:
+        has_new_revocations = self.revocations != self._saved_revocations
+        if not self.is_verified or (configuration is self._saved and not has_new_revocations):
             return
         if self._is_vote_unsaved:
             self._replace_file(self._vote_path, self._vote)
             self._is_vote_unsaved = False
         if configuration.is_decided:
-            stored = StoredConfiguration(self._node, configuration, format_version=2)
+            stored = StoredConfiguration(
+                self._node, configuration, format_version=2, revocations=self.revocations or None
+            )
             stored = replace(stored, checksum=stored.compute_checksum())
             if configuration != self._host_copy and not self.has_lost_revisions:
                 save_host_record(self._host_copy_path, stored)
                 self._host_copy = configuration
-            if configuration != self._saved:
+            if configuration != self._saved or has_new_revocations:
                 self._replace_file(self._path, stored)
-        self._saved = configuration
+        self._saved, self._saved_revocations = configuration, self.revocations
 
     def get_lost_access_revision(self) -> int:
         """Return the access revision that recover_lost_revisions would adopt, or 0."""
@@ -284,15 +306,17 @@ class ConfigurationStore:
         self.has_lost_revisions: bool = self._recovered != configuration
         if is_decided(access := configuration.access):
             self._forks = self._forks.record_access(access, self._recovered.access)
-        self.enforced_access: AccessList = self._forks.apply_revocations(access)
+        for fork in self._forks.items:
+            self.revocations |= fork.find_revocations(access)
+        self._forks = replace(self._forks, revocations=self.revocations or None)
+        self.enforced_access: AccessList = self.revocations.restrict_access(access)
         if self.enforced_access != access:
-            log_warning(
+            log_info(
                 "revocations_not_listed",
                 tokens=[
                     item.name for item in access.tokens if item not in self.enforced_access.tokens
                 ],
                 poles=sorted(self.enforced_access.revoked_poles - access.revoked_poles),
-                remedy="repeat these revocations, which were made on another data directory",
             )
 
     def _discard_host_copy(self) -> None:
@@ -321,6 +345,7 @@ class ConfigurationStore:
                 f"{site.name!r}, created at {site.created_at.isoformat()} with id = {site.id!r}"
             )
         self._saved = stored.configuration if stored.checksum else None
+        self._saved_revocations |= stored.revocations
         return stored.configuration.seal_documents()
 
     def _replace_file(self, path: Path, value: Record | str) -> None:

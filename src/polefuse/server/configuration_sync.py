@@ -21,6 +21,7 @@ from polefuse.server.api.node_endpoints import (
     ACCESS_REVISION_HEADER,
     CONFIGURATION_TAG_HEADER,
     CONFIRMED_HEADER,
+    LOST_REVISION_HEADER,
     SERVING_HEADER,
     format_configuration_tag,
 )
@@ -33,6 +34,7 @@ from polefuse.server.versions import describe_incompatibility
 from polefuse.server.worker_configuration import WorkerConfiguration
 
 _POLL_INTERVAL_S: Final = 3.0
+_LOST_REVISION_POLL_INTERVAL_S: Final = 0.25
 _NODES_PER_POLL: Final = 3
 _VOTE_POLL_INTERVAL_S: Final = 1.0
 # The supervisor does not answer while its disk stalls.
@@ -53,7 +55,7 @@ class Decision(msgspec.Struct, frozen=True, array_like=True):
 
 
 def _parse_tag(tag: str) -> Decision:
-    site_revision, access_revision, checksum = tag.strip('"').split("-", 2)
+    site_revision, access_revision, checksum, *_ = tag.strip('"').split("-")
     return Decision(int(site_revision), int(access_revision), checksum)
 
 
@@ -81,6 +83,7 @@ class ConfigurationSynchronizer:
         self._adoption: asyncio.Task[ChangeReply] | None = None
         self._proofs: dict[int, tuple[Credentials, str]] = {}  # by recipient
         self._access_revisions: dict[int, int] = {}  # by node ID, as last reported
+        self._lost_revisions: dict[int, int] = {}  # likewise
         self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
         self._decisions: set[Decision] = set()
         self._served_tag: str | None = None  # of the latest peer that awaited no restore
@@ -169,6 +172,13 @@ class ConfigurationSynchronizer:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             await self.poll_nodes()
+
+    async def follow_lost_revisions(self) -> None:
+        """Notice at once when a restore gives up the revisions that this node waits for."""
+        while True:
+            await asyncio.sleep(_LOST_REVISION_POLL_INTERVAL_S)
+            nodes = [node for node in self._list_peers() if self._lost_revisions.get(node.id)]
+            await asyncio.gather(*(self._fetch_document(node, "/healthz", {}) for node in nodes))
 
     async def poll_nodes(self) -> None:
         """Ask several nodes and, if they fail, the rest. Return when one has answered."""
@@ -260,7 +270,8 @@ class ConfigurationSynchronizer:
     def _record_revision(self, node: Node, headers: Mapping[str, str]) -> None:
         identity, _, revision = headers.get(ACCESS_REVISION_HEADER, "").partition("-")
         if identity == str(self._get_configuration().site.compute_identity()):
-            self._access_revisions[node.id] = int(revision)
+            self._lost_revisions[node.id] = int(headers.get(LOST_REVISION_HEADER, 0))
+            self._access_revisions[node.id] = max(int(revision), self._lost_revisions[node.id])
             if tag := headers.get(CONFIGURATION_TAG_HEADER):
                 self.record_decisions([_parse_tag(tag)])
             if SERVING_HEADER in headers:

@@ -22,7 +22,7 @@ import msgspec
 
 from polefuse import __version__
 from polefuse.codec.bundle import load_bundle
-from polefuse.config.configuration import Configuration
+from polefuse.config.configuration import Configuration, SharedConfiguration
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal, Vote
@@ -114,7 +114,7 @@ class _Supervisor:
         reason = _LOST_REVISIONS_REASON if has_lost_revisions else ""
         reason = reason if self._store.is_verified else _UNVERIFIED_REASON
         workers = build_worker_configurations(
-            configuration, context.node, credentials, self._store.enforced_access
+            configuration, context.node, credentials, self._store.revocations
         )
         return [
             worker._replace(
@@ -201,7 +201,8 @@ class _Supervisor:
                 elif kind is RequestKind.RECOVERY:
                     store.recover_lost_revisions()
                 else:
-                    store.adopt_configuration(msgspec.json.decode(body, type=Configuration))
+                    offered = msgspec.json.decode(body, type=SharedConfiguration)
+                    store.adopt_shared_configuration(offered)
             finally:
                 # A revocation takes effect before it is saved, since the disk may fail or stall.
                 if previous != _get_distributed_state(store):
@@ -232,10 +233,16 @@ class _Supervisor:
         )
 
 
-def _get_distributed_state(store: ConfigurationStore) -> tuple[Configuration, bool, bool, bool]:
+def _get_distributed_state(store: ConfigurationStore) -> tuple[object, ...]:
     """Return the values of store on which the workers' configurations depend."""
     lacks_earlier_votes = store.get_vote().lacks_earlier_votes
-    return store.configuration, store.is_verified, store.has_lost_revisions, lacks_earlier_votes
+    return (
+        store.configuration,
+        store.revocations,
+        store.is_verified,
+        store.has_lost_revisions,
+        lacks_earlier_votes,
+    )
 
 
 def _select_node(configuration: Configuration, installed: Node) -> Node:

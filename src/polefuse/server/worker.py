@@ -140,6 +140,7 @@ class _Worker:
         tasks = [
             self._maintain_sectors(),
             self._maintain_pole_keys(),
+            self._synchronizer.follow_lost_revisions(),
             self._history.supervise_process(),
             self._context.status.follow_stored_histories(
                 lambda: self._node.configuration.site.revision

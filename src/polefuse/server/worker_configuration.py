@@ -9,7 +9,8 @@ import msgspec
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
-from polefuse.config.configuration import Configuration
+from polefuse.config.configuration import Configuration, SharedConfiguration
+from polefuse.config.revocations import Revocations
 from polefuse.config.site import Node, Replica, Site
 from polefuse.config.topology import SectorRoute, build_topology
 from polefuse.config.votes import compute_vote_weights
@@ -28,6 +29,7 @@ class WorkerConfiguration(NamedTuple):
     scoped_names: dict[int, str]  # by ID, of the intersections that a limited token lists
     documents: tuple[SharedDocument, ...]
     vote_weights: dict[Node, int]  # of the whole site's voters
+    revocations_checksum: str = ""  # of the Revocations that restrict access
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
     has_lost_revisions: bool = False  # see ConfigurationStore
     lost_access_revision: int = 0  # likewise
@@ -47,7 +49,7 @@ def build_worker_configurations(
     configuration: Configuration,
     node: Node,
     credentials: Credentials,
-    enforced_access: AccessList | None = None,
+    revocations: Revocations | None = None,
 ) -> list[WorkerConfiguration]:
     """Return the configuration of each of node's workers."""
     site = configuration.site
@@ -61,9 +63,10 @@ def build_worker_configurations(
     scoped_ids = {key for token in configuration.access.tokens for key in token.intersections}
     intersections = (item for sector in site.sectors for item in sector.intersections)
     names = {item.id: item.name for item in intersections if item.id in scoped_ids}
-    documents = tuple(
-        create_document(msgspec.json.encode(item)) for item in (configuration, topology)
-    )
+    shared = SharedConfiguration(site, configuration.access, revocations or None)
+    documents = tuple(create_document(msgspec.json.encode(item)) for item in (shared, topology))
+    revocations = revocations or Revocations()
+    enforced_access = revocations.restrict_access(configuration.access)
     checksum = configuration.compute_checksum() if configuration.is_decided else ""
     weights = compute_vote_weights(site)
 
@@ -71,11 +74,18 @@ def build_worker_configurations(
         sectors = [item for item in site.sectors if worker in item.replicas + item.retiring]
         own_site = replace(site, sectors=tuple(sectors) if checksum else ())
         access = _select_poles(
-            enforced_access or configuration.access,
-            {pole.id for item in sectors for pole in item.poles},
+            enforced_access, {pole.id for item in sectors for pole in item.poles}
         )
         return WorkerConfiguration(
-            own_site, access, credentials, checksum, routes, names, documents, weights
+            own_site,
+            access,
+            credentials,
+            checksum,
+            routes,
+            names,
+            documents,
+            weights,
+            revocations.compute_checksum(),
         )
 
     return [select_sectors(Replica(node.id, worker)) for worker in range(node.workers)]

@@ -21,6 +21,7 @@ from polefuse.config.revisions import (
     seal_released_revision,
     seal_revision,
 )
+from polefuse.config.revocations import Revocations, extract_revocations
 from polefuse.config.site import Intersection, Node, Pole, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.site_file import SiteHeader
@@ -50,7 +51,7 @@ from polefuse.server.admin.lost_changes import (
     supersede_epochs,
 )
 from polefuse.server.admin.progress import wait_for_sectors
-from polefuse.server.admin.proposer import ConfigurationProposer
+from polefuse.server.admin.proposer import ConfigurationProposer, UnknownVotesError
 from polefuse.server.admin.rebase import rebase_target
 from polefuse.server.bundle_store import read_bundle_archive
 from polefuse.server.sector.status import SectorStatus
@@ -189,6 +190,15 @@ class Administrator:
         """The site file before any change."""
         return self.directory.load_site()
 
+    @property
+    def revocations(self) -> Revocations:
+        return self._client.revocations
+
+    @property
+    def enforced_access(self) -> AccessList:
+        """The credentials that the nodes accept."""
+        return self.revocations.restrict_access(self.access)
+
     def fetch_view(self) -> ClusterView:
         """Return each node's status, or why it did not answer."""
         return ClusterView(self._client.fetch_statuses(self.site.nodes))
@@ -269,11 +279,19 @@ class Administrator:
         self, access: AccessList, report_decision: Callable[[], None] = lambda: None
     ) -> None:
         """Make access the next revision. report_decision is called as soon as it is decided."""
-        access, view = seal_revision(access, self.access), self.fetch_view()
+        changes_keys, view = _changes_keys(self.access, access), self.fetch_view()
+        tokens = self.revocations.restrict_access(access).tokens  # This frees their names.
+        successor = seal_revision(replace(access, tokens=tokens), self.access)
         self._require_data_volume(view)
-        if _changes_keys(self.access, access):  # Keys are issued by the lists of poles and nodes.
+        if changes_keys:  # Keys are issued by the lists of poles and nodes.
             self._require_known_revision(self._initial_header)
-        self._commit_configuration(Configuration(self.site, access), view, report_decision)
+        try:
+            self._commit_configuration(Configuration(self.site, successor), view, report_decision)
+        except UnknownVotesError:
+            revocations = extract_revocations(self.access, access)
+            if changes_keys or set(access.tokens) - set(self.access.tokens) or not revocations:
+                raise
+            self._distribute_revocations(revocations, view)
         running, has_later_file = self.site, self._is_later_revision(self._initial_header)
         with _report_as_applied(), self._lock_directory():
             saved = self._load_local_access()
@@ -283,6 +301,17 @@ class Administrator:
                 save_credentials(
                     self.directory, running if has_later_file else self.site, self.access
                 )
+
+    def _distribute_revocations(self, revocations: Revocations, view: ClusterView) -> None:
+        """Save revocations on a quorum without a revision, whose number may already be taken."""
+        self._client.revocations |= revocations
+        current = Configuration(self.site, self.access)
+        failures = self._client.push_configuration(list(view.statuses), current)
+        if not is_quorum(compute_vote_weights(self.site), view.statuses.keys() - failures.keys()):
+            raise ClusterError(
+                f"too few nodes saved the revocation ({next(iter(failures.values())).message}); "
+                "repeat the command"
+            )
 
     def change_site(self, target: Site, vacated_ids: Collection[int] = ()) -> None:
         """Move the running site to target, and update the site file and the pole files.
@@ -373,6 +402,7 @@ class Administrator:
             with contextlib.suppress(InputError):
                 if self.directory.load_header().revision > self.site.revision:
                     self.site = choose_revision(self.site, self.directory.load_site())
+            self.directory.add_revocations(self.revocations)
             self._adopt_local_access(self._load_local_access())
             yield
 

@@ -15,10 +15,12 @@ from polefuse.config.configuration import (
     KEY_PROOF_HEADER,
     Configuration,
     SectorEpoch,
+    SharedConfiguration,
     derive_key_proof,
     derive_node_token,
 )
 from polefuse.config.files import load_client_tls
+from polefuse.config.revocations import Revocations
 from polefuse.config.site import Node
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.topology import Topology
@@ -66,10 +68,12 @@ class ClusterClient:
 
     A node that waits for a bootstrap or a restore answers only if directory also has the root key.
     No request goes to the nodes in destroyed_ids, because a stolen server would learn the token.
+    revocations has those of directory and of each fetched configuration, and goes with each push.
     """
 
     def __init__(self, directory: SiteDirectory, role: Role) -> None:
         self.destroyed_ids: Container[int] = directory.load_header().destroyed_node_ids
+        self.revocations = directory.load_revocations() if role == "admin" else Revocations()
         self._headers = {
             "Authorization": f"Bearer {directory.load_token(role)}",
             "Content-Type": "application/json",
@@ -91,10 +95,13 @@ class ClusterClient:
 
     def fetch_configuration(self, node: Node) -> Configuration:
         """Return the configuration that node uses."""
-        body = self._send_request(node, _CONFIGURATION_PATH, Configuration, _DOCUMENT_TIMEOUT_S)
+        body = self._send_request(
+            node, _CONFIGURATION_PATH, SharedConfiguration, _DOCUMENT_TIMEOUT_S
+        )
         if isinstance(body, Failure):
             raise ClusterError(f"node {node.name}: {body.message}")
-        return body
+        self.revocations |= body.revocations
+        return body.configuration
 
     def fetch_epoch(self, node: Node, worker: int, sector: int) -> SectorEpoch | Failure | None:
         """Return the newest epoch of that worker's replica of sector, or None if it is empty."""
@@ -106,7 +113,8 @@ class ClusterClient:
         self, nodes: Sequence[Node], configuration: Configuration
     ) -> dict[Node, Failure]:
         """Send the decided configuration to nodes, and return those that did not save it."""
-        content = msgspec.json.encode(configuration)
+        site, access = configuration.site, configuration.access
+        content = msgspec.json.encode(SharedConfiguration(site, access, self.revocations or None))
         bodies = self._request_all(nodes, _CONFIGURATION_PATH, dict, _DOCUMENT_TIMEOUT_S, content)
         return {node: body for node, body in bodies.items() if isinstance(body, Failure)}
 

@@ -31,6 +31,10 @@ _LOSS_REMEDY: Final = "needs its data volume, the current site files, or `polefu
 _BOOTSTRAP_BALLOT: Final = (0, 1)
 
 
+class UnknownVotesError(ClusterError):
+    """A quorum has promised, but cannot rule out that the base already has a successor."""
+
+
 def initialize_votes(client: ClusterClient, node: Node) -> None:
     """Let the voters of node's configuration count, if none of them has accepted a change."""
     base = client.fetch_configuration(node)
@@ -79,7 +83,7 @@ class ConfigurationProposer:
         self._voters = [node for node in voters if node.id in reachable_ids]
         self._refusals = {node: "is down" for node in voters if node.id not in reachable_ids}
         self._highest_number = 0
-        self._was_offered = self._is_void = False
+        self._was_offered = self._is_void = self._lacks_votes = False
 
     def decide_successor(self, proposed: Configuration) -> Configuration:
         """Return a decided configuration after the base, which may be another command's.
@@ -101,7 +105,7 @@ class ConfigurationProposer:
         quorum = f"{len(self._weights) // 2 + 1} nodes"
         if len(set(self._weights.values())) > 1:
             quorum = "more nodes, in at least two zones"
-        raise ClusterError(
+        raise (UnknownVotesError if self._lacks_votes else ClusterError)(
             f"the change needs the votes of {quorum}, but "
             f"{', '.join(reasons[:3]) or 'other commands preempted it'}; "
             + self._describe_consequence()
@@ -165,7 +169,14 @@ class ConfigurationProposer:
                 self._refusals[node] = f"has lost a later revision and {_LOSS_REMEDY}"
         changes_nodes = proposed.site.trusted_nodes != self._base.site.trusted_nodes
         prepares_restore = self._awaits_restore and changes_nodes
-        if not (prepares_restore or intersects_every_quorum(self._weights, promises)):
+        # A destroyed voter's record is gone for good, as if it had answered from an empty disk.
+        answers = {
+            node: Vote(self._base_checksum, lacks_earlier_votes=True)
+            for node in self._weights
+            if node.id in proposed.site.destroyed_node_ids
+        } | promises
+        if not (prepares_restore or intersects_every_quorum(self._weights, answers)):
+            self._lacks_votes |= self._is_quorum(promises)
             for node in [node for node, vote in promises.items() if vote.lacks_earlier_votes]:
                 del promises[node]
                 self._refusals[node] = (

@@ -39,10 +39,12 @@ def rotate_pole_keys(administrator: Administrator, poles: Collection[int]) -> No
             "interrupted rotation"
         )
     previous = {pole: access.key_generations.get(pole, 0) for pole in poles}
+    oldest = administrator.revocations.oldest_generations
+    generations = {pole: max(n + 1, oldest.get(pole, 0)) for pole, n in previous.items()}
     administrator.change_access(
         replace(
             access,
-            key_generations=access.key_generations | {pole: n + 1 for pole, n in previous.items()},
+            key_generations=access.key_generations | generations,
             previous_key_generations=access.previous_key_generations | previous,
         )
     )
@@ -74,7 +76,7 @@ def retire_pole_keys(administrator: Administrator, force: bool) -> None:
 
 
 def _list_unconfirmed_poles(administrator: Administrator) -> list[int]:
-    access, states = administrator.access, administrator.fetch_primary_states()
+    access, states = administrator.enforced_access, administrator.fetch_primary_states()
     unconfirmed: set[int] = set()
     for sector in administrator.site.sectors:
         if state := states.get(sector.id):

@@ -26,6 +26,8 @@ CONFIGURATION_TAG_HEADER: Final = "Polefuse-Configuration-Tag"
 SERVING_HEADER: Final = "Polefuse-Serving"
 # Present if the node awaits no restore, although it may await a newer access list.
 CONFIRMED_HEADER: Final = "Polefuse-Confirmed"
+# The access revision that only the node's cache directory has, or 0.
+LOST_REVISION_HEADER: Final = "Polefuse-Lost-Access-Revision"
 _ADOPTION_POLL_INTERVAL_S: Final = 0.1
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
@@ -34,7 +36,8 @@ _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
 def format_configuration_tag(configuration: WorkerConfiguration) -> str:
     """Return the entity tag of configuration."""
     site, access = configuration.site, configuration.access
-    return f'"{site.revision}-{access.revision}-{configuration.checksum}"'
+    suffix = f"-{checksum}" if (checksum := configuration.revocations_checksum) else ""
+    return f'"{site.revision}-{access.revision}-{configuration.checksum}{suffix}"'
 
 
 class NodeEndpoints:
@@ -95,6 +98,7 @@ class NodeEndpoints:
             )
             tag = format_configuration_tag(self.configuration)
             response.headers[CONFIGURATION_TAG_HEADER] = tag
+            response.headers[LOST_REVISION_HEADER] = str(self.configuration.lost_access_revision)
             with contextlib.suppress(ApiError):
                 await self._verify_confirmation()
                 response.headers[CONFIRMED_HEADER] = "1"

@@ -5,7 +5,7 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
-from polefuse.config.configuration import Configuration, SectorEpoch
+from polefuse.config.configuration import SectorEpoch, SharedConfiguration
 from polefuse.config.topology import CentrePeriod, ReplicaUrl, SectorRoute, SiteTime, Topology
 from polefuse.config.votes import Proposal, Vote
 from polefuse.replication.interface import Permit
@@ -198,7 +198,7 @@ _OPERATIONS: Final = (
         "getConfiguration",
         "/v1/admin/configuration",
         "The site file and the access list in use. Needs an admin token.",
-        Configuration,
+        SharedConfiguration,
         (304, 401, 403),
         ("If-None-Match",),
     ),
@@ -208,7 +208,7 @@ _OPERATIONS: Final = (
         "Adopt the parts that have a higher decided revision. Needs an admin token.",
         Revisions,
         (400, 401, 403, 409, 507),
-        request_type=Configuration,
+        request_type=SharedConfiguration,
     ),
     _Operation(
         "getVote",

@@ -1,0 +1,152 @@
+"""Revocations that the decided access list lacks."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from polefuse.config.access import AccessList, create_token
+from polefuse.config.configuration import Configuration, SharedConfiguration
+from polefuse.config.revisions import seal_revision
+from polefuse.config.revocations import Revocations
+from polefuse.config.site_directory import SiteDirectory
+from polefuse.errors import InputError
+from polefuse.server.admin.administrator import Administrator
+from polefuse.server.configuration_store import ConfigurationStore
+from tests.server.cluster import Cluster, find_free_port, wait_until
+from tests.server.test_access_forks import change_access
+from tests.server.test_configuration_rounds import SITE
+from tests.server.test_histories import NAMES
+from tests.server.test_key_accidents import add_token, fetch_token_statuses
+from tests.server.test_lost_changes import create_copies, install_copies, unmount_volumes
+
+TOKENS = (create_token("admin", "admin")[1], create_token("cabinet", "subscriber")[1])
+INSTALLED = Configuration(SITE, AccessList(TOKENS))
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        yield cluster
+
+
+def start_store(path):
+    (path / "data").mkdir(exist_ok=True)
+    return ConfigurationStore(path / "data", 0, INSTALLED, path / "cache")
+
+
+def stop_node(cluster, name):
+    cluster.processes[name].terminate()
+    cluster.processes.pop(name).wait()
+
+
+def lose_node_and_cache(cluster, monkeypatch):
+    cluster.kill_node("n2")
+    stop_node(cluster, "n1")
+    with monkeypatch.context() as patch:
+        patch.setenv("CACHE_DIRECTORY", str(cluster.path / "empty-cache"))
+        cluster.start_node("n1")
+    cluster.wait_until_ready("/healthz")
+
+
+def revoke_credentials(cluster):
+    cluster.run_command("keys", "revoke-token", "cabinet")
+    cluster.run_command("keys", "revoke-pole", "id:1")
+
+
+def check_lone_node(cluster, name, token):
+    """Stop the other nodes once name refuses token, and check that it knows of the pole too."""
+    administrator_directory = SiteDirectory(cluster.installed_path)
+    wait_until(lambda: fetch_token_statuses(cluster, name, token) == {401})
+    for other in cluster.processes.keys() - {name}:
+        stop_node(cluster, other)
+    assert Administrator(administrator_directory, print).enforced_access.revoked_poles == {1}
+
+
+@pytest.mark.processes
+def test_deleted_cache_blocks_no_revocation_while_a_node_is_down(cluster, monkeypatch):
+    token = add_token(cluster, "cabinet")
+    lose_node_and_cache(cluster, monkeypatch)
+    revoke_credentials(cluster)
+    for name in ("n0", "n1"):
+        assert fetch_token_statuses(cluster, name, token) == {401}
+    cluster.run_command("keys", "add-token", "other", expected_status=1)
+    cluster.start_node("n2")
+    assert wait_until(lambda: fetch_token_statuses(cluster, "n2", token)) == {401}
+    assert "pole 1: revoked" in cluster.run_command("keys", "list").stdout
+    new_token = add_token(cluster, "cabinet")
+    assert fetch_token_statuses(cluster, "n0", new_token) == {200}
+    assert "pole 1: revoked" in cluster.run_command("keys", "list").stdout
+    cluster.run_command("keys", "add-pole", "id:1")
+    assert "pole 1: key replaced" in cluster.run_command("keys", "list").stdout
+
+
+@pytest.mark.processes
+def test_deleted_cache_blocks_no_replacement_of_a_destroyed_node(cluster, monkeypatch):
+    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+    cluster.start_node("n3", cluster.directory.path)
+    lose_node_and_cache(cluster, monkeypatch)
+    cluster.run_command("site", "replace-node", "n2", "n3", "--destroyed")
+    cluster.run_command("site", "set-budget", 0, 5)
+
+
+@pytest.mark.processes
+def test_site_directory_keeps_a_revocation_without_a_round_in_a_restore(cluster, monkeypatch):
+    token = add_token(cluster, "cabinet")
+    create_copies(cluster)
+    lose_node_and_cache(cluster, monkeypatch)
+    revoke_credentials(cluster)
+    cluster.start_node("n2")
+    cluster.wait_until_ready("/healthz")
+    monkeypatch.setenv("CACHE_DIRECTORY", str(cluster.path / "new-cache"))
+    install_copies(cluster, NAMES)
+    cluster.run_command("site", "restore", "--yes")
+    check_lone_node(cluster, "n2", token)
+
+
+@pytest.mark.processes
+def test_revocation_from_an_old_directory_on_a_hidden_history_survives_a_mount(cluster):
+    token = add_token(cluster, "cabinet")
+    create_copies(cluster)
+    cluster.run_command("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+    for name in ("first", "second"):
+        add_token(cluster, name)
+    current_path = shutil.copytree(cluster.directory.path, cluster.path / "current")
+    with unmount_volumes(cluster):
+        install_copies(cluster, ("n0", "site"))
+        revoke_credentials(cluster)
+    cluster.site = SiteDirectory(current_path).load_site()
+    cluster.installed_path = current_path
+    cluster.start_node("n3")
+    check_lone_node(cluster, "n3", token)
+
+
+@pytest.mark.parametrize("lost_name", ["data", "cache"])
+def test_revocations_pass_a_conflict_and_outlive_either_directory(tmp_path, lost_name):
+    store = start_store(tmp_path)
+    change_access(store, key_generations={1: 5, 2: 9}, previous_key_generations={2: 0})
+    other = seal_revision(replace(INSTALLED.access, key_generations={3: 1}), INSTALLED.access)
+    for revocations in (
+        Revocations(oldest_generations={1: 7, 2: 7}),
+        Revocations(frozenset({TOKENS[1].sha256}), {1: 2}),
+    ):
+        with pytest.raises(InputError, match="already has other content"):
+            store.adopt_shared_configuration(SharedConfiguration(SITE, other, revocations))
+        store.save_configuration()
+    shutil.rmtree(tmp_path / lost_name)
+    access = start_store(tmp_path).enforced_access
+    assert (access.tokens, access.previous_key_generations) == (TOKENS[:1], {})
+    assert access.revoked_poles == ({1, 2} if lost_name == "data" else {1})
+
+
+def test_revocations_that_are_repeated_in_another_order_end_no_later_key(tmp_path):
+    changes = [{"tokens": TOKENS[:1]}, {"revoked_poles": frozenset({0})}]
+    for ordered in (changes, changes[::-1]):
+        store = start_store(tmp_path)
+        for fields in ordered:
+            change_access(store, **fields)
+        change_access(store, revoked_poles=frozenset(), key_generations={0: 1})
+        assert store.enforced_access == store.configuration.access
+        shutil.rmtree(tmp_path / "data")
