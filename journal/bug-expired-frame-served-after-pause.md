@@ -10,4 +10,7 @@
 
 **Cost.** During an outage, and for about a second after it, up to 2 s more of the oldest frames read 503. Replicas can still disagree on the oldest frame while a decision is within its deadline of 250 ms.
 
+**A second cause.** A model swept the duration of the fault, and 10 of 60 isolations of the owner still served an expired frame. The three newest frames were
+left out of the count even if earlier ones were missing, although the peers may have served them. They now count whenever an overdue or an earlier frame is missing.
+
 **Test.** `test_returning_replica_serves_no_frame_that_has_expired_meanwhile`.

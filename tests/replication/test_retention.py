@@ -172,7 +172,7 @@ def test_expired_frame_stays_expired_if_the_surviving_host_has_the_older_backup(
 
 
 @pytest.mark.parametrize("kind", [FaultKind.PAUSE, FaultKind.ISOLATE, FaultKind.CRASH])
-@pytest.mark.parametrize("duration_s", [0.7, 2.05, 6])
+@pytest.mark.parametrize("duration_s", [0.58, 0.7, 2.05, 2.13, 3.06, 6])
 @pytest.mark.parametrize("node", [0, 2])
 def test_returning_replica_serves_no_frame_that_has_expired_meanwhile(kind, duration_s, node):
     cluster = build_cluster(build_fault(14, duration_s, kind, node), retention_frames=100)

@@ -423,10 +423,12 @@ class Learner:
         if self._reported_ns > -NEVER_NS:
             reported_frame = timeline.get_frame_at(self._reported_ns + timeline.clock.offset_ns)
             start = reported_frame - undue_frame_count
-        if stop_frame > timeline.get_first_live_frame():
-            return [(start, current_frame - undue_frame_count)]
+        due_stop = max(stop_frame, current_frame - undue_frame_count)
+        has_gap = self.service.frames.find_absent(start) < due_stop
+        if stop_frame > timeline.get_first_live_frame() and not has_gap:
+            return []
         unsaved_stop = min(current_frame, stop_frame + MAX_UNSAVED_FRAMES)
-        return [(stop_frame, unsaved_stop), (start, current_frame)]
+        return [(stop_frame, unsaved_stop), (start, current_frame + 1)]
 
     def delete_expired_history(self) -> None:
         """Delete the segments below the watermark that is already in the vote log."""
