@@ -42,5 +42,8 @@ It reads `EpochList.get_revision` again. Seeds 27102292 and 27100444 fail as bef
 without which `spec/` expects a violation of `grant_budget`, since a takeover can adopt the value of an owner that missed the epoch.
 `decode_frame_plan` would also drop those plans one layer higher, so only the checker would have seen a difference.
 
+Three seals for every epoch, with joint rounds kept, stop no two nodes from serving. Of 11 failing schedules, three still fail. But changes
+then wait for a dead member again, and 11 cases of `tests/replication/test_site_changes.py` fail. We dropped that too.
+
 **Tests.** `tests/sector/test_forgotten_epochs.py` and
 `test_replay_of_a_removed_intersection_continues_after_a_forgotten_epoch`, whose scripted replica now states its stale frames.

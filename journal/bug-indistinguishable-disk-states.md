@@ -49,7 +49,8 @@ and the sector waits for a restore, as it must if three volumes are unmounted. N
 
 The pairs above prove less than "impossible":
 
-- **K8** is unavoidable only with one fsync per frame. A second one would fix it at the cost of latency, and was not attempted.
+- **K8** is unavoidable only with one fsync per frame. A second one fixes it, but [breaks commoner cases](bug-restore-loses-newest-results.md).
 - **K5:** the nodes must serve, but need not decide the day before. They could serve that day after the correction, and skip the saved frames. Fences, live streams and
-  grant ledgers all assume that frames only increase, so that is a redesign, and was not attempted.
+  grant ledgers all assume that frames only increase, so that is a redesign. It would also be wrong without a witness of the time: nodes that were down for a day,
+  served, and then restart with clocks a day behind have the same state, and would publish present traffic as that of the day before.
 - **K16** holds. The wait is already the safe answer, and resuming would widen K3 and K6.
