@@ -3,6 +3,7 @@ import threading
 
 import pytest
 
+from polefuse.replication import direct_writer
 from polefuse.replication.direct_writer import DirectWriter
 from polefuse.replication.file_system import LocalFileSystem
 from polefuse.replication.storage import Storage
@@ -142,3 +143,30 @@ def test_direct_write_to_a_deleted_file_fails(tmp_path):
             return await disk.execute_requests(WriteVotes([build_vote(1, 100)]))
 
     assert "was deleted" in asyncio.run(write_vote())[0]
+
+
+@pytest.mark.parametrize("is_deferrable", [False, True])
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_frozen_file_system_blocks_no_read(tmp_path, monkeypatch, is_refused, is_deferrable):
+    call_system, thawed = direct_writer._call_system, threading.Event()
+    write, read = WriteVotes([build_vote(1, 100)], False, is_deferrable), ReadHistory(0, 1, 2)
+
+    def call_frozen_system(number, *arguments):
+        if number is direct_writer._SUBMIT:
+            assert thawed.wait(20)
+            if is_refused:
+                return -1
+        return call_system(number, *arguments)
+
+    async def write_vote():
+        async with RealDisk(tmp_path) as disk:
+            for name in ("_call_system", "_call_blocking"):
+                monkeypatch.setattr(direct_writer, name, call_frozen_system, raising=False)
+            disk.queue.submit_requests([write, read])
+            assert [item.request for item in await disk.batches.get()] == [read]
+            thawed.set()
+            assert await asyncio.wait_for(disk.batches.get(), 30) == [StorageCompletion(write)]
+
+    asyncio.run(write_vote())
+    (loaded,) = Storage(LocalFileSystem(tmp_path)).execute_requests([LoadVotes()])
+    assert loaded.records[1:] == write.records

@@ -1,10 +1,12 @@
-"""Durable writes through Linux AIO, which need no thread. See journal/register-cpu.md."""
+"""Durable writes through Linux AIO. See journal/register-cpu.md."""
 
 import ctypes
 import mmap
 import os
 import platform
+import queue
 import struct
+import threading
 from typing import Final
 
 from polefuse.replication.open_directory import OpenDirectory
@@ -20,6 +22,7 @@ _SETUP, _DESTROY, _SUBMIT, _GET_EVENTS = map(
 )
 _ZERO, _ONE = ctypes.c_long(0), ctypes.c_long(1)
 _call_system: Final = ctypes.PyDLL(None).syscall  # It keeps the GIL.
+_call_blocking: Final = ctypes.CDLL(None).syscall
 # struct iocb: write flags, operation, descriptor, address, size, offset, flags and eventfd
 _REQUEST: Final = struct.Struct("<12xIH2xIQQq8xII")
 _EVENT: Final = struct.Struct("<16xq8x")  # struct io_event: the result
@@ -43,6 +46,10 @@ class DirectWriter:
         self._descriptor: int | None = None
         self._path, self._file_id, self._file_bytes = "", (0, 0), 0
         self._start = self._stop = 0  # the offsets in the file of the bytes that _buffer holds
+        # In spite of RWF_NOWAIT, io_submit blocks while the file system is frozen.
+        self._submitter = threading.Thread(target=self._submit_writes, name="SUBMIT", daemon=True)
+        self._event_descriptors = queue.SimpleQueue[int | None]()  # one for each write
+        self._is_refused = False
 
     @property
     def is_open(self) -> bool:
@@ -51,8 +58,10 @@ class DirectWriter:
     def open_file(self, name: str, offset: int) -> None:
         """Prepare writes from offset of the synced file name. It blocks, and may raise OSError."""
         self.close_file()
-        if not self._context.value and _call_system(_SETUP, _ONE, ctypes.byref(self._context)):
-            raise OSError("io_setup failed")
+        if not self._context.value:
+            if _call_system(_SETUP, _ONE, ctypes.byref(self._context)):
+                raise OSError("io_setup failed")
+            self._submitter.start()
         self._path = f"{self._directory.path}/{name}"
         flags = os.O_RDWR | os.O_DIRECT | os.O_DSYNC
         descriptor = os.open(name, flags, dir_fd=self._directory.descriptor)
@@ -87,10 +96,14 @@ class DirectWriter:
         self._start, self._stop = start, start + byte_count
         operation = _RWF_NOWAIT, _IOCB_CMD_PWRITE, self._descriptor, self._address, byte_count
         _REQUEST.pack_into(self._request, 0, *operation, start, _IOCB_FLAG_RESFD, event_descriptor)
-        return bool(_call_system(_SUBMIT, self._context, _ONE, self._requests) == 1)
+        self._is_refused = False
+        self._event_descriptors.put(event_descriptor)
+        return True
 
     def poll_write(self) -> bool | None:
         """Return whether the write is durable under the file's name; None while it is running."""
+        if self._is_refused:
+            return False
         if _call_system(_GET_EVENTS, self._context, _ZERO, _ONE, self._event, None) != 1:
             return None
         try:
@@ -110,6 +123,14 @@ class DirectWriter:
     def close(self) -> None:
         """Wait for the write in progress, and release the kernel's resources."""
         if self._context.value:
-            ctypes.CDLL(None).syscall(_DESTROY, self._context)
+            self._event_descriptors.put(None)
+            self._submitter.join()
+            _call_blocking(_DESTROY, self._context)
             self._context.value = 0
         self.close_file()
+
+    def _submit_writes(self) -> None:
+        while (event_descriptor := self._event_descriptors.get()) is not None:
+            if _call_blocking(_SUBMIT, self._context, _ONE, self._requests) != 1:
+                self._is_refused = True
+                os.eventfd_write(event_descriptor, 1)

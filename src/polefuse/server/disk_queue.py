@@ -17,9 +17,9 @@ from polefuse.replication.storage import Storage
 from polefuse.replication.storage_requests import Lane, StorageCompletion, StorageRequest
 from polefuse.server.logs import abort_worker
 
-# On a stalled disk, even the start of a direct write can wait for the file system's journal.
+# Direct writes resume only after the thread has executed a submission within this time.
 _MAX_SUBMISSION_NS: Final = 20 * MILLISECOND_NS
-# After such a wait, or a failure, the thread writes the votes for this long.
+# After a failed direct write, the thread writes the votes for this long.
 _SUSPENSION_NS: Final = 10 * SECOND_NS
 _is_deferrable: Final = operator.attrgetter("is_deferrable")
 
@@ -121,8 +121,6 @@ class DiskQueue:
             if self._writer.start_write(*write, event):
                 self._direct_votes, self._is_deferred = requests, is_deferred
                 self._vote_start_ns = start_ns
-                if (now_ns := time.monotonic_ns()) > start_ns + _MAX_SUBMISSION_NS:
-                    self._resumption_ns = now_ns + _SUSPENSION_NS
                 return
         self._thread_vote_count += len(requests)
         self._queues[Lane.VOTES].put((requests, self._input_count))
