@@ -10,7 +10,7 @@ from typing import Final
 
 from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE, expire_movement
 from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility, is_in_view
-from polefuse.fusion.calibration.history import ALL_CATEGORIES_MASK, find_agreed_members
+from polefuse.fusion.calibration.history import ALL_CATEGORIES_MASK, find_agreed_members, has_agreement
 from polefuse.fusion.calibration.matching import (
     get_category,
     get_origin,
@@ -142,9 +142,13 @@ def _count_misses(
         own_bit = 1 << scene.members[row]
         if not witness_mask & own_bit or witnesses & own_bit - 1:
             continue
-        # Against a pole whose view has moved, one pole whose view has not is enough.
+        # Against a pole whose view has moved, one that has not moved and has agreed is enough.
         log_odds = group.movement_log_odds[member] - group.movement_log_odds[scene.members[row]]
-        if not witnesses and not (log_odds > MOVED_EVIDENCE and trusted_mask & own_bit):
+        if not witnesses and not (
+            log_odds > MOVED_EVIDENCE
+            and trusted_mask & own_bit
+            and has_agreement(group, member, int(scene.members[row]), get_category(scene, row))
+        ):
             continue
         ratio = scene.ratio_sums[row, member]
         match = ratio / (ratio + _EVEN_RATIO)

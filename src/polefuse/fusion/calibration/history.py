@@ -159,6 +159,12 @@ def _write_sample(state: CalibrationState, group: Record, member: int) -> None:
         sample.slot_indices[index] = get_sighting(scene, group, state.sightings, row).slot_index
 
 
+@internal_kernel
+def has_upload(sample: Record) -> bool:
+    """Return False if the pole of sample was off, blind or frozen, so that it missed nothing."""
+    return bool(sample.is_complete or sample.row_count > 0)
+
+
 @kernel
 def _append_samples(state: CalibrationState, group: Record) -> None:
     for member in range(group.member_count):
@@ -394,7 +400,7 @@ def _replay_history(
                 own.match_counts[index] += 1
                 if own.match_counts[index] == _MIN_TRACK_SAMPLES:
                     track_support, track_count = track_support + score, track_count + 1
-            elif other.is_complete and is_in_view(monitor, offset_m, category):
+            elif has_upload(other) and is_in_view(monitor, offset_m, category):
                 own.miss_counts[index] = 1 + (previous.miss_counts[last] if last >= 0 else 0)
                 contradiction_count += own.miss_counts[index] >= _MIN_MISS_COUNT
         support += sample_support
@@ -411,11 +417,6 @@ def _replay_history(
     )
 
 
-@internal_kernel
-def _is_partial(forward: _Replay, backward: _Replay) -> bool:
-    return forward.is_partial or backward.is_partial
-
-
 @kernel
 def _update_overlap(
     state: CalibrationState, group: Record, first: int, second: int, category: int
@@ -430,7 +431,7 @@ def _update_overlap(
     forward = _replay_history(state, group, errors, (first, second), 1 << category, 0.0)
     backward = _replay_history(state, group, errors, (second, first), 1 << category, 0.0)
     is_coincidental = forward.is_coincidental or backward.is_coincidental
-    overlap.is_proven = _is_partial(forward, backward) or not is_coincidental
+    overlap.is_proven = not is_coincidental
 
 
 @kernel
@@ -473,9 +474,7 @@ def _is_occluded(replay: _Replay) -> bool:
 
 @internal_kernel
 def _check_pair(forward: _Replay, backward: _Replay) -> int:
-    """Return the verdict of one pair of poles. Partial uploads refute nothing."""
-    if _is_partial(forward, backward):
-        return _ACCEPTED if forward.support or backward.support else _UNDECIDED
+    """Return the verdict of one pair of poles. An object that was not sent counts as occluded."""
     if forward.is_coincidental and backward.is_coincidental:
         return _REFUTED
     for replay in (forward, backward):
@@ -486,6 +485,19 @@ def _check_pair(forward: _Replay, backward: _Replay) -> int:
     if is_occluded and min(forward.track_support, backward.track_support) >= _MIN_TRACK_SUPPORT:
         return _ACCEPTED
     return _UNDECIDED if is_occluded or _is_uncontradicted(forward, backward) else _REFUTED
+
+
+@internal_kernel
+def _check_current_pair(forward: _Replay, backward: _Replay) -> int:
+    """Return the verdict of one pair under group.current.
+
+    At a small budget, only one pole sends an object on which both agree. Partial uploads therefore
+    refute nothing, and need no support unless they have contradictions.
+    """
+    verdict = _check_pair(forward, backward)
+    if not (forward.is_partial or backward.is_partial):
+        return verdict
+    return _ACCEPTED if _is_uncontradicted(forward, backward) else max(verdict, _UNDECIDED)
 
 
 @internal_kernel
@@ -520,17 +532,17 @@ def _check_history(
     errors: Errors,
     member_mask: int,
     gate_m: float,
-    min_sample_count: int,
+    is_joint: bool,
 ) -> int:
     """Return _REFUTED, _UNDECIDED or _ACCEPTED for errors, which change the members in member_mask.
 
-    Pairs of poles without contradictions add up their support, if they match in min_sample_count
-    samples. Partial uploads need no support, unless another pair has matches or contradictions.
-    If poles that have agreed show occlusion and no pair refutes errors, occluded pairs add up too.
+    Pairs of poles without contradictions add up their support. So do occluded pairs, if poles that
+    have agreed show occlusion and no pair refutes errors. If is_joint, several poles are shifted
+    together. They measure the occlusion, so the tracks of one pair do not suffice.
     """
     max_ratio = _MAX_OCCLUSION_FACTOR * _measure_occlusion(state, group, member_mask)
     occluded_support = 0
-    total_support, is_refuted, is_supported, is_partial = 0, False, False, False
+    total_support, is_refuted, is_supported = 0, False, False
     for second in range(group.member_count):
         for first in range(second):
             if not _is_pair_changed(group, member_mask, first, second):
@@ -540,19 +552,18 @@ def _check_history(
             backward = _replay_history(state, group, errors, (second, first), mask, gate_m)
             verdict = _check_pair(forward, backward)
             support = max(forward.support, backward.support)
-            if verdict == _ACCEPTED:
+            if verdict == _ACCEPTED and not is_joint:
                 return _ACCEPTED
             is_refuted |= verdict == _REFUTED
-            is_supported |= verdict == _UNDECIDED and support > 0
-            is_partial |= _is_partial(forward, backward)
+            is_supported |= verdict != _REFUTED and support > 0
             sample_count = max(forward.matched_sample_count, backward.matched_sample_count)
-            if sample_count >= min_sample_count and verdict != _REFUTED:
+            if sample_count >= _MIN_JOINT_SAMPLE_COUNT * is_joint and verdict != _REFUTED:
                 total_support += support * _is_uncontradicted(forward, backward)
                 occluded_support += _get_occluded_support(forward, backward, max_ratio)
     has_occlusion = max_ratio > _MAX_CONTRADICTIONS_PER_MATCH
     if has_occlusion and not is_refuted and occluded_support >= _MIN_OCCLUDED_SUPPORT:
         return _ACCEPTED
-    if total_support >= _MIN_SUPPORT or (is_partial and not (is_refuted or is_supported)):
+    if total_support >= _MIN_SUPPORT:
         return _ACCEPTED
     return _REFUTED if is_refuted and not is_supported else _UNDECIDED
 
@@ -577,8 +588,7 @@ def check_candidate_history(state: CalibrationState, group: Record) -> bool:
     errors, mask = group.candidate.errors, group.candidate_mask
     if not needs_history(group):
         return True
-    min_sample_count = _MIN_JOINT_SAMPLE_COUNT * is_joint_candidate(group)
-    verdict = _check_history(state, group, errors, mask, _FIT_GATE_M, min_sample_count)
+    verdict = _check_history(state, group, errors, mask, _FIT_GATE_M, is_joint_candidate(group))
     if verdict == _REFUTED:
         group.candidate_mask = 0
     group.candidate_deferred_frame = state.scene[0].frame
@@ -594,7 +604,7 @@ def check_lag_history(state: CalibrationState, group: Record, mask: int, errors:
             is_supported = group.lag_support_frames[first, second] >= min_frame
             if is_supported and _is_pair_changed(group, mask, first, second):
                 return True
-    verdict = _check_history(state, group, errors, mask, 0.0, 0)
+    verdict = _check_history(state, group, errors, mask, 0.0, False)
     if verdict == _REFUTED:
         group.lag_evidence[:] = 0.0
     return verdict == _ACCEPTED
@@ -609,8 +619,7 @@ def _may_share_users(state: CalibrationState, group: Record, first: int, second:
     forward = _replay_history(state, group, errors, (first, second), ALL_CATEGORIES_MASK, 0.0)
     backward = _replay_history(state, group, errors, (second, first), ALL_CATEGORIES_MASK, 0.0)
     has_match = forward.support + backward.support > 0
-    is_refuted = _check_pair(forward, backward) == _REFUTED
-    return _is_partial(forward, backward) or (has_match and not is_refuted)
+    return has_match and _check_current_pair(forward, backward) != _REFUTED
 
 
 @internal_kernel
@@ -835,7 +844,7 @@ def _find_refuted_component(state: CalibrationState, group: Record, member: int)
         forward = _replay_history(state, group, errors, (member, other), mask, _FIT_GATE_M)
         backward = _replay_history(state, group, errors, (other, member), mask, _FIT_GATE_M)
         ratio = min(forward.contradiction_ratio, backward.contradiction_ratio)
-        if ratio > _MIN_WITHDRAWAL_RATIO and _check_pair(forward, backward) == _REFUTED:
+        if ratio > _MIN_WITHDRAWAL_RATIO and _check_current_pair(forward, backward) == _REFUTED:
             refuted_excess += not state.monitors[group.pole_rows[other]].is_excluded
         elif forward.support + backward.support:
             component_mask, refuted_excess = component_mask | 1 << other, refuted_excess - 1
@@ -891,8 +900,7 @@ def discard_refuted_pairs(state: CalibrationState, group: Record) -> None:
             mask = 1 << category
             forward = _replay_history(state, group, errors, (first, second), mask, _FIT_GATE_M)
             backward = _replay_history(state, group, errors, (second, first), mask, _FIT_GATE_M)
-            is_partial = _is_partial(forward, backward)
-            overlap.verdict = _ACCEPTED if is_partial else _check_pair(forward, backward)
+            overlap.verdict = _check_current_pair(forward, backward)
             overlap.replay_frame = scene.frame
         x_m, y_m, _, _, _, _, _ = compute_residual(scene, row, other)
         is_distant = x_m**2 + y_m**2 > _MIN_LANE_OFFSET_M**2

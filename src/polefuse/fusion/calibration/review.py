@@ -20,6 +20,7 @@ from polefuse.fusion.calibration.history import (
     find_min_latency,
     find_retested_members,
     has_distinct_support,
+    has_upload,
     is_joint_candidate,
     needs_history,
 )
@@ -154,7 +155,7 @@ def _match_sample(
         monitor = state.monitors[group.pole_rows[second]]
         for index in range(own.row_count):
             match, offset_m = matches[index], shift_m + rotation * own.offsets_m[index]
-            if other.is_complete:
+            if has_upload(other):
                 match.is_in_view |= is_in_view(monitor, offset_m, own.categories[index])
             own_m_s = rotation * own.velocities_m_s[index]
             for row in range(other.row_count * (not match.is_matched)):

@@ -79,7 +79,6 @@ from polefuse.simd.reference import Reference
 
 # Sightings reach this far beyond the intersection's centre.
 _RANGE_MARGIN_M: Final = 35.0
-_MIN_COVERAGE: Final = 0.9
 _LARGE_UPLOAD_TOKENS: Final = 16
 _COMPARISON_PERIOD_FRAMES: Final = 3
 _SETTLED_PERIOD_FRAMES: Final = 6
@@ -419,8 +418,6 @@ def calibrate_frame(
             own_tokens = tokens[pole.token_start : pole.token_end]
             record_summary(monitor, coverage, row)
             is_complete = coverage.new_candidates[row] == 1
-            if coverage.new_candidates[row] > _MIN_COVERAGE:
-                monitor.covered_frame = frame
             # A large upload replaces most sightings, so only those that get compared are needed.
             is_needed = is_due or frame - monitor.upload_frame > period
             is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and not is_complete

@@ -45,6 +45,7 @@ MISALIGNED_RAD: Final = math.radians(2.5)
 MISALIGNED_M: Final = 1.5
 STALE_S: Final = 0.12
 _MAX_NEIGHBOUR_DISTANCE_M: Final = 115.0
+_MIN_COVERAGE: Final = 0.9
 
 
 def _list_neighbours(groups: RecordArray, layout: SectorLayout, members: NDArray[np.int64]) -> None:
@@ -110,8 +111,13 @@ class SectorCalibration:
         self._codec = SnapshotCodec(self._state, layout, members, prior_values)
         publish_groups(self._state, poles)
 
+    def record_coverage(self, frame: int, coverage: Coverage) -> None:
+        """Record which poles would have sent any new candidate of a working sensor in frame."""
+        self._state.monitors["covered_frame"][coverage.new_candidates > _MIN_COVERAGE] = frame
+
     def observe_frame(self, frame: int, fusion: Reference, coverage: Coverage) -> None:
         """Learn from the tokens of frame in the Workspace fusion, once they are fused."""
+        self.record_coverage(frame, coverage)
         calibrate_frame(self._reference, frame, fusion, coverage)
 
     def get_health(self) -> PoleHealth:

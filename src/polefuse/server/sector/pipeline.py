@@ -142,6 +142,7 @@ class SectorPipeline:
             uploads.arrivals,
         )
         coverage = self._planner.compute_coverage(plan, batch)
+        self.fusion.calibration.record_coverage(frame, coverage)
         # An object that such a pole does not send may be one that its failed sensor would see.
         coverage.new_candidates[self.views.find_partly_blind_poles()] = 0
         fused = self.fusion.fuse_frame(

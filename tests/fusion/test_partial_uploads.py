@@ -1,12 +1,12 @@
-"""Two correctly surveyed poles that each see one lane, and upload only part of their view."""
+"""Poles that upload only part of their view need the same evidence for a correction as others."""
 
 import numpy as np
 import pytest
 
 from polefuse.constants import PEDESTRIAN
 from tests.fusion.test_invented_corrections import TwoLaneSite
-from tests.fusion.test_shared_road_users import DURATION_S, generate_lane
-from tests.known_issues.marks import check_precondition, mark_known_issue
+from tests.fusion.test_parallel_streets import create_parallel_site
+from tests.fusion.test_shared_road_users import DURATION_S, StreetSite, generate_lane
 
 
 class BlindRadarSite(TwoLaneSite):
@@ -20,15 +20,14 @@ class BlindRadarSite(TwoLaneSite):
 class SmallBudgetSite(TwoLaneSite):
     """Each pole also sees one pavement, with more pedestrians than its grant has tokens."""
 
-    def __init__(self, seed):
-        super().__init__(seed)
-        self.change_sector(budget_mbit_s=0.012)
+    def __init__(self, seed, shift_m=0j, budget_mbit_s=0.012):
+        super().__init__(seed, shift_m)
+        self.change_sector(budget_mbit_s=budget_mbit_s)
         random = np.random.default_rng(seed)
         for y_m in (8, -12):
             self.users[0] += generate_lane(random, PEDESTRIAN, 1, y_m, 15)
 
 
-@mark_known_issue("partial uploads skip the test of a correction on past traffic")
 @pytest.mark.parametrize("site_class", [BlindRadarSite, SmallBudgetSite])
 def test_adjacent_lanes_with_partial_uploads_keep_their_survey(site_class):
     """Most seeds fail, so the outcome does not depend on any one of them."""
@@ -37,6 +36,24 @@ def test_adjacent_lanes_with_partial_uploads_keep_their_survey(site_class):
         for time_s in range(10, DURATION_S + 1, 10):
             site.run_until(site.convert_time(time_s - 1))
             has_result = any(not item.abstain_reasons[0] for item in site.run_frames(10))
-            check_precondition(has_result, f"seed {seed} has results at {time_s} s")
+            assert has_result, f"seed {seed} has no result at {time_s} s"
             is_misaligned = site.get_fusion().pole_health.is_misaligned
             assert not is_misaligned.any(), f"seed {seed} at {time_s} s"
+
+
+@pytest.mark.parametrize("site_class", [BlindRadarSite, SmallBudgetSite])
+def test_wrong_survey_with_partial_uploads_is_reconciled(site_class):
+    site = site_class(0, 3j)
+    site.run_until(site.convert_time(DURATION_S))
+    assert StreetSite.measure_disagreement(site, 1) < 0.6
+
+
+@pytest.mark.parametrize("seed", [1, 14])
+def test_parallel_streets_at_a_small_budget_keep_their_survey(seed):
+    site = create_parallel_site(seed)
+    site.change_sector(budget_mbit_s=0.024)
+    assert not site.count_errors(50)["faulty_pole"]
+
+
+def test_uploads_that_resemble_a_move_do_not_exclude_a_pole_that_has_never_agreed():
+    assert not SmallBudgetSite(12, budget_mbit_s=0.006).count_errors(55)["faulty_pole"]
