@@ -16,9 +16,10 @@ A first version read a slot's links beyond `link_count`, so every object seemed 
 
 **Cost.** One pass in Python over the sector's objects, in the frame in which the layout changes. It was not timed.
 
-**Open.** Results do not state which poles saw an object. If the owner changes in that very frame, objects get the default shift, and those
-that only the surveyed pole sees are briefly published at their old positions too.
-`test_failover_at_a_survey_moves_the_objects_of_the_surveyed_pole` is expected to fail.
+**At a failover.** Results do not state which poles saw an object. If the owner changed in that very frame, objects got the default shift, and stayed at their old positions for 2 s or more, in complete results.
+If some pole moves differently from the default, the new owner now continues that intersection's objects with a score of at most 0.4. Tokens confirm those that are in place, and the results are incomplete as after a gap.
+In 18 cases, none had false objects, instead of 13. The cost is 5 incomplete results that can lack any road user, or up to about 20 with cameras at 2 Hz.
+`test_failover_at_a_survey_moves_the_objects_of_the_surveyed_pole` shows it.
 
 **Test.** `test_survey_moves_only_the_objects_of_its_poles` and `test_failover_at_a_survey_of_one_pole_does_not_move_the_objects_of_the_other`
 in `tests/sector/test_maintenance.py`.

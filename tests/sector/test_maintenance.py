@@ -167,7 +167,7 @@ def test_survey_moves_only_the_objects_of_its_poles(pole_count, rows, distance_m
             for error in [(6, 0), (0, 25), (0, 180)]
         ),
         (3, [1, 2], 6, 0),
-        (3, [1, 2], 0, 180),  # turn_deg=25 is in tests/known_issues/test_surveys.py.
+        (3, [1, 2], 0, 180),
     ],
 )
 def test_survey_duplicates_no_shared_object(pole_count, rows, distance_m, turn_deg):
@@ -195,6 +195,20 @@ def test_failover_at_a_survey_of_one_pole_does_not_move_the_objects_of_the_other
     cluster = DetectorCluster([[Detector(list_waiting_users)], [Detector(list_nothing)]])
     counts = count_errors_of_a_survey(cluster, list_waiting_users, [1], 6, 0, kills_owner=True)
     assert counts["road_users"] > counts["missed"] and not counts["false"]
+
+
+@pytest.mark.parametrize(("distance_m", "turn_deg"), [(6, 0), (0, 25)])
+def test_failover_at_a_survey_moves_the_objects_of_the_surveyed_pole(distance_m, turn_deg):
+    cluster = DetectorCluster([[Detector(list_nothing)], [Detector(list_waiting_users)]])
+    counts = count_errors_of_a_survey(
+        cluster, list_waiting_users, [1], distance_m, turn_deg, kills_owner=True
+    )
+    assert counts["road_users"] > counts["missed"] and not counts["false"]
+    assert counts["incomplete"] < 8
+    for frame in sorted(cluster.outcomes)[-20:]:
+        outcome = unpack_outcome(cluster.outcomes[frame])
+        object_count = (outcome.objects.scores[: outcome.objects.offsets[1]] >= 0.5).sum()
+        assert outcome.is_incomplete[0] or object_count == len(list_waiting_users(0))
 
 
 def test_pole_that_leaves_its_intersection_while_a_node_is_down_is_no_evidence_for_it():

@@ -2,6 +2,7 @@
 
 import cmath
 import dataclasses
+import math
 from collections.abc import Mapping, Sequence
 from typing import Any, Final, TypeAlias, TypeVar
 
@@ -34,6 +35,8 @@ _SHIFT_TOLERANCE_M: Final = 1.0
 _DUPLICATE_DISTANCE_M: Final = 1.0
 _MIN_CONVERGENCE_M: Final = 0.5
 _CONFIDENT_SCORE: Final = 0.5
+_UNCONFIRMED_SCORE: Final = 0.4
+_TYPICAL_RANGE_M: Final = 25.0  # of an object from its pole
 _Table = TypeVar("_Table", ObjectTable, HazardTable, TokenTable)
 
 
@@ -201,20 +204,26 @@ def _compute_ground_shift_m(old: Intersection, new: Intersection) -> complex:
     return complex(*projection.project_position(old.latitude, old.longitude))
 
 
+def _compute_pole_motions(old: Intersection, new: Intersection) -> list[tuple[complex, float]]:
+    """Return each retained pole's shift relative to the centre, and its turn in degrees."""
+    project_old, project_new = (
+        LocalProjection(item.latitude, item.longitude).project_position for item in (old, new)
+    )
+    old_poles, motions = {pole.id: pole for pole in old.poles}, []
+    for pole in new.poles:
+        if old_pole := old_poles.get(pole.id):
+            shift_m = complex(*project_new(pole.latitude, pole.longitude))
+            shift_m -= complex(*project_old(old_pole.latitude, old_pole.longitude))
+            motions.append((shift_m, math.remainder(pole.heading_deg - old_pole.heading_deg, 360)))
+    return motions
+
+
 def _compute_shift_m(old: Intersection, new: Intersection) -> complex:
     """Return how far a point moves relative to the centre, if it is unknown which poles see it.
 
     It follows a majority of the poles that move together, or else the pole that moves least.
     """
-    project_old, project_new = (
-        LocalProjection(item.latitude, item.longitude).project_position for item in (old, new)
-    )
-    offsets_m = {pole.id: project_old(pole.latitude, pole.longitude) for pole in old.poles}
-    shifts_m = [
-        complex(*project_new(pole.latitude, pole.longitude)) - complex(*offsets_m[pole.id])
-        for pole in new.poles
-        if pole.id in offsets_m
-    ]
+    shifts_m = [shift_m for shift_m, _ in _compute_pole_motions(old, new)]
     majority_shifts_m = [
         shift_m
         for shift_m in shifts_m
@@ -222,6 +231,22 @@ def _compute_shift_m(old: Intersection, new: Intersection) -> complex:
     ]
     ground_m = _compute_ground_shift_m(old, new)
     return min(majority_shifts_m or shifts_m or [ground_m], key=lambda item: abs(item - ground_m))
+
+
+def has_uneven_motion(old: Intersection, new: Intersection) -> bool:
+    """Return whether a pole moves its objects differently from _compute_shift_m."""
+    default_m = _compute_shift_m(old, new)
+    return any(
+        abs(shift_m - default_m) + _TYPICAL_RANGE_M * abs(math.radians(turn_deg))
+        > _SHIFT_TOLERANCE_M
+        for shift_m, turn_deg in _compute_pole_motions(old, new)
+    )
+
+
+def limit_scores(objects: ObjectTable, is_selected: NDArray[np.bool_]) -> ObjectTable:
+    """Return objects, in which those of the selected intersections need tokens to be confident."""
+    limits = np.where(is_selected, _UNCONFIRMED_SCORE, 1).repeat(np.diff(objects.offsets))
+    return objects._replace(scores=np.minimum(objects.scores, limits, dtype=objects.scores.dtype))
 
 
 def _move_objects(

@@ -28,6 +28,7 @@ from polefuse.results.tables import (
 )
 from polefuse.server.sector.layout_changes import (
     ObjectMotions,
+    has_uneven_motion,
     select_intersections,
     transfer_objects,
 )
@@ -125,6 +126,17 @@ class DecidedOutcomes:
         if old == new:
             return outcome.objects
         return transfer_objects(outcome.objects, old, new, motions or {})
+
+    def find_uneven_motions(self, frame: int) -> list[int]:
+        """Return the IDs of the intersections with has_uneven_motion from result_frame to frame."""
+        if self._get_settings is None or self._result_settings is None:
+            return []
+        old = {item.id: item for item in self._result_settings.sector.intersections}
+        return [
+            item.id
+            for item in self._get_settings(frame).sector.intersections
+            if item != old.get(item.id, item) and has_uneven_motion(old[item.id], item)
+        ]
 
     def extract_hazards(self, intersection_ids: NDArray[np.int64]) -> HazardTable | None:
         """Return the hazards of result_frame, if its intersections are intersection_ids."""

@@ -27,7 +27,11 @@ from polefuse.results.tables import (
 from polefuse.server.sector.bundles import SectorBundles
 from polefuse.server.sector.collection import FrameCollection
 from polefuse.server.sector.evidence import ViewReports
-from polefuse.server.sector.layout_changes import ObjectMotions, compute_object_motions
+from polefuse.server.sector.layout_changes import (
+    ObjectMotions,
+    compute_object_motions,
+    limit_scores,
+)
 from polefuse.server.sector.outcomes import DecidedOutcomes
 from polefuse.server.sector.resumption import Resumptions
 from polefuse.server.sector.status import SectorCounters
@@ -209,11 +213,17 @@ class SectorPipeline:
             self.views.inherit_flags()
             was_incomplete = outcomes.find_incomplete_results(self.layout.intersection_ids)
             self._resumptions.inherit_flags(was_incomplete, outcomes.resumed_frame)
-            objects = outcomes.extract_objects(frame, self._compute_object_motions())
+            motions = self._compute_object_motions()
+            objects = outcomes.extract_objects(frame, motions)
+            # Without motions, only tokens can show which objects a new survey has moved.
+            moved_ids = [] if motions else outcomes.find_uneven_motions(frame)
+            is_uncertain = np.isin(self.layout.intersection_ids, moved_ids)
+            is_uncertain &= np.diff(objects.offsets) > 0
+            objects = limit_scores(objects, is_uncertain)
             hazards = outcomes.extract_hazards(self.layout.intersection_ids)
             self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
             has_result = outcomes.find_results(self.layout.intersection_ids)
-            self._resumptions.record_results(outcomes.result_frame, has_result)
+            self._resumptions.record_results(outcomes.result_frame, has_result & ~is_uncertain)
         self.predecessor = None
         if fused_frame is not None and frame - fused_frame > _MAX_PLANNER_IDLE_FRAMES:
             self._planner = SectorPlanner(self.layout, self._bundle, self._policy, self.fusion)
