@@ -11,7 +11,10 @@ If one of them matches five road users and 75% of the moving sightings, and two 
 
 **Cost.** Up to two more votes per sample, for one pole and for each inconsistent one, if their sightings are unmatched.
 
-**Still open.** A pole with a single partner is not excluded. A reflection about the line between two poles fits either of them; for a range scale, one witness was not tried.
+**A single partner.** A scale about one pole differs from the inverse scale about the other by a shift, which grows with their distance. If that shift exceeds 3 m, one witness suffices.
+With two poles, 12 of 12 wrong scales were excluded, after 15 to 39 s, instead of none. The correct pole never was.
+
+**Still open.** That wait for five shared road users is long. A mirrored pole with a single partner is not excluded, since a reflection about the line between two poles fits either of them.
 Other distortions, such as that of a wide lens, still need misses in seven directions.
 
-**Tests.** `test_distorted_pole_is_excluded_until_its_repair`, and the expected failure `test_distorted_pole_with_one_partner_is_excluded`.
+**Tests.** `tests/fusion/test_distorted_poles.py`, and the expected failure `test_distorted_pole_with_one_partner_is_excluded`.

@@ -16,7 +16,12 @@ It still applies to a shift while there is evidence of a latency.
 | A share of 50% instead of 75% | No change at the sites that stayed uncorrected. |
 | No exception for evidence of a latency | At 3 of 8 sites, a late pole was shifted 10 m along the lane before its latency was confirmed. |
 
-**Still open.** A move soon after a correction across the lanes, before eight road users have confirmed it, needs five road users, and occlusion can prevent that.
-Two of the 15 sites took 25 s and over 39 s for such a move. With cars alone, 4 of 8 took over 34 s; 4 did so before the review, too.
+**Second cause.** After a correction across the lanes, the misses from before it still counted, so the poles did not count as agreeing. The next correction therefore had to match the traffic from before the move.
+
+**Second fix.** Vehicles that drive side by side have one direction, so tracks that match in both directions rule out joined lanes. A first correction that joined lanes cannot explain resets the counts.
+Of 16 sites with such a correction, 10 instead of 8 were corrected within 10 s of the move, and one more within 24 s.
+
+**Still open.** Five of the 16 took over 45 s. One had no first correction. At four, the first had turned both poles, [which equals the shift](bug-wrong-survey-attributed-to-correct-pole.md). The search then missed the move or found it late,
+or the poles had not yet agreed.
 
 **Tests.** `test_corrected_pole_that_moves_is_corrected_again`, and the expected failure `test_pole_that_moves_soon_after_a_correction_across_the_lanes_is_corrected_again`.

@@ -43,6 +43,6 @@ accuracy fell from 92.6 to 82.7. Partial uploads without contradictions are ther
 | A quarter are 300 ms late | 89.6 | 90.0 |
 | A quarter move by 30 m | 83.6 | 80.9 |
 
-A move of 30 m is reported after a median of 3.2 s instead of 2.7 s.
+A move of 30 m is reported after a median of 3.2 s instead of 2.7 s. With 8 more seeds and no fault, mAP stayed at 97.0, and accuracy fell from 92.7 to 92.2.
 
 **Tests.** `tests/fusion/test_partial_uploads.py`.

@@ -24,9 +24,10 @@ vehicles sideways. Such a shift took 8 to 35 s in light traffic. Road users are 
 A correction that the first 14 s of traffic support, as at the one other site, is [withdrawn](calibration-review.md) when later traffic refutes it.
 Until then, no data separates it from the correction of a wrong survey.
 
-**Still open.** The check does not apply to partial uploads, for which no fix was attempted. The samples do not survive a takeover.
+**Still open.** Lanes with identical traffic are joined, as `test_lanes_whose_vehicles_all_drive_side_by_side_keep_their_survey` shows. No fix is possible while it is identical: the tokens
+equal those of one lane and a wrong survey. With 30 s of identical arrivals, 12 of 12 sites were joined, for 19 to 73 s of 90. The samples do not survive a takeover.
 
-Later finds in this check: [a pole that is off](bug-third-pole-off-disables-history-check.md), [occlusion](bug-occlusion-blocks-first-correction.md),
+Later finds in this check: [partial uploads](bug-partial-uploads-move-correct-poles.md), [a pole that is off](bug-third-pole-off-disables-history-check.md), [occlusion](bug-occlusion-blocks-first-correction.md),
 [drift](bug-adjacent-lanes-unreported-drift.md), [parallel streets](bug-parallel-streets-shift-correct-poles.md) and [pavements](bug-pavements-laid-on-each-other.md).
 
 **Tests.** `test_poles_that_watch_adjacent_lanes_keep_their_survey`, and `test_wrong_survey_on_one_street_is_reconciled` for the opposite case.

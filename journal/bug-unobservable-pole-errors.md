@@ -11,5 +11,9 @@ A reviewer model listed these from the journal. Their tests are in `tests/known_
   The 7.6 points of one sector were all in the hazard AP of 13 events ([audit](audit.md)), where one event is worth 2.3 points. A tester model saw over 5 points with directional cameras, which was not reproduced.
 - K50, the dense crowd. Hidden people have no token, and the result is marked incomplete.
 
-**Not attempted:** a latency that starts on all poles at once (K46), which each pole's own view could show; K48 and K49, which were not measured again; K43, a detector's error rate;
+**Failed attempt:** a latency that starts on all poles at once (K46). A prototype looked for a jump in time in each pole's own view: two fast vehicles that fall back by one lag, at two poles within 0.8 s.
+In four runs of 25 intersections with 8 s of latency, it found 15 to 18 onsets. It missed the end of 6 to 10 of those, and reported up to 2 onsets at other times. A constant latency cannot be observed,
+so each such error would mark punctual poles as late for good. A latency that grows or ends gradually has no jump.
+
+**Not attempted:** K48 and K49, which were not measured again; K43, a detector's error rate;
 the bus of K52 and T5; and the loosened tests T6, T20 and T21.

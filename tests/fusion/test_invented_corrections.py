@@ -119,12 +119,18 @@ def test_knocked_pole_is_corrected(turn_deg, shift_m, field_deg, has_gap):
     np.testing.assert_allclose(health.offset_xy_m @ [1, 1j], shift_m * is_knocked, atol=0.6)
 
 
-def test_adjacent_lanes_whose_first_vehicles_drive_side_by_side_end_with_their_survey():
+def create_side_by_side_site():
+    """For 30 s, both lanes have identical traffic."""
     site, switch_step = TwoLaneSite(0), 30 / STEP_S
     users = [user for user in site.users[0] if user.first_step >= switch_step]
     for user in site.users[0]:
         if user.first_step < switch_step and user.positions_m[0].imag > -3.4:
             users += [user, user._replace(positions_m=[item - 3.3j for item in user.positions_m])]
     site.users[0] = users
+    return site
+
+
+def test_adjacent_lanes_whose_first_vehicles_drive_side_by_side_end_with_their_survey():
+    site = create_side_by_side_site()
     site.count_errors(85)
     assert not site.count_errors(90)["faulty_pole"]

@@ -44,14 +44,16 @@ def check_latency_after_correction(seed, shift_m, turn_deg):
 
 
 @pytest.mark.parametrize(
-    ("seed", "shift_m", "turn_deg"), [(0, 3 + 1j, 20), (3, 3 + 1j, 20), (3, 3, 5), (3, 4j, 0)]
+    ("seed", "shift_m", "turn_deg"),
+    [(0, 3 + 1j, 20), (3, 3 + 1j, 20), (3, 3, 5), (3, 4j, 0), (0, 4j, 0), (13, 4j, 0)],
 )
 def test_corrected_pole_that_moves_is_corrected_again(seed, shift_m, turn_deg):
     check_move_after_correction(seed, shift_m, turn_deg)
 
 
 @pytest.mark.parametrize(
-    ("seed", "shift_m", "turn_deg"), [(0, 3 + 1j, 20), (2, 3 + 1j, 20), (0, 4j, 0), (1, 3, 5)]
+    ("seed", "shift_m", "turn_deg"),
+    [(0, 3 + 1j, 20), (2, 3 + 1j, 20), (3, 3 + 1j, 20), (0, 4j, 0), (1, 3, 5)],
 )
 def test_corrected_pole_that_becomes_late_is_excluded_alone(seed, shift_m, turn_deg):
     check_latency_after_correction(seed, shift_m, turn_deg)

@@ -153,3 +153,21 @@ def test_wrong_survey_is_reconciled_although_half_of_the_road_users_are_occluded
     site.count_errors(DURATION_S)
     assert site.measure_disagreement(1) < 0.6
     assert site.get_fusion().pole_health.is_misaligned.any()
+
+
+@pytest.mark.parametrize(("seed", "shift_m", "turn_deg"), [(1, 42, 0), (2, -30, 0), (4, -65, 2)])
+def test_large_shift_along_a_crowded_street_is_corrected(seed, shift_m, turn_deg):
+    site = StreetSite(seed, generate_street(seed, 10, 12), lambda *_: True, (0,) * 4)
+    site.move_pole(1, shift_m, turn_deg)
+    site.run_until(site.convert_time(20))
+    assert site.get_fusion().pole_health.is_misaligned.tolist() == [False, True, False, False]
+    assert site.measure_disagreement(1) < 0.6
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_shift_that_equals_a_common_turn_of_two_poles_is_reported_as_ambiguous(seed):
+    site = StreetSite(seed, generate_street(seed, 8, 3), lambda *_: True, (2, 2))
+    site.move_pole(seed % 2, 4j, 0)
+    site.run_until(site.convert_time(40))
+    assert site.get_fusion().pole_health.is_misaligned.any()
+    assert site.get_fusion().calibration.find_ambiguous_poles().all()

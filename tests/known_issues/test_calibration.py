@@ -1,10 +1,10 @@
 """Corrections of poles whose survey is right, and wrong surveys that stay uncorrected."""
 
+import pytest
+
 from tests.fusion.test_distorted_poles import DistortedSite, check_exclusion
-from tests.fusion.test_second_faults import (
-    check_latency_after_correction,
-    check_move_after_correction,
-)
+from tests.fusion.test_invented_corrections import create_side_by_side_site
+from tests.fusion.test_second_faults import check_move_after_correction
 from tests.fusion.test_shared_road_users import (
     DURATION_S,
     StreetSite,
@@ -22,24 +22,26 @@ def test_occluded_street_with_a_survey_error_across_the_lanes_is_reconciled():
     assert site.measure_disagreement(1) < 0.6
 
 
-@mark_known_issue("after a recent shift across the lanes, a second fault needs five road users")
+@mark_known_issue("until two poles have agreed, the traffic before a move refutes its correction")
 def test_pole_that_moves_soon_after_a_correction_across_the_lanes_is_corrected_again():
-    check_move_after_correction(0, 4j, 0)
+    check_move_after_correction(12, 4j, 0)
 
 
-@mark_known_issue("one member's matches confirm the latency of several")
-def test_late_pole_among_occluded_poles_is_excluded_alone():
-    check_latency_after_correction(3, 3 + 1j, 20)
+@mark_known_issue("a range scale needs five road users, and a reflection needs two other poles")
+@pytest.mark.parametrize("distortion_name", ["long", "mirrored"])
+def test_distorted_pole_with_one_partner_is_excluded(distortion_name):
+    check_exclusion(DistortedSite(1, distortion_name, pole_count=2))
 
 
-@mark_known_issue("a distortion needs two other poles as witnesses")
-def test_distorted_pole_with_one_partner_is_excluded():
-    check_exclusion(DistortedSite(1, "long", pole_count=2))
+@mark_known_issue("no hypothesis has a large shift and turn, and a crowd matches by chance")
+def test_reversed_pole_that_is_far_along_a_crowded_street_is_reported():
+    site = StreetSite(7, generate_street(7, 10, 12), lambda *_: True, (0,) * 4)
+    site.move_pole(1, 25, 180)
+    site.run_until(site.convert_time(30))
+    health = site.get_fusion().pole_health
+    assert health.is_misaligned[1] or health.is_inconsistent[1]
 
 
-@mark_known_issue("a large shift along a crowded street is not reported for 45 s")
-def test_pole_that_is_42_m_along_a_crowded_street_is_reported():
-    site = StreetSite(1, generate_street(1, 10, 12), lambda *_: True, (0,) * 4)
-    site.move_pole(1, 42, 0)
-    site.run_until(site.convert_time(20))
-    assert site.get_fusion().pole_health.is_misaligned[1]
+@mark_known_issue("a wrong survey of two poles that see one lane gives the same tokens")
+def test_lanes_whose_vehicles_all_drive_side_by_side_keep_their_survey():
+    assert not create_side_by_side_site().count_errors(60)["faulty_pole"]

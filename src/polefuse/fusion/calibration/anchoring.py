@@ -174,6 +174,10 @@ def anchor_group(state: CalibrationState, group: Record, frame: int, elapsed_s: 
     all_moved_log_odds = group.movement_log_odds[:count].min()
     has_all_moved = all_moved_log_odds > MOVED_EVIDENCE
     group.is_ambiguous = surveyed_count < (count if has_all_moved else count / 2)
+    # A turn of both poles may be a shift of either, unless other groups have it too.
+    is_turned_pair = count == 2 and find_corrected_members(group, errors) == all_mask
+    is_shared = score_heading(state.sector[0], errors[COMMON, HEADING]) > 0
+    group.is_ambiguous |= is_turned_pair and not (has_all_moved or is_shared)
     if cost < _MIN_COST and not group.is_ambiguous:
         return
     mask = _select_component(state, group)

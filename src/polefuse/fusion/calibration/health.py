@@ -10,7 +10,11 @@ from typing import Final
 
 from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE, expire_movement
 from polefuse.fusion.calibration.field_of_view import add_miss, compute_visibility, is_in_view
-from polefuse.fusion.calibration.history import ALL_CATEGORIES_MASK, find_agreed_members, has_agreement
+from polefuse.fusion.calibration.history import (
+    ALL_CATEGORIES_MASK,
+    find_agreed_members,
+    has_agreement,
+)
 from polefuse.fusion.calibration.matching import (
     get_category,
     get_origin,

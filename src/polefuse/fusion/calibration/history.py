@@ -128,6 +128,7 @@ class _Replay(NamedTuple):
     divergence_ratio: float  # per track
     is_partial: bool  # most samples that the other pole uploaded are incomplete
     is_coincidental: bool
+    is_two_way: bool  # vehicle tracks match in opposite directions
 
 
 @internal_kernel
@@ -261,11 +262,12 @@ def _compute_residual(
 ) -> tuple[complex, float]:
     """Return the residual of other's row against row index of own, and their interval."""
     interval_s = own.ages_s[index] - other.ages_s[row] + transform.lag_s
-    velocity_m_s = complex(own.velocities_m_s[index])
+    # These do not depend on row, so a loop over rows computes them once.
+    offset_m = transform.shift_m + transform.rotation * own.offsets_m[index]
+    velocity_m_s = transform.rotation * own.velocities_m_s[index]
     if velocity_m_s == 0:  # a new slot has no velocity yet
-        velocity_m_s = other.velocities_m_s[row] * transform.rotation.conjugate()
-    offset_m = own.offsets_m[index] + velocity_m_s * interval_s
-    return other.offsets_m[row] - transform.shift_m - transform.rotation * offset_m, interval_s
+        velocity_m_s = complex(other.velocities_m_s[row])
+    return other.offsets_m[row] - offset_m - velocity_m_s * interval_s, interval_s
 
 
 @internal_kernel
@@ -298,7 +300,7 @@ def _fit_shift(
     """Return transform, shifted by the mean of the moving objects' residuals below gate_m."""
     total_m, count = 0j, 0
     for position, sample in enumerate(own):
-        for index in range(sample.row_count):
+        for index in range(sample.row_count * (gate_m > 0)):
             if sample.velocities_m_s[index] != 0:
                 row, residual_m = _find_nearest(transform, sample, index, other[position])
                 if row >= 0 and abs(residual_m) < gate_m:
@@ -371,6 +373,7 @@ def _replay_history(
     support = match_count = contradiction_count = complete_excess = 0
     track_support = track_count = divergence_count = matched_sample_count = 0
     moving_count = decoy_count = 0
+    track_velocity_m_s, is_two_way = 0j, False
     for step in range(count):
         position = (group.sample_count + step) % count
         own, other = own_samples[position], other_samples[position]
@@ -400,6 +403,10 @@ def _replay_history(
                 own.match_counts[index] += 1
                 if own.match_counts[index] == _MIN_TRACK_SAMPLES:
                     track_support, track_count = track_support + score, track_count + 1
+                    if category == VEHICLE_CATEGORY:
+                        velocity_m_s = complex(own.velocities_m_s[index])
+                        is_two_way |= (velocity_m_s * track_velocity_m_s.conjugate()).real < 0
+                        track_velocity_m_s = velocity_m_s
             elif has_upload(other) and is_in_view(monitor, offset_m, category):
                 own.miss_counts[index] = 1 + (previous.miss_counts[last] if last >= 0 else 0)
                 contradiction_count += own.miss_counts[index] >= _MIN_MISS_COUNT
@@ -414,6 +421,7 @@ def _replay_history(
         divergence_count / max(track_count, 1),
         complete_excess < 0,
         has_decoys and 2 * match_count < moving_count,
+        is_two_way,
     )
 
 
@@ -822,9 +830,21 @@ def has_distinct_support(state: CalibrationState, group: Record, member_mask: in
             replay = _replay_history(state, group, errors, (first, second), mask, 0.0)
             sample_count = replay.matched_sample_count
             is_distinct = 2 * replay.support > (1 + _DISTINCT_SAMPLE_SUPPORT) * sample_count
+            is_distinct |= replay.is_two_way  # vehicles that drive side by side have one direction
             if is_distinct and replay.support >= _MIN_SUPPORT and not replay.is_coincidental:
                 return True
     return False
+
+
+@internal_kernel
+def reset_overlap_counts(group: Record, member_mask: int) -> None:
+    """Forget the matches and misses from before a correction of the members in member_mask."""
+    for second in range(group.member_count):
+        for first in range(second):
+            if _is_pair_changed(group, member_mask, first, second):
+                for category in range(CATEGORY_COUNT):
+                    overlap = _get_pair_overlap(group, first, second, category)
+                    overlap.shared_count = overlap.matched_count = 0.0
 
 
 @internal_kernel

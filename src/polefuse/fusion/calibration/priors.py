@@ -22,7 +22,7 @@ USUAL_SIGMAS: Final = np.array([0.2, 0.2, math.radians(0.4), 0.012, 0.004, 0.05,
 _COMMON_SIGMAS: Final = np.array([1e-3, 1e-3, math.radians(0.1), 1e-4, 0.003, 0.08, 0.06])
 _GROSS_SIGMAS: Final = np.array([4.0, 4.0, 1.0, 0.5, 0.08, 1.0, 0.5])
 # A pole that needs a larger correction is excluded. The first two limit each axis.
-MAX_DISPLACEMENT_M: Final = 40.0
+MAX_DISPLACEMENT_M: Final = 80.0
 MAX_DEVIATIONS: Final = np.array([*[MAX_DISPLACEMENT_M] * 2, math.inf, 10.0, 0.15, 3.0, 1.2])
 # A pole that lags more than this is excluded, because its objects may have braked or turned since.
 MAX_LATENCY_S: Final = 0.5

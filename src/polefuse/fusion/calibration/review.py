@@ -445,19 +445,23 @@ def _mirror_samples(state: CalibrationState, group: Record, member: int) -> None
 
 
 @kernel
-def _has_two_witnesses(
+def _has_witnesses(
     state: CalibrationState, group: Record, errors: Errors, member: int, requirement: _Requirement
 ) -> bool:
-    """Return whether member's matches under errors meet requirement, and involve two other poles.
+    """Return whether member's matches under errors meet requirement, and fit no other pole's fault.
 
-    One is not enough: a reflection about the line between two poles fits either of them.
+    That takes two other poles, since a reflection about the line between two poles fits either of
+    them. One suffices for a range scale, if scaling about that pole would give other positions.
     """
     if not _has_support(state, group, errors, member, ~(1 << member), requirement):
         return False
+    scale = math.exp(errors[member, RANGE_SCALE] - group.current.errors[member, RANGE_SCALE])
     witness_count = 0
     for other in range(group.member_count):
         if other != member and not state.monitors[group.pole_rows[other]].is_excluded:
-            witness_count += _has_support(state, group, errors, member, 1 << other, _COUNT_WITNESS)
+            baseline_m = compute_transform(group, errors, member, other).shift_m
+            if _has_support(state, group, errors, member, 1 << other, _COUNT_WITNESS):
+                witness_count += 2 if abs((scale - 1) * baseline_m) > 2 * _TOLERANCE_M else 1
     return witness_count >= 2
 
 
@@ -475,17 +479,17 @@ def is_distorted(state: CalibrationState, group: Record, member: int) -> bool:
     _fit_column(state, group, errors, member, RANGE_SCALE)
     log_scale = errors[member, RANGE_SCALE] - group.current.errors[member, RANGE_SCALE]
     is_scaled = abs(log_scale) > _MIN_LOG_SCALE
-    if is_scaled and _has_two_witnesses(state, group, errors, member, _REPLACE_SURVEY):
+    if is_scaled and _has_witnesses(state, group, errors, member, _REPLACE_SURVEY):
         return True
     _restore_survey(group, errors, member, other_mask)
     # A reflection about the path of a road user preserves its matches.
     if _has_support(state, group, group.current.errors, member, other_mask, _CONFIRM_FAULT):
         return False
     _mirror_samples(state, group, member)
-    is_mirrored = _has_two_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
+    is_mirrored = _has_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
     if not is_mirrored:
         _fit_column(state, group, errors, member, HEADING)
-        is_mirrored = _has_two_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
+        is_mirrored = _has_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
     _mirror_samples(state, group, member)
     return is_mirrored
 
@@ -545,23 +549,29 @@ def check_delays(state: CalibrationState, group: Record, errors: Errors) -> bool
     """
     current, active_mask = group.current.errors, _find_active_members(state, group)
     least_s = find_min_latency(group, errors, active_mask)
-    delayed_mask, delayed_excess, is_excluding = 0, 0, False
+    delayed_mask = delayed_excess = excluded_mask = 0
     for member in range(group.member_count):
         if active_mask >> member & 1:
             latency_s = _get_latency(group, errors, member) - least_s
             is_delayed = latency_s > _get_latency(group, current, member) + _MIN_DELAY_S
             delayed_mask |= is_delayed << member
             delayed_excess += 1 if is_delayed else -1
-            is_excluding |= is_delayed and latency_s > MAX_LATENCY_S
+            excluded_mask |= (is_delayed and latency_s > MAX_LATENCY_S) << member
     if not delayed_mask:
         return True
     is_retested = _rests_on_retested_members(state, group, delayed_mask)
     is_retested = is_retested and _may_join_lanes(state, group, delayed_mask)
-    if not (delayed_excess > 0 or is_excluding or is_retested):
+    if not (delayed_excess > 0 or excluded_mask or is_retested):
         return True
     requirement = _CONFIRM_SECOND_FAULT if is_retested else _CONFIRM_FAULT
     if not _has_any_support(state, group, errors, delayed_mask, requirement):
         return False
+    # The matches of one pole do not show that the others are late too.
+    for member in range(group.member_count):
+        bit = 1 << member
+        is_tested = excluded_mask & bit != 0 and delayed_mask != bit
+        if is_tested and not _has_support(state, group, errors, member, ~bit, _CONFIRM_FAULT):
+            return False
     # A pole that is late by almost a headway seems to be early.
     for member in range(group.member_count * (delayed_excess > 0)):
         is_reference = (active_mask & ~delayed_mask) >> member & 1

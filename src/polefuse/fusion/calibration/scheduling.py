@@ -25,12 +25,14 @@ from polefuse.fusion.calibration.history import (
     check_candidate_history,
     check_lag_history,
     discard_refuted_pairs,
+    has_distinct_support,
     has_overlap_lead,
     has_shifted_member,
     needs_history,
     postpone_retests,
     record_history,
     replace_shift_by_lag,
+    reset_overlap_counts,
     restrict_latency_change,
     restrict_pose_change,
     schedule_retests,
@@ -270,10 +272,12 @@ def _compare_group(state: CalibrationState, group: Record, frame: int, is_cohere
         for member in range(group.member_count):
             if group.candidate_mask >> member & 1:
                 clear_evidence(monitors[group.pole_rows[member]])
-        is_common = group.candidate_mask == (1 << group.member_count) - 1
+        adopted_mask, is_first_correction = group.candidate_mask, needs_history(group)
         adopt_candidate(group)
-        if is_common:
+        if adopted_mask == (1 << group.member_count) - 1:
             restrict_pose_change(state, group, previous_errors)
+        if is_first_correction and has_distinct_support(state, group, adopted_mask):
+            reset_overlap_counts(group, adopted_mask)
     elif late_mask:
         adopt_lag(sector, group, late_mask, lag_s)
         reset_estimate(current, group)

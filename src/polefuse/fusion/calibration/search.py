@@ -40,6 +40,12 @@ _MAX_OFFSET_M: Final = 12.0
 # A pole with a smaller share of matched sightings is also tried further away, but barely turned.
 _MAX_DISTANT_MATCH_SHARE: Final = 0.45
 _MAX_DISTANT_TURN_RAD: Final = math.radians(10)
+_MAX_DISTANT_OFFSET_M: Final = 40.0
+# In a crowd, random draws rarely pair the same objects, so all pairs also vote for one shift.
+# Each votes for the four grid points around its own shift.
+_GRID_STEP_M: Final = 1.0
+_GRID_SIZE: Final = 2 * round(MAX_DISPLACEMENT_M / _GRID_STEP_M) + 2
+_MIN_VOTE_COUNT: Final = 10  # of the pole's sightings
 _MAX_LATENCY_S: Final = 2.5
 _TOLERANCE_M: Final = 1.5
 _MIN_BASELINE_M: Final = 8.0
@@ -67,6 +73,8 @@ SEARCH_DTYPE: Final = np.dtype(
         # that pole, where each puts the object at the time of the first, and its velocity.
         ("other_members", np.int32, TOKENS_PER_POLE * MAX_SCENE_ROWS),
         ("vectors", np.complex64, (TOKENS_PER_POLE * MAX_SCENE_ROWS, 3)),
+        # By grid point: the number of sightings that voted for it, and the last of them.
+        *((name, np.int8, _GRID_SIZE**2) for name in ("vote_counts", "voters")),
     ]
 )
 
@@ -213,7 +221,7 @@ def _propose_errors(search: Record, group: Record, member: int, kind: int, count
     if math.isnan(turn):
         return 0
     new_origin_m = target_m - (source_m - origin_m) * cmath.rect(1.0, turn)
-    max_offset_m = MAX_DISPLACEMENT_M if kind == _DISTANT_MOTION else _MAX_OFFSET_M
+    max_offset_m = _MAX_DISTANT_OFFSET_M if kind == _DISTANT_MOTION else _MAX_OFFSET_M
     if _measure_length(new_origin_m - surveyed_m) > max_offset_m:
         return 0
     shift_m = (surveyed_m if kind == _ROTATION else new_origin_m) - origin_m
@@ -226,6 +234,32 @@ def _propose_errors(search: Record, group: Record, member: int, kind: int, count
     if _draw_index(search, 2):
         errors[member, LATENCY] = group.priors[member, LATENCY]
     return mask
+
+
+@internal_kernel
+def _propose_voted_shift(search: Record, scene: Record, group: Record, member: int) -> bool:
+    """Give member the shift that matches most of its sightings, if it matches _MIN_VOTE_COUNT."""
+    surveyed_m = get_origin(group, group.priors, member)
+    current_m = get_origin(group, group.current.errors, member) - surveyed_m
+    search.vote_counts[:], search.voters[:] = 0, -1
+    for row in range(scene.starts[member], scene.starts[member + 1]):
+        voter = row - scene.starts[member]
+        for other in range(scene.starts[group.member_count]):
+            x_m, y_m, _, _, _, _, _ = compute_residual(scene, row, other)
+            offset_m = current_m - complex(x_m, y_m)
+            if scene.members[other] != member and _measure_length(offset_m) < MAX_DISPLACEMENT_M:
+                first = int((offset_m.real + MAX_DISPLACEMENT_M) / _GRID_STEP_M) * _GRID_SIZE
+                first += int((offset_m.imag + MAX_DISPLACEMENT_M) / _GRID_STEP_M)
+                for index in (first, first + 1, first + _GRID_SIZE, first + _GRID_SIZE + 1):
+                    search.vote_counts[index] += search.voters[index] != voter
+                    search.voters[index] = voter
+    index = search.vote_counts.argmax()
+    offset_m = _GRID_STEP_M * complex(index // _GRID_SIZE, index % _GRID_SIZE)
+    offset_m -= complex(MAX_DISPLACEMENT_M, MAX_DISPLACEMENT_M)
+    if search.vote_counts[index] < _MIN_VOTE_COUNT:
+        return False
+    move_pole(group, search.errors, member, surveyed_m + offset_m, 0.0)
+    return True
 
 
 @internal_kernel
@@ -316,7 +350,7 @@ def search_errors(
     for kind in range(_DISTANT_MOTION + (matched_count < _MAX_DISTANT_MATCH_SHARE * row_count)):
         if kind == _DISTANT_MOTION:
             project_sightings(scene, group, sightings, group.current.errors, 1 << member)
-            count = _list_correspondences(search, scene, group, member, MAX_DISPLACEMENT_M)
+            count = _list_correspondences(search, scene, group, member, _MAX_DISTANT_OFFSET_M)
         remaining = hypothesis_share * _HYPOTHESIS_COUNTS[kind]
         for _ in range(min(_DRAW_COUNTS[kind], count ** (1 + (kind >= _RIGID_MOTION)) * 2)):
             mask = _propose_errors(search, group, member, kind, count)
@@ -325,6 +359,9 @@ def search_errors(
                 remaining -= 1
                 if remaining <= 0:
                     break
+    project_sightings(scene, group, sightings, group.current.errors, 1 << member)
+    if row_count >= _MIN_VOTE_COUNT and _propose_voted_shift(search, scene, group, member):
+        _score_hypothesis(search, scene, group, sightings, member, 1 << member)
     # A rotation that fits most poles need not apply to the others.
     all_mask = (1 << group.member_count) - 1
     for kept in range(group.member_count * (search.best_mask == all_mask)):
