@@ -142,6 +142,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [unused-founding-blocks-bootstrap](bug-unused-founding-blocks-bootstrap.md),
 [restore-loses-newest-results](bug-restore-loses-newest-results.md),
 [frozen-file-system-blocks-worker](bug-frozen-file-system-blocks-worker.md),
+[restart-after-power-failure-loses-outage](bug-restart-after-power-failure-loses-outage.md),
 [lost-votes-change-a-result](bug-lost-votes-change-a-result.md),
 [mount-under-waiting-node-wipes-votes](bug-mount-under-waiting-node-wipes-votes.md),
 [returned-results-have-one-copy](bug-returned-results-have-one-copy.md),

@@ -78,6 +78,16 @@ def test_power_failure_of_all_nodes_and_poles_is_saved_as_an_outage():
     assert {answer.status for answer in cluster.read_frames(frames)} == {ReadStatus.FOUND}
 
 
+@mark_known_issue("the reports of the poles are kept only in memory")
+def test_power_failure_and_two_later_restarts_are_saved_as_an_outage():
+    cluster = start_cluster()
+    frames = restart_nodes(cluster, NODES[:2])
+    for node in NODES:
+        cluster.start_replica(node, disk=cluster.disks[node])
+        cluster.run_frames(60)
+    assert {answer.status for answer in cluster.read_frames(frames)} == {ReadStatus.FOUND}
+
+
 @mark_known_issue("retention counts only the frames that were served")
 def test_result_expires_on_time_after_an_outage():
     faults = [build_fault(5, 100, FaultKind.PAUSE, node) for node in NODES]

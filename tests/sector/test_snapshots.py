@@ -101,6 +101,21 @@ def test_member_that_returns_late_gets_the_reports_of_the_poles():
     assert read_abstain_reasons(cluster, frames) == {AbstainReason.OUTAGE}
 
 
+@pytest.mark.parametrize("restarted_node", [0, 1])
+@pytest.mark.parametrize("failed_nodes", [(0, 1, 2), (0, 2)])
+def test_restart_before_the_third_member_returns_keeps_the_reports(failed_nodes, restarted_node):
+    cluster = start_cluster()
+    for node in failed_nodes:
+        del cluster.replicas[node]
+    cluster.run_frames(40)
+    frames, cluster.boot_ns = range(cluster.frame - 35, cluster.frame), cluster.now_ns
+    for nodes in (failed_nodes[:-1], [restarted_node], [2]):
+        for node in nodes:
+            cluster.start_replica(node, disk=cluster.disks[node])
+        cluster.run_frames(60)
+    assert read_abstain_reasons(cluster, frames) == {AbstainReason.OUTAGE}
+
+
 def test_poles_confirm_an_outage_that_begins_with_a_sealed_frame():
     cluster = start_cluster()
     cluster.change_sector(replicas=tuple(Replica(node, 0) for node in (0, 1, 3)))

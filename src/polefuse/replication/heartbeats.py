@@ -86,6 +86,8 @@ class Heartbeats:
             self._timeline.clock.add_sample(self._timeline.now, node, summary, echo)
             if self._membership.epochs.items and self._timeline.clock.is_synchronized:
                 self._witnesses.detect_rollbacks()
+                if self._membership.is_current_member(node, summary):
+                    self._witnesses.confirm_resumptions(summary)
             # The first decision takes three fenced votes, so all three disks hold the founding
             # epoch, and the sector cannot be founded again.
             if summary.known_bounds or self._learner.known.bounds:

@@ -19,7 +19,7 @@ from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.membership import Membership
-from polefuse.replication.messages import WitnessReport
+from polefuse.replication.messages import Summary, WitnessReport
 from polefuse.replication.overloads import OverloadRecord
 from polefuse.replication.storage_requests import AcceptRecord, SealRecord
 from polefuse.replication.timeline import Timeline
@@ -109,6 +109,21 @@ class OutageWitnesses:
         reports[membership.node] = self.build_report()
         unknown_frame = learner.known.find_absent(membership.epochs.items[0].first_frame)
         learner.rollbacks.compare_reports(reports, self._losses.record, unknown_frame)
+
+    def confirm_resumptions(self, summary: Summary) -> None:
+        """Extend the poles' reports past each gap that ended under this process and summary's.
+
+        They would otherwise count as reports on an earlier gap once that peer has restarted.
+        """
+        start_frame = max(self.build_report().start_frame, summary.witness.start_frame)
+        served = self._learner.service.frames
+        for granted_frame, frame in self._ungranted_ranges.items():
+            edges = (edge for edge in summary.served_bounds[::2] if edge > granted_frame)
+            resumed_frame = min(edges, default=NO_FRAME)
+            is_current = start_frame <= min(resumed_frame, frame + _TOLERANCE_FRAMES)
+            if is_current and resumed_frame in served:
+                extended_frame = resumed_frame + PLAN_HORIZON_FRAMES
+                self._ungranted_ranges[granted_frame] = max(frame, extended_frame)
 
     def has_majority_rollback(self, frame: int, epoch: Epoch) -> bool:
         """Return whether a voter of frame was rolled back, and another has lost votes too."""
