@@ -1,22 +1,10 @@
-"""The reason that is saved for the frames of an overload."""
+"""The reason that is saved for frames that no replica proposed in time."""
 
-from polefuse.results.packing import unpack_outcome
 from polefuse.results.tables import AbstainReason
-from tests.known_issues.marks import check_precondition, mark_known_issue
-from tests.sector.shared_workers import SharedWorkers
+from tests.known_issues.marks import mark_known_issue
+from tests.sector.test_shedding import pause_two_nodes
 
 
-@mark_known_issue("the member that fills missed frames considers only its own load")
-def test_overload_of_two_nodes_is_not_saved_as_an_outage():
-    workers = SharedWorkers()
-    for worker in workers.workers[:2]:
-        worker.cost_factor = 8.0
-    frames = workers.run_frames(55)
-    workers.set_cost_factor(0.5)
-    workers.run_frames(60)
-    outcomes = [cluster.outcomes.get(frame) for cluster in workers.clusters for frame in frames]
-    outcomes = list(filter(None, outcomes))
-    check_precondition(outcomes, "frames of the overload were delivered")
-    assert AbstainReason.OUTAGE not in {
-        unpack_outcome(item).abstain_reasons[0] for item in outcomes
-    }
+@mark_known_issue("a worker cannot tell a short pause from a wait for CPU time")
+def test_brief_pause_of_two_nodes_is_not_saved_as_an_overload():
+    assert AbstainReason.OVERLOAD not in pause_two_nodes(10)

@@ -137,6 +137,39 @@ def test_overload_of_connected_nodes_is_not_saved_as_an_outage():
     assert AbstainReason.OUTAGE not in reasons
 
 
+@pytest.mark.parametrize(("nodes", "cost_factor"), [((0, 1), 8.0), ((1, 2), 5.0), ((0, 1, 2), 8.0)])
+def test_overload_of_two_nodes_is_not_saved_as_an_outage(nodes, cost_factor):
+    workers = SharedWorkers()
+    for node in nodes:
+        workers.workers[node].cost_factor = cost_factor
+    frames = workers.run_frames(55)
+    workers.set_cost_factor(0.5)
+    workers.run_frames(60)
+    reasons = collect_reasons(workers, frames)
+    assert AbstainReason.OVERLOAD in reasons and AbstainReason.OUTAGE not in reasons
+
+
+def pause_two_nodes(frame_count):
+    """Return the abstain reasons from the middle of a pause of frame_count frames."""
+    workers = SharedWorkers()
+    workers.set_cost_factor(1.0)
+    workers.run_frames(10)
+    all_workers, workers.workers = workers.workers, workers.workers[2:]
+    frames = workers.run_frames(frame_count)
+    workers.workers = all_workers
+    workers.run_frames(50)
+    return collect_reasons(workers, frames[3 : frame_count - 4])
+
+
+def test_pause_of_two_busy_nodes_is_saved_as_an_outage():
+    assert pause_two_nodes(13) == {AbstainReason.OUTAGE}
+
+
+def collect_reasons(workers, frames):
+    outcomes = [cluster.outcomes.get(frame) for cluster in workers.clusters for frame in frames]
+    return {unpack_outcome(packed).abstain_reasons[0] for packed in outcomes if packed}
+
+
 def test_partition_of_overloaded_nodes_is_saved_as_an_outage():
     cluster = start_cluster()
     run_at_frame_share(cluster, 0.5, 15)

@@ -25,6 +25,7 @@ from polefuse.replication.messages import (
     Sealed,
 )
 from polefuse.replication.outbox import Outbox
+from polefuse.replication.overloads import OverloadRecord
 from polefuse.replication.storage_requests import AcceptRecord, LogRecord, PromiseRecord, SealRecord
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import Ballot, Epoch, Span
@@ -55,6 +56,7 @@ class Acceptor:
         learner: Learner,
         writer: VoteWriter,
         losses: DiskLosses,
+        overloads: OverloadRecord,
     ) -> None:
         self._timeline = timeline
         self._membership = membership
@@ -63,6 +65,7 @@ class Acceptor:
         self._learner = learner
         self._writer = writer
         self._losses = losses
+        self._overloads = overloads
         self._votes: list[_Vote] = []
         self._vote_stop = 0  # No vote covers this frame or a later one.
         self._sealed_frame: int | None = None
@@ -138,7 +141,8 @@ class Acceptor:
                 if old_start < stop and start < old_stop and isinstance(record, AcceptRecord)
             ]
             weight = compute_vote_weight(start, self._fence.frame)
-            reply = Promise(message.ballot, start, weight, accepted, self._losses.reported_record)
+            losses, overload_range = self._losses.reported_record, self._overloads.find_range()
+            reply = Promise(message.ballot, start, weight, accepted, losses, overload_range)
             self._cast_vote((node,), vote, reply, is_deferrable=False)
 
     def receive_accept(self, node: int, message: Accept, is_deferrable: bool) -> None:

@@ -31,6 +31,7 @@ class Promise(_Message, frozen=True, tag=2):
     weight: int
     accepted: list[AcceptRecord]
     losses: LossRecord = NO_LOSSES  # of the disk that holds the promise
+    overload_range: tuple[int, int] = (0, 0)  # from the acceptor's OverloadRecord
 
 
 class Accept(_Message, frozen=True, tag=20):

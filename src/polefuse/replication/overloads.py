@@ -4,7 +4,13 @@ from collections.abc import Callable
 from typing import Final
 
 from polefuse.constants import MILLISECOND_NS
-from polefuse.replication.limits import MAX_FRAME, NEVER_NS, PEER_TIMEOUT_NS, ROUND_TIMEOUT_NS
+from polefuse.replication.limits import (
+    HEARTBEAT_INTERVAL_NS,
+    HEARTBEAT_SLACK_NS,
+    MAX_FRAME,
+    NEVER_NS,
+    PEER_TIMEOUT_NS,
+)
 from polefuse.replication.membership import Membership
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import NO_FRAME, Epoch
@@ -14,11 +20,13 @@ from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 _MIN_QUEUE_NS: Final = 10 * MILLISECOND_NS
 # Below this utilization, a delayed heartbeat indicates a pause or a slow link, not an overload.
 _MIN_QUEUED_UTILIZATION: Final = 0.3
+_MAX_UPDATE_INTERVAL_NS: Final = HEARTBEAT_INTERVAL_NS + HEARTBEAT_SLACK_NS
 
 
 class OverloadRecord:
-    """A frame was missed in an overload if this replica has since been busy, and always connected.
+    """A frame was missed in an overload if a member has since been busy, and always connected.
 
+    Promises carry the range of such frames, so that an idle proposer learns of its voters' load.
     convert_outage returns the outcome that replaces an epoch's outage_outcome for such a frame.
     """
 
@@ -35,28 +43,41 @@ class OverloadRecord:
         self._convert_outage = convert_outage
         self._connected_frame = MAX_FRAME  # A quorum has been running and connected since then.
         self._busy_frame = NO_FRAME  # the newest
-        self._update_ns = -NEVER_NS
+        self._resume_ns = -NEVER_NS  # of the worker, at the latest sample
+        self._update_times_ns = timeline.now.monotonic_ns, timeline.now.monotonic_ns  # the last two
+        self.peer_ranges: dict[int, tuple[int, int]] = {}  # from each node's latest promise
 
     def update_state(self) -> None:
         """Sample the load and the connections. Call it with each heartbeat."""
-        membership, now_ns = self._membership, self._timeline.now.monotonic_ns
-        frame, oldest_ns = self._timeline.get_current_frame(), now_ns - PEER_TIMEOUT_NS
-        members = membership.epochs.get_members(frame)
-        if not any(membership.has_sent_since(node, oldest_ns) for node in members):
-            self._connected_frame = MAX_FRAME
-        elif frame < self._connected_frame or now_ns > self._update_ns + ROUND_TIMEOUT_NS:
-            self._connected_frame = frame
-        self._update_ns = now_ns
-        # Utilization misses the time for which messages wait, which heartbeats measure.
-        peers = [membership.peers[node] for node in membership.list_reachable_peers()]
-        has_queue = any(peer.queue_ns > _MIN_QUEUE_NS for peer in peers)
-        is_queued = has_queue and self._load.utilization > _MIN_QUEUED_UTILIZATION
-        if is_queued or self._load.level >= LoadLevel.SATURATED:
-            self._busy_frame = frame
+        self.find_range()
+        self._update_times_ns = self._update_times_ns[1], self._timeline.now.monotonic_ns
 
     def choose_abstain(self, start: int, stop: int, epoch: Epoch) -> bytes:
         """Return the outcome of the unproposed frames [start, stop) in epoch."""
-        self.update_state()
         outcome = self._membership.get_outage_outcome(epoch)
-        is_overload = self._connected_frame < start and stop - 1 <= self._busy_frame
+        ranges = self.find_range(), *self.peer_ranges.values()
+        is_overload = any(first <= start and stop <= end for first, end in ranges)
         return self._convert_outage(outcome) if is_overload else outcome
+
+    def find_range(self) -> tuple[int, int]:
+        """Return the start and the stop of the frames that this replica's load may have cost."""
+        membership, now_ns = self._membership, self._timeline.now.monotonic_ns
+        frame, oldest_ns = self._timeline.get_current_frame(), now_ns - PEER_TIMEOUT_NS
+        resume_ns = self._load.find_resume_ns(now_ns)
+        # Utilization misses the time for which messages wait, which heartbeats measure.
+        peers = [membership.peers[node] for node in membership.list_reachable_peers()]
+        previous_ns, latest_ns = self._update_times_ns
+        lag_ns = max(latest_ns - previous_ns, now_ns - latest_ns) - _MAX_UPDATE_INTERVAL_NS
+        has_queue = max([lag_ns, *(peer.queue_ns for peer in peers)]) > _MIN_QUEUE_NS
+        is_queued = has_queue and self._load.utilization > _MIN_QUEUED_UTILIZATION
+        if is_queued or self._load.level >= LoadLevel.SATURATED:
+            self._busy_frame = frame
+            # A backlog that delays this replica's heartbeats delays its peers' messages as well.
+            oldest_ns = min(oldest_ns, max(previous_ns, resume_ns))
+        members = membership.epochs.get_members(frame)
+        if not any(membership.has_sent_since(node, oldest_ns) for node in members):
+            self._connected_frame = MAX_FRAME
+        elif frame < self._connected_frame or resume_ns > self._resume_ns:
+            self._connected_frame = frame
+        self._resume_ns = resume_ns
+        return self._connected_frame + 1, self._busy_frame + 1

@@ -101,7 +101,7 @@ class Replica:
         self._losses = losses = DiskLosses(timeline, membership, writer, learner.damaged)
         self._overloads = OverloadRecord(timeline, membership, worker_load, convert_outage)
         self._acceptor = acceptor = Acceptor(
-            timeline, membership, outbox, fence, learner, writer, losses
+            timeline, membership, outbox, fence, learner, writer, losses, self._overloads
         )
         self._witnesses = OutageWitnesses(
             timeline,
@@ -505,6 +505,7 @@ class Replica:
         self._acceptor.receive_prepare(node, message)
 
     def _receive_promise(self, node: int, message: messages.Promise) -> None:
+        self._overloads.peer_ranges[node] = message.overload_range
         self._proposer.receive_promise(node, message)
         self._takeovers.observe_promise(message)
 

@@ -13,6 +13,7 @@ from polefuse.constants import (
     SECOND_NS,
 )
 from polefuse.replication.copy_budget import CopyBudget
+from polefuse.replication.limits import NEVER_NS
 
 
 class LoadLevel(IntEnum):
@@ -36,6 +37,8 @@ _SMOOTHING: Final = 0.25
 _USUAL_LAG_NS: Final = 4 * MILLISECOND_NS
 # A worker that takes over a frame expects this multiple of its utilization.
 _FAILOVER_FACTOR: Final = 1.35
+# A worker that finishes no input for this long is paused. With 3% of a core, one took 0.85 s.
+_MIN_PAUSE_NS: Final = 1200 * MILLISECOND_NS
 _MIN_BACKGROUND_SHARE: Final = 0.05
 # With a backlog, frames are skipped if latency is above the first and heading for the second.
 _TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
@@ -68,6 +71,8 @@ class WorkerLoad:
         self.copy_budget = CopyBudget()
         self.busy_ns = 0  # the total since the start
         self._work_end_ns = self._interval_start_ns = self._interval_busy_ns = 0
+        self._record_ns = NEVER_NS  # of the latest record_work
+        self._resume_ns = -NEVER_NS  # the end of the latest pause
         self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
         self._latencies_ns: list[int] = []  # of this interval's decisions
         self._own_decision_ns = 0  # the start of the newest interval with an own decision
@@ -120,8 +125,13 @@ class WorkerLoad:
         margin_ns = _LATEST_FUSION_NS - _TARGET_LATENCY_NS
         return _TARGET_LATENCY_NS + round(margin_ns * max(2 * self.frame_share - 1, 0))
 
+    def find_resume_ns(self, now_ns: int) -> int:
+        """Return the time since which this worker has run without a pause, however slowly."""
+        return now_ns if now_ns - self._record_ns > _MIN_PAUSE_NS else self._resume_ns
+
     def record_work(self, start_ns: int, now_ns: int) -> None:
         """Record that frame work was running or overdue since start_ns. Overlaps count once."""
+        self._resume_ns, self._record_ns = self.find_resume_ns(now_ns), now_ns
         if start_ns < now_ns:
             self.busy_ns += now_ns - max(start_ns, self._work_end_ns)
             self._work_end_ns = now_ns
