@@ -2,6 +2,7 @@ import itertools
 
 import pytest
 
+from benchmarks.loaded_failover import play_failover
 from polefuse.constants import DEADLINE_NS, MILLISECOND_NS
 from polefuse.replication.interface import ReadStatus
 from polefuse.results.packing import unpack_outcome
@@ -124,6 +125,11 @@ def test_overloaded_workers_abstain_on_time_for_the_excess(
     shares = workers.compute_outcome_shares(overloaded_frames)
     assert shares["late"] < 0.05 and shares["result"] > min_result_share
     assert workers.compute_outcome_shares(recovered_frames).keys() == {"result"}
+
+
+def test_survivor_that_loses_a_third_of_its_cpu_time_makes_nothing_late():
+    for node in range(3):
+        assert max(play_failover(1.0, node, 0, slowdown=1.5)[0]) <= DEADLINE_NS
 
 
 def test_overload_of_connected_nodes_is_not_saved_as_an_outage():

@@ -46,7 +46,7 @@ class _OpenFrame(msgspec.Struct, gc=False):
     receivers: tuple[int, ...] = ()  # of its uploads; empty if its plan is unknown
     close_offset_ns: int = LATEST_CLOSE_NS
     due_offset_ns: int = LATEST_CLOSE_NS  # this replica starts no round before it
-    is_owner_suspect: bool = False  # the owner's previous frame was taken over
+    is_owner_suspect: bool = False  # an earlier frame of the owner is being taken over
     progress: tuple[Ballot, int] = (NO_BALLOT, 0)  # the newest ballot and phase that a peer sent
     hold_ns: int = 0  # a takeover is in progress until this time
     attempt_count: int = 0
@@ -108,6 +108,8 @@ class TakeoverScheduler:
             self._outbox.send_message((self._membership.node,), state.prepare)
             state.prepare = None
             has_value = promise.accepted or state.progress[0] != NO_BALLOT
+            if not has_value and self._timing.needs_early_takeovers:
+                self._suspect_silent_owner(frame, state)
             if not has_value and self._timeline.get_age_ns(frame) < DEADLINE_NS:
                 # Fusion overlaps the write of this replica's promise.
                 request = ProposalRequest(frame, is_takeover=True)
@@ -128,9 +130,7 @@ class TakeoverScheduler:
         close_ns = self._timeline.get_capture_ns(span.start) + state.close_offset_ns
         if span.value.author == state.owner:
             self._owner_decision = span.start, now_ns
-        elif not self._membership.has_sent_since(state.owner.node, close_ns):
-            if (following := self._frames.get(span.stop)) and following.owner == state.owner:
-                following.is_owner_suspect, following.due_offset_ns = True, 0
+        elif self._suspect_silent_owner(span.start, state):
             return
         # Like that of a silent owner, a requested decision would measure this replica's timeout.
         if now_ns > close_ns and not state.is_decision_requested:
@@ -162,6 +162,17 @@ class TakeoverScheduler:
         if state.owner is _NO_OWNER and (span := self._learner.cache.get(frame - PLAN_LEAD_FRAMES)):
             state.owner = span.value.next_owner or _NO_OWNER
         return state
+
+    def _suspect_silent_owner(self, frame: int, state: _OpenFrame) -> bool:
+        """Return whether the owner is silent since frame closed. If so, mark its later frames."""
+        close_ns = self._timeline.get_capture_ns(frame) + state.close_offset_ns
+        if not state.receivers or self._membership.has_sent_since(state.owner.node, close_ns):
+            return False
+        for later_frame in range(frame + 1, frame + PLAN_LEAD_FRAMES):
+            if (later := self._frames.get(later_frame)) and later.owner == state.owner:
+                later.is_owner_suspect, later.due_offset_ns = True, 0
+        self.deadline_ns = 0
+        return True
 
     def _take_over_frame(self, frame: int, capture_ns: int) -> int:
         """Start a round for frame, or return the time at which to start it."""
@@ -224,7 +235,7 @@ class TakeoverScheduler:
         if not self._is_standby(frame, state):
             return close_ns + max(timing.timeout_ns, FRAME_PERIOD_NS)
         if self._is_owner_silent(frame, state):
-            return max(close_ns - timing.farthest_round_trip_ns, 0)
+            return max(close_ns - timing.farthest_round_trip_ns - max(timing.work_ns, 0), 0)
         # A result without uploads is the last resort.
         has_uploads = membership.node in state.receivers or not state.receivers
         timeout_ns = timing.timeout_ns if has_uploads else DEADLINE_NS
@@ -258,7 +269,7 @@ class TakeoverScheduler:
         return is_late and owned_frame < frame and now_ns < decision_ns + LATEST_PROPOSAL_NS
 
     def _is_owner_silent(self, frame: int, state: _OpenFrame) -> bool:
-        """Return whether the owner has missed the previous frame, and has sent nothing since."""
+        """Return whether the owner has missed an earlier frame, and is still silent."""
         time_ns = self._timeline.get_capture_ns(frame) - FRAME_PERIOD_NS // 2
         has_sent = self._membership.has_sent_since
         return state.is_owner_suspect and not has_sent(state.owner.node, time_ns)

@@ -77,6 +77,11 @@ class FrameTiming:
         return self.is_overloaded and self._load.has_slack
 
     @property
+    def needs_early_takeovers(self) -> bool:
+        """Whether a failover would queue. On a saturated site, a silent owner is probably slow."""
+        return self._load.has_failover_queues and self._load.level < LoadLevel.SATURATED
+
+    @property
     def _backlog_ns(self) -> int:
         """The time that a request would wait, which also postpones it: it would only add load."""
         return DEADLINE_NS if self.is_overloaded else self._queue_ns

@@ -43,6 +43,9 @@ _MIN_BACKGROUND_SHARE: Final = 0.05
 # With a backlog, frames are skipped if latency is above the first and heading for the second.
 _TARGET_LATENCY_NS: Final = 160 * MILLISECOND_NS
 _LATEST_FUSION_NS: Final = DEADLINE_NS - 25 * MILLISECOND_NS
+# On a busy worker, the votes and the publication of a frame wait behind the work of a failover.
+_LATEST_BUSY_FUSION_NS: Final = DEADLINE_NS - 70 * MILLISECOND_NS
+_CLOSE_MARGIN_NS: Final = 25 * MILLISECOND_NS
 # This rounds to every frame, because cheaper plans and routing may be enough.
 _FIRST_FRAME_SHARE: Final = 0.97
 # While decisions take over _HIGH_LATENCY_NS, frame_share falls by this factor once per plan
@@ -73,6 +76,7 @@ class WorkerLoad:
         self._work_end_ns = self._interval_start_ns = self._interval_busy_ns = 0
         self._record_ns = NEVER_NS  # of the latest record_work
         self._resume_ns = -NEVER_NS  # the end of the latest pause
+        self._takeover_ns = -NEVER_NS  # the latest
         self._sample, self._min_latency_ns = 0.0, 0  # of the previous interval
         self._latencies_ns: list[int] = []  # of this interval's decisions
         self._own_decision_ns = 0  # the start of the newest interval with an own decision
@@ -109,6 +113,11 @@ class WorkerLoad:
         return self.utilization > _THRESHOLDS[LoadLevel.SATURATED]
 
     @property
+    def has_failover_queues(self) -> bool:
+        """Whether the load of a failover would make this worker busy."""
+        return _FAILOVER_FACTOR * self.utilization > _THRESHOLDS[LoadLevel.BUSY]
+
+    @property
     def is_backlogged(self) -> bool:
         """Whether every frame is shed until this worker's decisions are on time again."""
         return self.level is LoadLevel.OVERLOADED and self._own_latency_ns > DEADLINE_NS
@@ -123,7 +132,21 @@ class WorkerLoad:
     def latest_fusion_offset_ns(self) -> int:
         """The offset from capture after which a frame abstains instead of being fused."""
         margin_ns = _LATEST_FUSION_NS - _TARGET_LATENCY_NS
-        return _TARGET_LATENCY_NS + round(margin_ns * max(2 * self.frame_share - 1, 0))
+        offset_ns = _TARGET_LATENCY_NS + round(margin_ns * max(2 * self.frame_share - 1, 0))
+        return min(offset_ns, _LATEST_BUSY_FUSION_NS) if self._is_failing_over else offset_ns
+
+    @property
+    def latest_close_offset_ns(self) -> int:
+        """The offset from capture until which a frame can wait for uploads, and still be fused."""
+        return (
+            _LATEST_BUSY_FUSION_NS if self._is_failing_over else _LATEST_FUSION_NS
+        ) - _CLOSE_MARGIN_NS
+
+    @property
+    def _is_failing_over(self) -> bool:
+        """Whether this worker is busy, and has recently taken a frame over."""
+        is_recent = self._interval_start_ns < self._takeover_ns + _HOLD_NS
+        return is_recent and self.level >= LoadLevel.ECONOMY
 
     def find_resume_ns(self, now_ns: int) -> int:
         """Return the time since which this worker has run without a pause, however slowly."""
@@ -157,6 +180,7 @@ class WorkerLoad:
 
     def record_takeover(self, now_ns: int) -> None:
         """Shed for the load of a failover before it arrives, since plans act only frames later."""
+        self._takeover_ns = now_ns
         if self.level < LoadLevel.ECONOMY:
             self._update_level(now_ns, _FAILOVER_FACTOR * self.utilization)
 

@@ -11,8 +11,6 @@ from polefuse.wire.plan import Plan
 
 # A receiver's batch can be this late, because its worker may be fusing another sector.
 _RELAY_TIMEOUT_NS: Final = 15 * MILLISECOND_NS
-# The longest wait for a first upload, from capture.
-_MAX_WAIT_NS: Final = 2 * FRAME_PERIOD_NS
 
 
 class CloseTimer:
@@ -33,7 +31,7 @@ class CloseTimer:
         latest_offset_ns: int,
     ) -> None:
         self._node, self.collection, self.plan = node, collection, plan
-        self._latest_proposal_ns = collection.capture_ns + min(latest_offset_ns, _MAX_WAIT_NS)
+        self._latest_proposal_ns = collection.capture_ns + latest_offset_ns
         self._is_stalled = False  # no upload had arrived at the planned close
         self._delays_ns, self._relayed_batches_ns = delays_ns, relayed_batches_ns
         self._first_batch_ns = collection.batch_ns

@@ -196,7 +196,7 @@ class FrameProposer:
                 plan,
                 delays_ns,
                 self._ingest.relayed_batches_ns,
-                self._replica.latest_proposal_offset_ns,
+                min(self._replica.latest_proposal_offset_ns, self._load.latest_close_offset_ns),
             )
         return self._close_timer
 
@@ -270,8 +270,8 @@ class FrameProposer:
         is_overload = is_skipping or collection.plan.is_shed
         self._counters.overload_frame_count += is_overload
         self._counters.economy_frame_count += mode != PlanMode.NORMAL
+        is_failover = is_takeover and not collection.has_arrivals
         if grants is not None and is_on_time and collection.frame > pipeline.fusion.newest_frame:
-            is_failover = is_takeover and not collection.has_arrivals
             reason = AbstainReason.FAILOVER if is_failover else AbstainReason.NO_EVIDENCE
             if is_skipping:
                 # With skipped frames in the evidence window, one missing upload is an abstain.
@@ -283,6 +283,7 @@ class FrameProposer:
             outcome = pipeline.fuse_frame(collection, grants, reason)
             self.outcomes.record_proposal(collection.frame, self._pipeline_settings)
         else:
+            is_overload |= not (is_on_time or is_failover) and load.level >= LoadLevel.ECONOMY
             outcome = pipeline.build_abstain(
                 AbstainReason.OVERLOAD if is_overload else AbstainReason.FAILOVER
             )
