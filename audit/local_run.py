@@ -32,14 +32,18 @@ def compute_shift_s(history: History, run_directory: Path) -> float:
     return (pc.min(frames).as_py() - history.frames.start) / 10
 
 
+def write_traces(site_directory: Path, trace_path: Path) -> None:
+    """Write the output of `polefuse trace` for the slowest frames to trace_path."""
+    arguments = (f"--site={site_directory}", "--min-latency-ms=226", "--count=1000")
+    with trace_path.open("wb") as output:
+        subprocess.run((*POLEFUSE, "trace", "--json", *arguments), stdout=output, check=False)
+
+
 async def record_with_traces(options: RecorderOptions, trace_path: Path) -> None:
     """Record the site. During the final reread, write `polefuse trace` output to trace_path."""
     recording = asyncio.create_task(record_site(options))
     await asyncio.wait([recording], timeout=START_DELAY_S + options.duration_s)
-    arguments = (f"--site={options.site_directory}", "--min-latency-ms=226", "--count=1000")
-    with trace_path.open("wb") as output:
-        command = (*POLEFUSE, "trace", "--json", *arguments)
-        await asyncio.to_thread(subprocess.run, command, stdout=output, check=False)
+    await asyncio.to_thread(write_traces, options.site_directory, trace_path)
     await recording
 
 
