@@ -7,6 +7,7 @@ import pytest
 from polefuse.constants import MILLISECOND_NS, SECOND_NS
 from polefuse.replication.copy_budget import CopyBudget
 from polefuse.replication.interface import ReadStatus
+from polefuse.replication.worker_load import LoadLevel, WorkerLoad
 from polefuse.simulation.schedules.checkers import find_violations
 from polefuse.simulation.schedules.cluster import Cluster
 from polefuse.simulation.schedules.schedule import DiskState, FaultKind, Schedule
@@ -48,6 +49,23 @@ def test_copy_leaves_cpu_time_for_live_frames(live_share):
     assert 0.5 < live_share + share_per_rate * max(rates) < 0.65
 
 
+@pytest.mark.parametrize("live_share", [0.2, 0.45, 0.55, 0.6, 0.65])
+def test_copy_by_a_standby_does_not_make_plans_cheaper(live_share):
+    load, request_ns, pending_ns = WorkerLoad(), 0, 0
+    step_ns, cost_ns_per_mebibyte = MILLISECOND_NS, 35 * MILLISECOND_NS
+    for now_ns in range(0, 20 * SECOND_NS, step_ns):
+        if now_ns >= request_ns:
+            byte_count = max(load.copy_budget.start_message(now_ns), FRAME_BYTES)
+            pending_ns += cost_ns_per_mebibyte * byte_count // MEBIBYTE
+            request_ns = load.copy_budget.charge_message(
+                now_ns, now_ns, byte_count, load.copy_share, load.copy_share
+            )
+        pending_ns += round(live_share * step_ns)
+        load.record_work(now_ns - min(pending_ns, step_ns), now_ns)
+        pending_ns = max(pending_ns - step_ns, 0)
+        assert load.level < LoadLevel.ECONOMY
+
+
 def test_copy_yields_to_a_rising_load_but_never_stops():
     rates = measure_rates(4, lambda time_s, rate: 0.9 if time_s >= 6 else 0.0)
     assert rates[6] < rates[5] / 2
@@ -66,6 +84,7 @@ def test_copy_does_not_saturate_a_slow_link():
         (0, {1: 0.6}, True),
         (0, {0: 0.6}, True),
         (2, {2: 0.3}, False),
+        (2, {2: 0.6}, False),
         (2, {2: 0.9}, True),
     ],
 )

@@ -13,9 +13,13 @@ _START_NS: Final = 2 * SECOND_NS
 _MIN_RATE: Final = 1 << 20
 _MAX_RATE: Final = 32 << 20
 # Below this WorkerLoad.copy_share, the rate is halved.
-_RESERVED_SHARE: Final = 0.15
+RESERVED_SHARE: Final = 0.15
 # Above it, the rate grows by this times the spare share, which costs about half of that share.
 _RATE_PER_SPARE_SHARE: Final = 12 << 20
+# A standby's own share is never outdated, so it needs no reserve. It copies at least this times
+# that share, up to _STANDBY_RATE.
+_RATE_PER_STANDBY_SHARE: Final = 30 << 20
+_STANDBY_RATE: Final = 3 << 20
 _ADJUSTMENT_INTERVAL_NS: Final = 500 * MILLISECOND_NS
 # A message uses at least this multiple of its duration, which leaves a slow link or disk idle time.
 _DURATION_FACTOR: Final = 1.5
@@ -39,14 +43,26 @@ class CopyBudget:
             self._rate, self._adjustment_ns = _START_RATE, now_ns + _START_NS
         return min(self._rate * _MESSAGE_INTERVAL_NS // SECOND_NS, MAX_PEER_READ_BYTES)
 
-    def charge_message(self, start_ns: int, now_ns: int, byte_count: int, copy_share: float) -> int:
-        """Account for a message that was requested at start_ns; return when the next one may be."""
+    def charge_message(
+        self,
+        start_ns: int,
+        now_ns: int,
+        byte_count: int,
+        copy_share: float,
+        standby_share: float = 0.0,
+    ) -> int:
+        """Account for a message that was requested at start_ns; return when the next one may be.
+
+        standby_share is this worker's copy_share if it receives as a standby from an idle source.
+        """
         self._copy_share = min(self._copy_share, copy_share)
         if now_ns >= self._adjustment_ns:
-            self._adjust_rate(self._copy_share - _RESERVED_SHARE)
+            self._adjust_rate(self._copy_share - RESERVED_SHARE)
             self._adjustment_ns, self._copy_share = now_ns + _ADJUSTMENT_INTERVAL_NS, 1.0
         duration_ns = round(_DURATION_FACTOR * min(now_ns - start_ns, _MAX_DURATION_NS))
-        cost_ns = max(byte_count * SECOND_NS // self._rate, duration_ns)
+        standby_rate = min(round(_RATE_PER_STANDBY_SHARE * standby_share), _STANDBY_RATE)
+        rate = max(self._rate, standby_rate) if self._rate > _START_RATE else self._rate
+        cost_ns = max(byte_count * SECOND_NS // rate, duration_ns)
         self._available_ns = max(self._available_ns, start_ns) + cost_ns
         return self._available_ns
 

@@ -4,6 +4,7 @@ import functools
 from typing import Final, NamedTuple
 
 from polefuse.constants import REPLICA_COUNT
+from polefuse.replication.copy_budget import RESERVED_SHARE
 from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.history_sources import HistorySources
 from polefuse.replication.learner import Learner
@@ -103,9 +104,16 @@ class HistoryCopier:
         """Charge the latest message, whose write, if it started one, is complete."""
         message = self._message
         self._is_writing = False
-        copy_share = min(self._worker_load.copy_share, message.copy_share)
+        own_share, membership = self._worker_load.copy_share, self._membership
+        copy_share = min(own_share, message.copy_share)
+        is_standby = membership.node in membership.target.members[1:]
+        standby_share = own_share if is_standby and message.copy_share > RESERVED_SHARE else 0.0
         self.deadline_ns = self._worker_load.copy_budget.charge_message(
-            message.start_ns, self._timeline.now.monotonic_ns, self._message_bytes, copy_share
+            message.start_ns,
+            self._timeline.now.monotonic_ns,
+            self._message_bytes,
+            copy_share,
+            standby_share,
         )
 
     def _list_offers(self, missing: FrameSet, lost: FrameSet) -> list[tuple[int, int, int]]:
