@@ -77,6 +77,21 @@ The script also ends before the first timeout of a suspension. Each attempt to r
 **Tests.** `test_lasting_overload_of_twice_the_capacity_gives_abstains_on_time` in `tests/sector/test_shedding.py`,
 `tests/replication/test_suspension.py`, and `test_vote_beyond_the_margin_of_the_clock_bound_is_fenced`.
 
+## More attempts at K4
+
+None ended a change, and none was kept. The cells are the frames delivered of 600, over the test's five seeds.
+
+| Attempt | Frames |
+|---|---|
+| None | 4 to 18 |
+| The schedules report work and latency to `WorkerLoad`, as a server does | 4 to 32 |
+| A member whose heartbeats wait over 250 ms in queues times its takeovers like an overloaded one | 5 to 22 |
+| Such a member starts no round while one of higher priority sends messages | 2 to 31 |
+| The last, with either of the others | 1 to 22 |
+
+Three replicas need about 91% of the core in that test, and an abstain takes as many inputs as a result. So only rounds that decide several frames
+are likely to leave time for a fourth replica.
+
 ## What is left to try
 
 - Detection takes 300 to 700 ms, in which standbys add takeovers. Measuring the wait of each peer message would be faster.
