@@ -37,6 +37,8 @@ LOAD_HOST = REPLICA_COUNT
 TRACE_LEAD_S = 3
 STOPPING_KINDS = ("power_loss", "empty_disk", "restart")
 STOP_TIMEOUT_S = 30
+# A later start could overlap the recovery from the previous fault.
+MAX_FAULT_LAG_S = 1
 
 
 class Fault(NamedTuple):
@@ -196,6 +198,8 @@ def play_faults(options: argparse.Namespace, node_cores: list[list[int]]) -> int
                 break
             sleep_until(origin_s + fault.at_s)
             cluster.check_nodes()
+            if (lag_s := time.time() - origin_s - fault.at_s) > MAX_FAULT_LAG_S:
+                raise SystemExit(f"the fault at {fault.at_s} s would start {lag_s:.1f} s late")
             usage = psutil.cpu_times_percent()
             print(
                 f"{time.time() - origin_s:.3f} s: node {fault.node} {fault.kind} {fault.value}",

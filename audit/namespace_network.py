@@ -9,6 +9,7 @@ import os
 import select
 import struct
 import subprocess
+import threading
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -110,18 +111,14 @@ class NamespaceNetwork:
     def delay_packets(self, host: int, delay_s: float, duration_s: float) -> None:
         """Delay the packets that host sends, and block meanwhile. Not every kernel has netem."""
         queue: deque[tuple[float, bytes]] = deque()
-
-        def forward_packets(end_s: float) -> None:
-            while (now_s := time.monotonic()) < end_s or queue:
-                while queue and queue[0][0] <= now_s:
-                    os.write(self._tunnel, queue.popleft()[1])
-                timeout_s = max((queue[0][0] if queue else end_s) - now_s, 0)
+        with _enter_namespace(self._router):
+            _run_ip(f"rule add iif host{host} table 1")
+            timer = threading.Timer(duration_s, _run_ip, [f"rule delete iif host{host} table 1"])
+            timer.start()
+            while timer.is_alive() or queue:
+                timeout_s = max(queue[0][0] - time.monotonic(), 0) if queue else delay_s
                 if select.select([self._tunnel], [], [], timeout_s)[0]:
                     packet = os.read(self._tunnel, _MAX_PACKET_BYTES)
                     queue.append((time.monotonic() + delay_s, packet))
-
-        with _enter_namespace(self._router):
-            _run_ip(f"rule add iif host{host} table 1")
-            forward_packets(time.monotonic() + duration_s)
-            _run_ip(f"rule delete iif host{host} table 1")
-            forward_packets(time.monotonic() + delay_s)
+                while queue and queue[0][0] <= time.monotonic():
+                    os.write(self._tunnel, queue.popleft()[1])
