@@ -110,13 +110,17 @@ def sample_row_stream():
     return sorted(split_outcome(sample_outcome(), 7).extract_contents().items())
 
 
+# Pole protocol 4 kept the plaintext of uploads. A later version requires a new peer protocol.
+RELAYED_POLE_VERSION = (
+    LEGACY_POLE_PROTOCOL_VERSION if POLE_PROTOCOL_VERSION == 4 else POLE_PROTOCOL_VERSION
+)
 FORMATS = {
     f"pole protocol {POLE_PROTOCOL_VERSION}": sample_pole_protocol,
     f"peer protocol {PEER_PROTOCOL_VERSION}": lambda: [
         describe_types(messages.Message, RelayMessage, SectorSettings, Configuration, Vote),
         describe_types(GossipMessage),
         # Replicas exchange plans and outcomes, and relay the plaintext of what poles send.
-        [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, LEGACY_POLE_PROTOCOL_VERSION],
+        [frame_plan.FORMAT_VERSION, rows.FORMAT_VERSION, RELAYED_POLE_VERSION],
     ],
     f"plan {frame_plan.FORMAT_VERSION}": lambda: describe_types(
         frame_plan.FramePlan, frame_plan.Boot

@@ -42,7 +42,7 @@ async def generate_empty_road(intersection):
         await asyncio.sleep(0.1)
 
 
-async def replace_primary():
+async def replace_primary(token):
     mocks, port = await start_mock_controllers(3), find_free_port()
     client, url = build_client(generate_empty_road), f"http://{HOST}:{port}"
 
@@ -52,7 +52,7 @@ async def replace_primary():
             for key, mock in enumerate(mocks)
         ]
         return asyncio.create_task(
-            drive_controllers(client, controllers, listen_token=TOKEN, **options)
+            drive_controllers(client, controllers, listen_token=token, **options)
         )
 
     async def wait_for_only_writer(community):
@@ -66,7 +66,8 @@ async def replace_primary():
     primary = start_adapter("primary", listen_address=(HOST, port))
     standby = start_adapter("standby", primary_url=url)
     await wait_for_only_writer(b"primary")
-    async with aiohttp.request("GET", f"{url}/metrics", headers=HEADERS) as response:
+    headers = HEADERS if token else {}
+    async with aiohttp.request("GET", f"{url}/metrics", headers=headers) as response:
         metrics = await response.text()
     for name, key in (("fail_safe", 2), ("writing", 0)):
         labels = f'controller="{HOST}:{mocks[key].port}",groups="vehicle-1",intersection="{key}"'
@@ -78,8 +79,9 @@ async def replace_primary():
     assert not primary.done() and not standby.done()
 
 
-def test_standby_writes_only_while_the_primary_does_not():
-    asyncio.run(replace_primary())
+@pytest.mark.parametrize("token", [None, TOKEN])
+def test_standby_writes_only_while_the_primary_does_not(token):
+    asyncio.run(replace_primary(token))
 
 
 async def take_over_second_file():

@@ -193,3 +193,10 @@ def test_unknown_policy_is_named():
 def test_invalid_parameter_is_named(name, value):
     with pytest.raises(InputError, match=name):
         read_parameters(GrantRules, {name: value})
+
+
+def test_budget_that_buys_nothing_is_unspent():
+    sector = StaticSector()
+    sector.add_ring(0, 20, 0.1)
+    plan = [sector.plan_next_frame(100_000) for _ in range(5)][-1]
+    assert plan.byte_limits.sum() < 50_000

@@ -106,6 +106,7 @@ def test_close_rule_waits_longer_only_for_a_worse_radio():
     assert all(np.median(item.close_offsets_ns) <= TARGET_CLOSE_NS for item in results[:2])
     perfect_ns, _, straggler_ns = (np.percentile(item.close_offsets_ns, 97) for item in results)
     assert perfect_ns <= TARGET_CLOSE_NS < 1.5 * TARGET_CLOSE_NS < straggler_ns <= LATEST_CLOSE_NS
+    assert (np.diff([np.mean(item.close_offsets_ns) for item in results]) > 0).all()
     assert max(results[2].close_offsets_ns) <= LATEST_CLOSE_NS
     assert np.median(results[2].close_offsets_ns) > 1.5 * TARGET_CLOSE_NS
     for result, max_late_percent in zip(results, (0.5, 4, 2), strict=True):

@@ -152,6 +152,24 @@ def test_view_that_repeats_for_long_is_frozen_and_no_evidence():
     assert cluster.get_status().frozen_poles == tuple(range(8))
 
 
+@pytest.mark.parametrize(("bundle", "budget_mbit_s"), [("compact", 1.6), ("dense", 0.3)])
+def test_frozen_pole_is_not_fused_after_three_frames_and_is_reported(bundle, budget_mbit_s):
+    cluster, images = start_cluster(bundle=bundle, budget_mbit_s=budget_mbit_s), {}
+    cluster.filter_view = lambda pole, view: view if pole else images.setdefault(pole, view)
+    assert list_fused_poles(cluster.run_frames(10)[3:]) == set(range(1, 8))
+    assert cluster.get_status().frozen_poles == (0,)
+    cluster.filter_view = lambda pole, view: view
+    assert 0 in list_fused_poles(cluster.run_frames(20))
+    assert cluster.get_status().frozen_poles == ()
+
+
+def test_evidence_of_10_hz_sensors_without_latency_is_at_most_200_ms_old():
+    cluster = start_cluster()
+    cluster.filter_uplink = lambda item: None if cluster.frame % 10 < 4 else RADIO_DELAY_NS
+    results = [item for item in cluster.run_frames(40) if not item.abstain_reasons[0]]
+    assert set(list_ages_ms(results)) == {0, 100, 200}
+
+
 @pytest.mark.parametrize(("delay_ms", "expected_age_ms"), [(40, 0), (115, 100), (380, 400)])
 def test_view_of_a_slow_encoder_is_used_with_its_true_age(delay_ms, expected_age_ms):
     cluster = start_cluster()

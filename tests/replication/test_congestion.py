@@ -99,6 +99,10 @@ def test_lagging_standby_neither_fuses_nor_preempts_a_frame():
     assert count_late_frames(trace, 4, 15) == 0
     assert all(outcome.startswith(b"<result") for outcome in trace.proposed_frames)
     assert not any(" Reject(" in line for line in log)
+    # Only the first step of a takeover runs, and the third member makes no promise.
+    prepares = [line for line in log if " Prepare(" in line]
+    assert len(prepares) <= len(pauses) and all("1 -> 2 Prepare(" in line for line in prepares)
+    assert not any(" Promise(" in line for line in log)
     assert set(list_authors(trace, 4, 15)) == {0}
 
 

@@ -7,6 +7,7 @@ from types import FunctionType
 import pytest
 
 from polefuse.constants import DEADLINE_NS, SECOND_NS
+from polefuse.replication.framing import DISK_BLOCK_BYTES
 from polefuse.replication.interface import ReadStatus
 from polefuse.replication.vote_log import VOTE_FILE_NAMES
 from polefuse.simulation.schedules.checkers import find_violations, index_first_deliveries
@@ -86,6 +87,8 @@ def test_standby_takes_over_and_the_primary_returns_after_its_warm_up():
     assert get_status_at(cluster, 10, 1).takeover_count == 3
     trace = run_cluster(cluster)
     assert (list_authors(trace, 3, 8), list_authors(trace, 9, 10)) == ({1}, {0})
+    # The warm-up of 3 s ends at 8 s, and the handover takes three frames.
+    assert {item.decision.author.node for item in list_deliveries(trace, 8, 9)[3:]} == {0}
 
 
 @pytest.mark.parametrize("duration_s", [0.03, 0.2, 0.6, 5])
@@ -130,6 +133,16 @@ def test_outage_of_days_is_filled_in_seconds_and_a_few_kilobytes():
     votes = [re.sub(b"\0{256,}", b"", files.pop(name)) for name in VOTE_FILE_NAMES]
     assert sum(map(len, [*files.values(), *votes])) < 20_000
     assert_on_time(run_cluster(cluster), resume_s + 1, resume_s + 2)
+
+
+def test_padded_vote_files_are_no_larger_after_an_outage_of_days_than_of_seconds():
+    sizes = []
+    for outage_s in (10, 5 * DAY_S):
+        faults = [build_fault(3, outage_s, FaultKind.CRASH, node) for node in range(3)]
+        cluster = build_cluster(*faults, is_single_fault=False)
+        assert get_status_at(cluster, outage_s + 5, 2).missing_frame_count == 0
+        sizes.append(sum(map(cluster.disks[2].get_size, VOTE_FILE_NAMES)))
+    assert sizes[1] <= sizes[0] + DISK_BLOCK_BYTES
 
 
 def test_history_survives_the_loss_of_every_disk_in_turn():

@@ -2,8 +2,10 @@
 
 import pytest
 
+from polefuse.constants import SECOND_NS
 from polefuse.replication import storage
 from polefuse.server.sector.settings import SectorSettings
+from polefuse.simulation.recording import expectations
 from polefuse.simulation.schedules.__main__ import ScheduleKind, check_seed
 from polefuse.simulation.schedules.sectors import Severity, find_violations, generate_scenario
 from polefuse.simulation.virtual.replica_process import ReplicaProcess
@@ -95,3 +97,34 @@ def test_no_single_fault_postpones_an_added_intersection(fault, expected_frame, 
     events = [{"kind": "add_intersections", "count": 1, "at_s": 1}, fault]
     document = {"duration_s": 8, "site": {"intersections": 2}, "events": events}
     assert find_violations(document, Severity.ONE_NODE)["P1"].endswith(f"frame {expected_frame}")
+
+
+def test_accident_of_clocks_excuses_no_missing_outcome(monkeypatch):
+    step = {"kind": "skew_clock", "offset_ms": 3.6e6, "at_s": 0.5, "duration_s": 0.3}
+    events = [{"kind": "add_intersections", "count": 1, "at_s": 1}]
+    events += [step | {"node": node} for node in range(3)]
+    document = {"duration_s": 8, "site": {"intersections": 2}, "events": events}
+    assert find_violations(document, Severity.ACCIDENT) == {}
+    monkeypatch.setattr(ReplicaProcess, "set_target", lambda *_: None)
+    assert "P1" in find_violations(document, Severity.ACCIDENT)
+
+
+@pytest.mark.parametrize("round_trips_ms", [0, [10, 30, 60], [60, 30, 10]])
+@pytest.mark.parametrize(("returned_node", "paused_node"), [(2, 0), (1, 0), (0, 1)])
+@pytest.mark.parametrize("interval_s", [1, 5])
+def test_fault_soon_after_the_return_of_another_node_makes_nothing_late(
+    interval_s, returned_node, paused_node, round_trips_ms, monkeypatch
+):
+    # The two faults then share no frame, so every late outcome violates P1.
+    monkeypatch.setattr(expectations, "_NODE_RECOVERY_NS", SECOND_NS // 2)
+    document = {
+        "duration_s": 5 + interval_s,
+        "site": {"intersections": 2},
+        "cluster": {"zones": 3, "zone_round_trip_ms": round_trips_ms, "workers_per_node": 1},
+        "model": {"bundle": "dense"},
+        "events": [
+            {"kind": "kill_node", "node": returned_node, "at_s": 1, "duration_s": 2},
+            {"kind": "pause_node", "node": paused_node, "at_s": 3 + interval_s, "duration_s": 1},
+        ],
+    }
+    assert find_violations(document, Severity.ONE_NODE) == {}

@@ -102,13 +102,17 @@ def test_vehicles_wander_and_three_in_ten_change_lane_over_25_m():
 
 def test_drivers_brake_at_up_to_4_5_m_s2():
     _, frames = record_unscripted(ROUGH._replace(jaywalkers_per_intersection=0))
-    tracks = itertools.chain(*(split_tracks(frames, index) for index in range(BUS + 1)))
+    tracks = list(itertools.chain(*(split_tracks(frames, index) for index in range(BUS + 1))))
     # The last step of a stop drops up to 0.1 m/s more, so steps that end at rest are left out.
     speeds = [abs(get_velocities(track)) for track in tracks]
     decelerations = np.concatenate([-10 * np.diff(values)[values[1:] > 0] for values in speeds])
     # A box's centre also slows down as it enters a curve, by up to 0.7 m/s2.
     assert np.percentile(decelerations[decelerations > 1], 99.5) == pytest.approx(4.5, abs=0.15)
     assert decelerations.max() < 5.2
+    is_moving = np.concatenate([values[1:] > 0 for values in speeds])
+    turns_rad = np.concatenate([np.diff(track["heading_rad"]) for track in tracks])[is_moving]
+    straight = decelerations[(decelerations > 1) & (abs(turns_rad) < 0.01)]
+    assert np.percentile(straight, 99.8) == pytest.approx(4.5, abs=0.15)
 
 
 def test_drivers_do_not_avoid_hazards_in_turns():

@@ -84,10 +84,11 @@ def check_read_statuses(trace: Trace) -> Iterator[str]:
     """No read calls a saved frame missing or expires it early, and every final read succeeds."""
     first_deliveries = index_first_deliveries(trace)
     skews = [fault for fault in trace.schedule.faults if fault.kind is FaultKind.SKEW_CLOCK]
-    # A group that starts with wrong clocks and then follows their step serves the live frames
-    # of both times at once.
+    # Known issue: a group that follows fast clocks counts the live frames that it skips as served.
+    lead_frames = max([0, *(-(-fault.amount // FRAME_PERIOD_NS) for fault in skews)])
     has_wrong_majority = len({fault.node for fault in skews}) > 1
-    retention_frames = trace.schedule.retention_frames - has_wrong_majority * LIVE_FRAMES
+    skipped_frames = min(lead_frames, LIVE_FRAMES) if has_wrong_majority else 0
+    retention_frames = trace.schedule.retention_frames - skipped_frames
     for reread in trace.rereads:
         frame, status = reread.answer.first_frame, reread.answer.status
         delivery = first_deliveries.get(frame)

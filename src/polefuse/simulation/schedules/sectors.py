@@ -17,6 +17,7 @@ _LAST_EVENT_S: Final = 5
 # The lower budgets bind for eight poles.
 _BUDGETS_MBIT_S: Final = (0.03, 0.06, 0.12, 0.5, 20)
 _DURATIONS_S: Final = (0.03, 0.12, 0.3, 0.7, 2)
+_LOST_DISK_STATES: Final = ("stale", "empty", "corrupted")
 
 
 class Severity(Enum):
@@ -24,7 +25,7 @@ class Severity(Enum):
 
     ONE_NODE = "one_node"  # all promises hold
     ANY_NODES = "any_nodes"  # at most one disk loses data; results are late only while two fail
-    ACCIDENT = "accident"  # several disks or clocks at once; results may stop and rereads fail
+    ACCIDENT = "accident"  # several disks or clocks at once; lost disks may stop the sector
 
 
 def draw_node_fault(random: Random) -> Table:
@@ -77,10 +78,12 @@ def generate_scenario(seed: int) -> tuple[Table, Severity]:
 def find_violations(document: Table, severity: Severity) -> dict[str, str]:
     """Play document, and return each promise's first violation that severity does not excuse."""
     report = build_report(summarize_scenario(parse_scenario(document), process_count=1))
+    loss_count = sum(event.get("disk") in _LOST_DISK_STATES for event in document["events"])
+    may_stop = severity is Severity.ACCIDENT and loss_count > 1
     violations: dict[str, str] = {}
     for item in report.violations:
         needs_restore = item.promise == "P1" or item.description == NOT_REREAD_DESCRIPTION
-        if not (needs_restore and severity is Severity.ACCIDENT):
+        if not (needs_restore and may_stop):
             violations.setdefault(item.promise, f"{item.description}: {item.first_occurrence}")
     return violations
 
@@ -116,7 +119,7 @@ def _draw_node_faults(random: Random, severity: Severity) -> list[Table]:
     faults, may_lose_disk = [], severity is not Severity.ACCIDENT
     for _ in range(1 if severity is Severity.ONE_NODE else random.randint(1, 6)):
         fault = draw_node_fault(random)
-        if fault.get("disk") in ("stale", "empty", "corrupted"):
+        if fault.get("disk") in _LOST_DISK_STATES:
             fault["disk"], may_lose_disk = fault["disk"] if may_lose_disk else "power_loss", False
         node = random.choice(("primary:0", "primary:0", "standby:0"))
         faults.append(fault | {"node": node, "duration_s": random.choice(_DURATIONS_S)})
