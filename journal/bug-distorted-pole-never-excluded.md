@@ -11,10 +11,11 @@ If one of them matches five road users and 75% of the moving sightings, and two 
 
 **Cost.** Up to two more votes per sample, for one pole and for each inconsistent one, if their sightings are unmatched.
 
-**A single partner.** A scale about one pole differs from the inverse scale about the other by a shift, which grows with their distance. If that shift exceeds 3 m, one witness suffices.
-With two poles, 12 of 12 wrong scales were excluded, after 15 to 39 s, instead of none. The correct pole never was.
-
-**Still open.** That wait for five shared road users is long. A mirrored pole with a single partner is not excluded, since a reflection about the line between two poles fits either of them.
+**Still open.** A pole with a single partner is not excluded. A reflection about the line between two poles fits either of them.
 Other distortions, such as that of a wide lens, still need misses in seven directions.
 
-**Tests.** `tests/fusion/test_distorted_poles.py`, and the expected failure `test_distorted_pole_with_one_partner_is_excluded`.
+**Failed attempt.** A scale about one pole differs by a shift from the inverse scale about the other, so one witness was accepted if that shift exceeded 3 m. With two poles, 12 of 12 wrong scales were
+then excluded, after 15 to 39 s. But a scale also lays one lane or pavement on a parallel one: a correct pole was excluded for 56 s at 1 of 48 healthy sites. The change was undone, and
+`test_chance_matches_under_a_range_scale_exclude_no_pole` has that site.
+
+**Tests.** `test_distorted_pole_is_excluded_until_its_repair`, and the expected failure `test_distorted_pole_with_one_partner_is_excluded`.

@@ -32,12 +32,12 @@ class DistortedSite(DetectionSite):
         return detections
 
 
-def check_exclusion(site, timeout_s=30):
+def check_exclusion(site):
     for time_s in range(1, 50):
         site.run_until(site.convert_time(time_s))
         weights = site.get_fusion().pole_health.weights
         assert np.delete(weights, 1).all(), time_s
-        assert time_s < timeout_s or weights[1] == 0, time_s
+        assert time_s < 30 or weights[1] == 0, time_s
 
 
 @pytest.mark.parametrize("distortion_name", DISTORTIONS)
@@ -45,15 +45,6 @@ def check_exclusion(site, timeout_s=30):
 def test_distorted_pole_is_excluded_until_its_repair(seed, distortion_name):
     site = DistortedSite(seed, distortion_name)
     check_exclusion(site)
-    site.distortion_name = None
-    site.run_until(site.convert_time(65))
-    assert site.get_fusion().pole_health.weights.all()
-
-
-@pytest.mark.parametrize("distortion_name", ["long", "short"])
-def test_wrong_range_scale_of_a_pole_with_one_partner_is_excluded_until_its_repair(distortion_name):
-    site = DistortedSite(1, distortion_name, pole_count=2)
-    check_exclusion(site, timeout_s=45)
     site.distortion_name = None
     site.run_until(site.convert_time(65))
     assert site.get_fusion().pole_health.weights.all()

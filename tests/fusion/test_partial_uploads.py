@@ -57,3 +57,7 @@ def test_parallel_streets_at_a_small_budget_keep_their_survey(seed):
 
 def test_uploads_that_resemble_a_move_do_not_exclude_a_pole_that_has_never_agreed():
     assert not SmallBudgetSite(12, budget_mbit_s=0.006).count_errors(55)["faulty_pole"]
+
+
+def test_chance_matches_under_a_range_scale_exclude_no_pole():
+    assert not SmallBudgetSite(505).count_errors(50)["faulty_pole"]

@@ -1,7 +1,5 @@
 """Corrections of poles whose survey is right, and wrong surveys that stay uncorrected."""
 
-import pytest
-
 from tests.fusion.test_distorted_poles import DistortedSite, check_exclusion
 from tests.fusion.test_invented_corrections import create_side_by_side_site
 from tests.fusion.test_second_faults import check_move_after_correction
@@ -27,10 +25,9 @@ def test_pole_that_moves_soon_after_a_correction_across_the_lanes_is_corrected_a
     check_move_after_correction(12, 4j, 0)
 
 
-@mark_known_issue("a range scale needs five road users, and a reflection needs two other poles")
-@pytest.mark.parametrize("distortion_name", ["long", "mirrored"])
-def test_distorted_pole_with_one_partner_is_excluded(distortion_name):
-    check_exclusion(DistortedSite(1, distortion_name, pole_count=2))
+@mark_known_issue("a distortion needs two other poles as witnesses")
+def test_distorted_pole_with_one_partner_is_excluded():
+    check_exclusion(DistortedSite(1, "long", pole_count=2))
 
 
 @mark_known_issue("no hypothesis has a large shift and turn, and a crowd matches by chance")

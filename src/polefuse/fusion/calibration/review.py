@@ -445,23 +445,19 @@ def _mirror_samples(state: CalibrationState, group: Record, member: int) -> None
 
 
 @kernel
-def _has_witnesses(
+def _has_two_witnesses(
     state: CalibrationState, group: Record, errors: Errors, member: int, requirement: _Requirement
 ) -> bool:
-    """Return whether member's matches under errors meet requirement, and fit no other pole's fault.
+    """Return whether member's matches under errors meet requirement, and involve two other poles.
 
-    That takes two other poles, since a reflection about the line between two poles fits either of
-    them. One suffices for a range scale, if scaling about that pole would give other positions.
+    One is not enough: a reflection about the line between two poles fits either of them.
     """
     if not _has_support(state, group, errors, member, ~(1 << member), requirement):
         return False
-    scale = math.exp(errors[member, RANGE_SCALE] - group.current.errors[member, RANGE_SCALE])
     witness_count = 0
     for other in range(group.member_count):
         if other != member and not state.monitors[group.pole_rows[other]].is_excluded:
-            baseline_m = compute_transform(group, errors, member, other).shift_m
-            if _has_support(state, group, errors, member, 1 << other, _COUNT_WITNESS):
-                witness_count += 2 if abs((scale - 1) * baseline_m) > 2 * _TOLERANCE_M else 1
+            witness_count += _has_support(state, group, errors, member, 1 << other, _COUNT_WITNESS)
     return witness_count >= 2
 
 
@@ -479,17 +475,17 @@ def is_distorted(state: CalibrationState, group: Record, member: int) -> bool:
     _fit_column(state, group, errors, member, RANGE_SCALE)
     log_scale = errors[member, RANGE_SCALE] - group.current.errors[member, RANGE_SCALE]
     is_scaled = abs(log_scale) > _MIN_LOG_SCALE
-    if is_scaled and _has_witnesses(state, group, errors, member, _REPLACE_SURVEY):
+    if is_scaled and _has_two_witnesses(state, group, errors, member, _REPLACE_SURVEY):
         return True
     _restore_survey(group, errors, member, other_mask)
     # A reflection about the path of a road user preserves its matches.
     if _has_support(state, group, group.current.errors, member, other_mask, _CONFIRM_FAULT):
         return False
     _mirror_samples(state, group, member)
-    is_mirrored = _has_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
+    is_mirrored = _has_two_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
     if not is_mirrored:
         _fit_column(state, group, errors, member, HEADING)
-        is_mirrored = _has_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
+        is_mirrored = _has_two_witnesses(state, group, errors, member, _CONFIRM_REFLECTION)
     _mirror_samples(state, group, member)
     return is_mirrored
 
