@@ -87,6 +87,24 @@ def test_owner_that_misses_the_permit_revives_no_replaced_survey():
     assert not counts["false"]
 
 
+def test_node_that_missed_the_end_of_a_restore_costs_a_later_change_no_result():
+    cluster = start_cluster()
+    copies = back_up_nodes(cluster)
+    cluster.change_sector(budget_mbit_s=2.0)
+    start_from_copies(cluster, copies)
+    send_permits(cluster)
+    wait_for_outcome(cluster)
+    del cluster.replicas[2]
+    cluster.run_frames(200)
+    first, second = cluster.all_intersections
+    cluster.change_sector(intersections=(shift_north(first, 0.2), second))
+    cluster.start_replica(1)
+    cluster.start_replica(2, disk=cluster.disks[2])
+    outcomes = cluster.run_frames(120)
+    assert len(outcomes) > 100
+    assert sum(AbstainReason.OUTAGE in outcome.abstain_reasons for outcome in outcomes) == 0
+
+
 def block_restored_move(cluster, copies, **changes):
     """Restore copies after node 3 has replaced node 2, and kill node 3 as service resumes."""
     del copies[2]

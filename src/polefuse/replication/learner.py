@@ -121,9 +121,16 @@ class Learner:
             self._writer.write_record(epochs.build_record(self.known))
 
     def merge_restore(self, revision: int) -> None:
-        """Adopt a peer's pending restore with revision, once the target is at least as new."""
-        target, restored = self._membership.target, self._membership.epochs.restored_target
-        if (restored.revision if restored else 0) < revision <= target.revision:
+        """Adopt a peer's pending restore with revision, once the target is at least as new.
+
+        A target that follows the restore's own epoch is an ordinary change.
+        """
+        target, epochs = self._membership.target, self._membership.epochs
+        restored = epochs.restored_target
+        if not (restored.revision if restored else 0) < revision <= target.revision:
+            return
+        revisions = [epoch.configuration.revision for epoch in epochs.items]
+        if revisions and not any(revision <= item < target.revision for item in revisions):
             self.record_restore(target)
 
     def merge_stale_frames(self, bounds: list[int]) -> None:
