@@ -291,6 +291,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [damaged-configurations-verify-each-other](bug-damaged-configurations-verify-each-other.md),
 [cut-off-node-denies-new-intersection](bug-cut-off-node-denies-new-intersection.md),
 [lost-pole-key-reused](bug-lost-pole-key-reused.md),
+[given-up-sector-cannot-be-added-again](bug-given-up-sector-cannot-be-added-again.md),
+[no-op-change-trusts-stale-node](bug-no-op-change-trusts-stale-node.md),
+[outdated-node-refuses-valid-token](bug-outdated-node-refuses-valid-token.md),
 [old-access-list-in-use](bug-old-access-list-in-use.md),
 [survey-id-with-space-adds-pole](bug-survey-id-with-space-adds-pole.md),
 [distant-revision-of-another-line](bug-distant-revision-of-another-line.md),

@@ -29,3 +29,12 @@ attempted. A root rotation ends a stolen node's keys.
 A design: the root stays in the site directory, which derives one secret per sector, and the pole keys from that. `access.json` holds each secret encrypted for the
 certificates of the sector's three nodes. Moving a replica adds a recipient, and only a rotation of that sector excludes the former one. Moving an intersection needs new
 keys on its poles. An existing site adopts it with a root rotation.
+
+No smaller change works. A pole's cipher is symmetric, so a node that can authenticate a pole can also forge it, and `replace-node` or `rebalance` may give any node any sector.
+A node therefore either holds every key beforehand, or receives a sector's keys when it joins. The second is a new key distribution:
+
+- A move would need the root key and the joining node's public key. Today the admin token suffices, also when a dead node must be replaced.
+- It would change the site and the access list together, while a round decides only one of them.
+- A former member keeps what it has learned, so each move would also need new files on the sector's poles. Only signatures avoid that, and one has 64 bytes, as much as a whole hello.
+
+Withholding the root key only from spare nodes would pass the test, but any node with one sector would still derive all keys.

@@ -14,6 +14,7 @@ from polefuse.errors import InputError
 
 POLE_KEY_BYTES: Final = 16
 ROOT_KEY_BYTES: Final = 32
+TOKEN_PREFIX: Final = "pf_"
 
 Role = Literal["subscriber", "admin"]
 
@@ -54,7 +55,7 @@ def hash_token(token: str) -> str:
 
 def create_token(name: str, role: Role) -> tuple[str, ApiToken]:
     """Return a random bearer token and its entry for the access list."""
-    token = f"pf_{secrets.token_urlsafe(32)}"
+    token = TOKEN_PREFIX + secrets.token_urlsafe(32)
     return token, ApiToken(name, role, hash_token(token))
 
 

@@ -25,7 +25,7 @@ from polefuse.config.revisions import (
     seal_released_revision,
 )
 from polefuse.config.revocations import Revocations
-from polefuse.config.site import Record
+from polefuse.config.site import Record, Site
 from polefuse.config.votes import (
     Proposal,
     Vote,
@@ -96,6 +96,8 @@ class ConfigurationStore:
             the loss of directory. It is not adopted at once, since a restore may give it up.
         revocations: Those that were made without a round, or on another line of access lists.
         enforced_access: The access list in use, restricted by revocations.
+        added_sector_ids: The sectors that were added with this node as a member while it had
+            host_directory. Its host records therefore show whether they have started.
         host_bundle_directory: The directory for the bundles that this copy needs.
     """
 
@@ -115,6 +117,9 @@ class ConfigurationStore:
         self._forks = _load_optional_file(self._forks_path, AccessForks) or AccessForks()
         self._saved_forks = self._forks
         self._saved_revocations = Revocations()
+        self._added_path = host_directory / "added-sectors" / hash_content(key)
+        self.added_sector_ids = _load_optional_file(self._added_path, frozenset[int]) or frozenset()
+        self._saved_added_ids = self.added_sector_ids
         self._reserve = DiskReserve(directory)
         self._saved: Configuration | None = None
         self.configuration = installed
@@ -169,6 +174,7 @@ class ConfigurationStore:
                 continue
             self.is_verified |= part == "access" and is_decided(offered.access)
             if merged != self.configuration:
+                self.added_sector_ids |= self._list_added_sectors(merged.site)
                 self._use_configuration(merged)
         if conflicts:
             raise conflicts[0]
@@ -206,6 +212,9 @@ class ConfigurationStore:
         if self._forks != self._saved_forks:
             save_host_record(self._forks_path, self._forks)
             self._saved_forks = self._forks
+        if self.added_sector_ids != self._saved_added_ids:
+            save_host_record(self._added_path, self.added_sector_ids)
+            self._saved_added_ids = self.added_sector_ids
         has_new_revocations = self.revocations != self._saved_revocations
         if not self.is_verified or (configuration is self._saved and not has_new_revocations):
             return
@@ -281,6 +290,15 @@ class ConfigurationStore:
                 _RESERVED_COPY_COUNT * self._path.stat().st_size
                 + _RESERVED_BYTES_PER_REPLICA * (replica_count + 1)
             )
+
+    def _list_added_sectors(self, site: Site) -> set[int]:
+        """Return the IDs of this node's sectors that are new in site, unless it is catching up."""
+        current = self.configuration.site
+        is_recovering = self.has_lost_revisions or self.get_vote().lacks_earlier_votes
+        if is_recovering or site.revision != current.revision + 1:
+            return set()
+        own_ids = {sector.id for sector in site.sectors if self._node in sector.node_ids}
+        return own_ids - {sector.id for sector in current.sectors}
 
     def _mark_host_vote(self, lacks_earlier_votes: bool) -> None:
         vote = replace(self._host_vote.vote, lacks_earlier_votes=lacks_earlier_votes)

@@ -13,7 +13,7 @@ import msgspec
 
 from polefuse.config.configuration import derive_node_token
 from polefuse.config.node_proofs import NODE_PROOF_HEADER
-from polefuse.config.site import Node, Site
+from polefuse.config.site import Node
 from polefuse.config.votes import is_quorum
 from polefuse.errors import InputError
 from polefuse.name_resolution import HostResolver
@@ -87,8 +87,8 @@ class ConfigurationSynchronizer:
         self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
         self._decisions: set[Decision] = set()
         self._served_tag: str | None = None  # of the latest peer that awaited no restore
-        # The latest one, with its site revision and its monotonic expiry time.
-        self._site_check: tuple[asyncio.Task[bool], int, float] | None = None
+        # The latest one, with its configuration's checksum and its monotonic expiry time.
+        self._site_check: tuple[asyncio.Task[bool], str, float] | None = None
 
     @property
     def has_serving_peer(self) -> bool:
@@ -119,12 +119,12 @@ class ConfigurationSynchronizer:
                     log_warning("configuration_refused", peer=self._node_id, error=error)
 
     async def is_site_current(self) -> bool:
-        """Return whether a quorum of the voters serves no later site revision than this node."""
+        """Return whether a quorum of the voters serves no later revision than this node."""
         configuration, now_s = self._get_configuration(), time.monotonic()
-        task, revision, expiry_s = self._site_check or (None, 0, 0.0)
-        if task is None or revision != configuration.site.revision or now_s > expiry_s:
+        task, checksum, expiry_s = self._site_check or (None, "", 0.0)
+        if task is None or checksum != configuration.checksum or now_s > expiry_s:
             task = self._start_request(self._check_site_revision(configuration))
-            self._site_check = task, configuration.site.revision, now_s + _SITE_CHECK_LEASE_S
+            self._site_check = task, configuration.checksum, now_s + _SITE_CHECK_LEASE_S
         return await asyncio.shield(task)
 
     def _start_request(self, request: Coroutine[None, None, bool]) -> asyncio.Task[bool]:
@@ -141,7 +141,7 @@ class ConfigurationSynchronizer:
         while not is_quorum(weights, agreeing):
             if remaining:
                 node = remaining.pop()
-                request = self._confirm_site_revision(node, configuration.site)
+                request = self._confirm_site_revision(node, configuration)
                 requests[self._start_request(request)] = node
             if not requests or time.monotonic() > deadline_s:
                 return False
@@ -154,16 +154,19 @@ class ConfigurationSynchronizer:
                     agreeing.append(node)
         return True
 
-    async def _confirm_site_revision(self, node: Node, site: Site) -> bool:
-        """Return whether node serves site, or an earlier revision of it."""
+    async def _confirm_site_revision(self, node: Node, configuration: WorkerConfiguration) -> bool:
+        """Return whether node serves configuration, or earlier revisions of it."""
+        site = configuration.site
         with contextlib.suppress(Exception):  # as in _fetch_document
             async with self._open_response(node, "/healthz", {}) as response:
                 await response.read()
             headers = response.headers
+            served = _parse_tag(headers[CONFIGURATION_TAG_HEADER])
             return (
                 SERVING_HEADER in headers
                 and headers[ACCESS_REVISION_HEADER].startswith(f"{site.compute_identity()}-")
-                and _parse_tag(headers[CONFIGURATION_TAG_HEADER]).site_revision <= site.revision
+                and served.site_revision <= site.revision
+                and served.access_revision <= configuration.access.revision
             )
         return False
 

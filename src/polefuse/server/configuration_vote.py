@@ -66,7 +66,7 @@ def update_host_vote(
     )
 
 
-def save_host_record(path: Path, host: Record) -> None:
+def save_host_record(path: Path, host: Record | frozenset[int]) -> None:
     """Write host to path. A failure is only logged, so that it cannot block a revocation."""
     try:
         path.parent.mkdir(parents=True, exist_ok=True)

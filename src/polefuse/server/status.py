@@ -67,6 +67,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     # By node ID, the CredentialStatus.public_key of the nodes that have contacted this one.
     peer_public_keys: dict[int, bytes] = msgspec.field(default_factory=dict)
     fetched_history_bytes: int = 0  # It shows progress within a segment, which the lag does not.
+    # The sectors that this machine has hosted since their addition to the site.
+    added_sector_ids: tuple[int, ...] = ()
 
 
 class DiskUsage(msgspec.Struct, frozen=True):

@@ -131,6 +131,7 @@ class StatusReporter:
             replica_failure_count=self._failure_count,
             peer_public_keys=self._peer_public_keys,
             fetched_history_bytes=self._get_fetched_bytes(),
+            added_sector_ids=tuple(self.configuration.added_sector_ids.intersection(statuses)),
         )
         self._exchange.publish_report(
             WorkerReport(site.revision, access.revision, checksum, credentials, worker, sectors)

@@ -121,6 +121,7 @@ class _Supervisor:
                 outdated_reason=reason,
                 has_lost_revisions=has_lost_revisions,
                 lost_access_revision=self._store.get_lost_access_revision(),
+                added_sector_ids=self._store.added_sector_ids,
                 is_placeholder=self._store.is_placeholder,
                 lacks_earlier_votes=self._store.get_vote().lacks_earlier_votes,
             )

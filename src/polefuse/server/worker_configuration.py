@@ -33,6 +33,7 @@ class WorkerConfiguration(NamedTuple):
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
     has_lost_revisions: bool = False  # see ConfigurationStore
     lost_access_revision: int = 0  # likewise
+    added_sector_ids: frozenset[int] = frozenset()  # likewise
     is_placeholder: bool = False  # likewise; no peer may take it for the site's configuration
     lacks_earlier_votes: bool = False  # see Vote
 

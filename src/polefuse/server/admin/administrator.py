@@ -331,6 +331,8 @@ class Administrator:
         prepare_key_files(self.directory, self.site, target, self.access)
         try:
             self._apply_steps(target, {*vacated_ids, *target.removed_node_ids})
+            if self.site.revision == initial_revision:  # No round has verified it.
+                self._require_current_site()
         except ClusterError as error:
             if self.site.revision == initial_revision:
                 raise
@@ -352,12 +354,23 @@ class Administrator:
         down_nodes = [node for node in weights if node.id not in view.reachable_ids]
         return [] if is_quorum(weights, weights.keys() - down_nodes) else down_nodes
 
+    def _require_quorum(self, view: ClusterView) -> None:
+        if down_nodes := self._list_blocking_voters(view):
+            reasons = ", ".join(f"node {node.name} is down" for node in down_nodes[:3])
+            raise ClusterError(f"too few voters answered: {reasons}; nothing was changed")
+
+    def _require_current_site(self) -> None:
+        """Raise ClusterError unless a quorum shows that no completed change follows the site."""
+        self._require_quorum(view := self.fetch_view())
+        revision = self.site.revision
+        self._adopt_revisions(view)
+        if self.site.revision > revision:
+            raise _OvertakenError(Configuration(self.site, self.access))
+
     def _require_data_volume(self, view: ClusterView) -> None:
         """Raise ClusterError if mounting the nodes' volumes could hide every copy of a change."""
         if self._lacks_data_volume(view):
-            if down_nodes := self._list_blocking_voters(view):
-                reasons = ", ".join(f"node {node.name} is down" for node in down_nodes[:3])
-                raise ClusterError(f"too few voters answered: {reasons}; nothing was changed")
+            self._require_quorum(view)
             raise ClusterError(
                 "the data directories of all nodes that answered are empty, so nothing was "
                 "changed; mount the data volumes and restart the nodes or, if the data is lost "
@@ -480,8 +493,11 @@ class Administrator:
         for sector in changed:
             check_move(step, previous.get(sector.id), sector, view)
         added = [sector for sector in changed if sector.id not in previous]
+        new_ids = [sector.id for sector in added]
+        # The command that added these may have run in another copy of the directory.
+        unstarted_ids = [s.id for s in changed if s.retiring and view.can_start_sector(s.id)]
         try:
-            self.directory.mark_new_sectors((sector.id for sector in added), step.lineage[-1])
+            self.directory.mark_new_sectors(new_ids + unstarted_ids, step.lineage[-1])
         except OSError as error:
             raise InputError(f"{error.filename}: {error.strerror}; nothing was changed") from None
         self._commit_configuration(Configuration(step, self.access), view)
@@ -495,7 +511,8 @@ class Administrator:
             if sector.retiring and sector.id in reachable_ids and not view.get_members(sector.id)
         ]
         if added:
-            HistoryOperator(self.directory, step, added).bootstrap_sectors()
+            new_ids = new_ids if view.has_confirmed_replica else []
+            HistoryOperator(self.directory, step, added, new_ids=new_ids).bootstrap_sectors()
         deferred_count = len(changed) - len(reachable_ids)
         deferred_count += wait_for_sectors(
             self._refresh_state, reachable_ids, moving_ids, self._report

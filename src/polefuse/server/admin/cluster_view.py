@@ -46,6 +46,15 @@ class ClusterView:
         items = (self.get_sector_status(node, sector) for node in self.reachable_ids)
         return find_members(item.replication for item in items if item)
 
+    def can_start_sector(self, sector: int) -> bool:
+        """Return whether sector is empty, and a member would refuse a permit for a second start."""
+        workers = (worker for status in self.statuses.values() for worker in status.workers)
+        return (
+            self.has_confirmed_replica
+            and not self.get_members(sector)
+            and any(sector in worker.added_sector_ids for worker in workers)
+        )
+
     def list_isolated_members(self, sector: Sector) -> list[int]:
         """Return the IDs of the nodes whose running replica of sector has no two-way peer link."""
         heard_ids = {

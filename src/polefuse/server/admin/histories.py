@@ -3,7 +3,7 @@
 import contextlib
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from statistics import median_low
 from typing import Final
@@ -28,6 +28,8 @@ from polefuse.server.status import NodeStatus
 
 DEFAULT_TIMEOUT_S: Final = 30.0
 _POLL_INTERVAL_S: Final = 0.1
+# Members that are still empty this long after their first permit have refused it.
+_FOUNDING_TIMEOUT_S: Final = 5.0
 
 # The statuses of each sector's replicas, by sector ID and node name.
 _Statuses = dict[int, dict[str, ReplicaStatus]]
@@ -37,6 +39,7 @@ class HistoryOperator:
     """Acts on sectors of the running site.
 
     Each wait fails with ClusterError after timeout_s in which no history copy has progressed.
+    new_ids are the sectors that this command has added to a serving site.
     """
 
     def __init__(
@@ -45,7 +48,9 @@ class HistoryOperator:
         site: Site,
         sectors: Sequence[Sector],
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        new_ids: Collection[int] = (),
     ) -> None:
+        self._new_ids = new_ids
         self._directory = directory
         self._client = ClusterClient(directory, "admin")
         self._site = site
@@ -75,11 +80,16 @@ class HistoryOperator:
             )
             for sector in empty_ids
         }
+        deadline_s = time.monotonic() + _FOUNDING_TIMEOUT_S
 
         def send_permits(statuses: _Statuses) -> Iterator[str]:
             for sector, replicas in statuses.items():
                 if any(item.newest_decided_frame is not None for item in replicas.values()):
                     permits.pop(sector, None)
+            if time.monotonic() > deadline_s:
+                # Their host records name the history of a given-up sector with the same ID.
+                for sector in permits.keys() & self._new_ids & {*_list_empty_sectors(statuses)}:
+                    permits[sector] = replace(permits[sector], accepts_loss=True)
             self._send_permits(permits)
             return _list_unready_replicas({sector: statuses[sector] for sector in empty_ids})
 

@@ -83,7 +83,11 @@ def build_application(
     application = web.Application(middlewares=[admit_request], client_max_size=_MAX_REQUEST_BYTES)
     application.on_response_prepare.extend([_add_shared_headers, node.add_revision_header])
     router = application.router
-    require_role = functools.partial(authorizer.require_role, verify_list=node.wait_for_access_list)
+    require_role = functools.partial(
+        authorizer.require_role,
+        verify_list=node.wait_for_access_list,
+        is_list_current=is_site_current,
+    )
     read_handlers: dict[str, Handler] = {
         "/v1/intersections/{intersection}/results/{frame}": results.get_result,
         "/v1/intersections/{intersection}/results": results.stream_results,

@@ -1,6 +1,7 @@
 """Bearer token checks."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable, Collection, Container, Iterable
 from http import HTTPStatus
 from typing import Final
@@ -8,7 +9,7 @@ from typing import Final
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from polefuse.config.access import AccessList, hash_token
+from polefuse.config.access import TOKEN_PREFIX, AccessList, hash_token
 from polefuse.config.configuration import KEY_PROOF_HEADER, derive_key_proof
 from polefuse.config.node_proofs import NODE_PROOF_HEADER
 from polefuse.server.api.call_pacer import CallPacer
@@ -39,6 +40,7 @@ class Authorizer:
         self._proof_digests: set[str] = set()  # of the proofs of the valid root keys
         self._scopes: dict[str, set[str]] = {}  # by digest, the intersection IDs of limited tokens
         self._roles: dict[str, str] = {}
+        self._listed_digests: set[str] = set()  # of all access lists that this process has used
         self._open_requests: dict[asyncio.Transport | None, str] = {}
         self._disconnections = CallPacer()
         self._is_current = True
@@ -54,6 +56,7 @@ class Authorizer:
         keeps_requests, self._is_current = is_current or not self._is_current, is_current
         node_tokens = list(node_tokens)
         self._roles = {token.sha256: token.role for token in access.tokens}
+        self._listed_digests.update(self._roles if is_current else ())
         self._roles |= dict.fromkeys(map(hash_token, node_tokens), PEER_ROLE)
         self._proof_digests = {hash_token(derive_key_proof(token)) for token in node_tokens}
         self._scopes = {
@@ -71,16 +74,32 @@ class Authorizer:
         roles: Container[str],
         handler: Handler,
         verify_list: Callable[[], Awaitable[None]],
+        is_list_current: Callable[[], Awaitable[bool]] | None = None,
     ) -> Handler:
         """Return a handler that calls handler only for a token with one of roles.
 
         verify_list raises an ApiError while the access list may predate a revocation. Only a caller
         that holds a root key, as nodes and the site directory do, is exempt from it.
+        is_list_current returns whether a quorum rules out that the list lacks a new token.
         """
+
+        async def wait_for_token(digest: str) -> None:
+            with contextlib.suppress(ApiError):
+                await verify_list()
+            if digest not in self._roles and is_list_current and not await is_list_current():
+                message = "unknown bearer token, but this node may have missed its addition"
+                raise ApiError(HTTPStatus.SERVICE_UNAVAILABLE, message)
 
         async def handle_request(request: web.Request) -> web.StreamResponse:
             scheme, _, token = request.headers.get("Authorization", "").partition(" ")
             digest = hash_token(token.strip())
+            is_known = digest in self._roles or digest in self._listed_digests
+            if (
+                not is_known
+                and token.strip().startswith(TOKEN_PREFIX)
+                and not self._has_root_key(request)
+            ):
+                await wait_for_token(digest)
             role = self._roles.get(digest)
             if (proof := request.headers.get(NODE_PROOF_HEADER)) and self._verify_node_proof(proof):
                 role = PEER_ROLE
