@@ -294,6 +294,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [given-up-sector-cannot-be-added-again](bug-given-up-sector-cannot-be-added-again.md),
 [no-op-change-trusts-stale-node](bug-no-op-change-trusts-stale-node.md),
 [outdated-node-refuses-valid-token](bug-outdated-node-refuses-valid-token.md),
+[removed-node-answers-for-new-node](bug-removed-node-answers-for-new-node.md),
+[third-bundle-locks-out-rekeyed-pole](bug-third-bundle-locks-out-rekeyed-pole.md),
 [old-access-list-in-use](bug-old-access-list-in-use.md),
 [survey-id-with-space-adds-pole](bug-survey-id-with-space-adds-pole.md),
 [distant-revision-of-another-line](bug-distant-revision-of-another-line.md),

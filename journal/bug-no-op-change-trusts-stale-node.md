@@ -6,8 +6,9 @@
 
 **Cause.** A target that equals the fetched site has no step, so no round verified that site.
 
-**Fix.** Any site command without a step now needs the status of a quorum of voters, none with a later revision. A completed change is in use on a quorum, so one of them would have it.
+**Fix.** Any site command without a step now runs an empty round, and fails if that shows another site.
+The first version only fetched the status of a quorum. A second tester model's case passes that: an interrupted change that one node has accepted, and that any later round decides.
 
-**Cost.** One more status request in such a command.
+**Cost.** One round in such a command. Like any round, it can finish the interrupted change, which may already have been decided.
 
-**Test.** `test_change_that_a_stale_node_already_has_needs_a_quorum`.
+**Tests.** `test_change_that_a_stale_node_already_has_needs_a_quorum` and `test_unchanged_site_is_not_confirmed_beside_an_interrupted_change`.

@@ -4,7 +4,10 @@ import shutil
 
 import pytest
 
-from tests.server.cluster import Cluster, wait_until
+from polefuse.config.votes import Proposal
+from polefuse.server.admin.cluster_client import ClusterClient
+from tests.server.cluster import Cluster, find_free_port, wait_until
+from tests.server.test_configuration_rounds import change_budget
 from tests.server.test_given_up_epochs import write_intersection_table
 from tests.server.test_histories import restart_nodes
 from tests.server.test_key_accidents import add_token, fetch_token_statuses
@@ -71,3 +74,25 @@ def test_change_that_a_stale_node_already_has_needs_a_quorum(tmp_path):
         cluster.start_node("n2")
         cluster.wait_until_ready("/healthz")
         assert "too few voters" in cluster.run_command(*command, expected_status=1).stderr
+
+
+@pytest.mark.processes
+def test_unchanged_site_is_not_confirmed_beside_an_interrupted_change(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        client, node = ClusterClient(cluster.directory, "admin"), cluster.site.nodes[0]
+        base = client.fetch_configuration(node)
+        proposal = Proposal(base.compute_checksum(), (1, 0), change_budget(base, 5))
+        client.request_votes([node], proposal)
+        assert "came first" in cluster.run_command("site", "apply", expected_status=1).stderr
+
+
+@pytest.mark.processes
+def test_removed_node_does_not_answer_for_the_new_node_at_its_address(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        command = ("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+        cluster.run_command(*command)
+        cluster.start_node("n3")
+        cluster.wait_until_ready()
+        cluster.run_command("site", "remove-node", "n3")
+        cluster.run_command(*command)
+        assert "ID 3 answers" in cluster.run_command("status", expected_status=1).stdout

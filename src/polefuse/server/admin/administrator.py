@@ -331,8 +331,6 @@ class Administrator:
         prepare_key_files(self.directory, self.site, target, self.access)
         try:
             self._apply_steps(target, {*vacated_ids, *target.removed_node_ids})
-            if self.site.revision == initial_revision:  # No round has verified it.
-                self._require_current_site()
         except ClusterError as error:
             if self.site.revision == initial_revision:
                 raise
@@ -340,6 +338,8 @@ class Administrator:
                 f"revision {self.site.revision} is decided and takes effect by itself, but the "
                 f"command stopped after it: {error}"
             ) from None
+        if self.site.revision == initial_revision:  # No round has verified it.
+            self._require_current_site()
         with _report_as_applied(), self._lock_directory():
             self._save_directory()
 
@@ -360,12 +360,12 @@ class Administrator:
             raise ClusterError(f"too few voters answered: {reasons}; nothing was changed")
 
     def _require_current_site(self) -> None:
-        """Raise ClusterError unless a quorum shows that no completed change follows the site."""
-        self._require_quorum(view := self.fetch_view())
-        revision = self.site.revision
-        self._adopt_revisions(view)
-        if self.site.revision > revision:
-            raise _OvertakenError(Configuration(self.site, self.access))
+        """Raise ClusterError unless a round rules out a later site, also an interrupted one."""
+        self._require_quorum(self.fetch_view())
+        site = self.site
+        while self._settle_interrupted_change(is_required=True):
+            if self.site != site:
+                raise _OvertakenError(Configuration(self.site, self.access))
 
     def _require_data_volume(self, view: ClusterView) -> None:
         """Raise ClusterError if mounting the nodes' volumes could hide every copy of a change."""
@@ -698,16 +698,21 @@ class Administrator:
                 f"{proposer.discard_reason} is missing; repeat it if necessary"
             )
 
-    def _settle_interrupted_change(self, accepts_loss: bool = False) -> bool:
+    def _settle_interrupted_change(
+        self, accepts_loss: bool = False, *, is_required: bool = False
+    ) -> bool:
         """Finish a change that the nodes may have decided, and rule out one that they have not.
 
         Return whether a change took effect. accepts_loss gives up the revisions that no voter has.
+        A failed round raises ClusterError if is_required, and is otherwise only reported.
         """
         base, view = Configuration(self.site, self.access), self.fetch_view()
         proposer = self._create_proposer(view, view.reachable_ids if accepts_loss else ())
         try:
             decided = proposer.decide_successor(base)
         except ClusterError as error:
+            if is_required:
+                raise
             self._report(
                 f"The change of an interrupted command may still take effect later ({error})"
             )

@@ -87,7 +87,13 @@ class ClusterClient:
 
     def fetch_statuses(self, nodes: Sequence[Node]) -> dict[Node, NodeStatus | Failure]:
         """Return the status of each of nodes."""
-        return self._request_all(nodes, "/v1/status", NodeStatus, _STATUS_TIMEOUT_S)
+        answers = self._request_all(nodes, "/v1/status", NodeStatus, _STATUS_TIMEOUT_S)
+        for node, answer in answers.items():
+            if isinstance(answer, NodeStatus) and answer.node != node.id:
+                answers[node] = Failure(
+                    f"the node with ID {answer.node} answers at {node.get_api_url()}; stop it"
+                )
+        return answers
 
     def fetch_topology(self, node: Node) -> Topology | Failure:
         """Return the nodes and sectors of the site, as node knows them."""

@@ -1,7 +1,7 @@
 """Rollout of a model bundle to the sectors of a running site."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from pathlib import Path
 
 from polefuse.config.site import Sector
@@ -41,7 +41,7 @@ def roll_out_bundle(
                 f"the primary of sector {sector.name} did not answer, so its poles may still lack "
                 f"bundle {sector.bundle_hashes[0]}; repeat the command, or pass --force"
             )
-        if poles := _list_lagging_poles(state):
+        if poles := _list_lagging_poles(state, administrator.access.key_generations):
             raise ClusterError(
                 f"poles {poles[:10]} of sector {sector.name} are silent or still lack bundle "
                 f"{sector.bundle_hashes[0]}; install it, or pass --force to lock them out"
@@ -53,14 +53,19 @@ def roll_out_bundle(
     return get_bundle_path(administrator.directory.path, bundle_hash)
 
 
-def _list_lagging_poles(state: SectorStatus) -> list[int]:
+def _list_lagging_poles(state: SectorStatus, rekeyed_ids: Container[int] = ()) -> list[int]:
     """Return the poles that may use the sector's previous bundle, given its primary's state.
 
-    An unheard pole counts, unless the primary has run throughout the retained history.
+    An unheard pole counts, unless the primary has run throughout the retained history. One in
+    rekeyed_ids always counts, since the primary forgets a pole's bundle with its key.
     """
     unseen_count = count_retained_frames(state.replica) - state.decided_frame_count
     # The stream of a new sector can omit its first frames. A restart omits more than a second.
-    unheard_poles = state.unheard_poles if unseen_count > FRAMES_PER_SECOND else ()
+    unheard_poles = [
+        pole
+        for pole in state.unheard_poles
+        if unseen_count > FRAMES_PER_SECOND or pole in rekeyed_ids
+    ]
     return sorted({*state.lagging_bundle_poles, *unheard_poles})
 
 
