@@ -10,6 +10,7 @@ from polefuse.config import site_edits
 from polefuse.config.access import create_token
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.server.admin.administrator import Administrator
+from polefuse.server.admin.cluster_client import build_proof_header
 from tests.server.cluster import Cluster, find_free_port, wait_until
 from tests.server.test_histories import restart_nodes
 
@@ -133,7 +134,10 @@ def test_destroyed_node_gets_no_secret_while_it_is_being_replaced(cluster):
     # It cannot fetch the access list any more, but learns that its own is outdated.
     cluster.start_node("n2")
     wait_until(lambda: fetch_token_statuses(cluster, "n2", cluster.token) == {503})
-    assert fetch_token_statuses(cluster, "n2", token) == {401}
+    assert fetch_token_statuses(cluster, "n2", token) == {503}
+    # With a root key, the answer shows whether the node's own list has the token.
+    headers = {"Authorization": f"Bearer {token}", **build_proof_header(cluster.directory)}
+    assert cluster.fetch(cluster.site.get_node("n2").get_api_url(), "/v1/site", headers)[0] == 401
 
 
 def test_node_without_replicas_serves_no_token_before_a_restore(tmp_path):
