@@ -13,7 +13,7 @@ from polefuse.codec.head import MAX_LOG_NOISE_FACTOR, MIN_LOG_NOISE_FACTOR
 from polefuse.constants import CLASS_COUNT
 from polefuse.errors import InputError
 
-# A camera projects a box near the horizon to any distance. Such a detection is ignored.
+# A camera projects a box near the horizon to any distance. A fit ignores such a detection.
 MAX_DETECTION_RANGE_M: Final = 200.0
 BIAS_GRID_SIZE: Final = 6
 BIAS_POSE_FEATURE_COUNT: Final = 4

@@ -16,7 +16,6 @@ from polefuse.wire.plan import Plan
 # beyond the second, which misplaces objects by tens of metres.
 _MAX_FITTED_RANGE_M: Final = 100
 _MAX_CODED_RANGE_M: Final = 150
-_MAX_FUSED_RANGE_M: Final = 212  # at every bearing
 _TRACKING_MARGIN_M: Final = 10.0
 
 
@@ -65,13 +64,12 @@ class RangeCoverage:
         is_near = _compute_far_edges_m(layout) <= _MAX_CODED_RANGE_M
         self._rows, self._distant_poles = layout.pole_intersection_rows, np.flatnonzero(~is_near)
         self._is_covering = is_near
-        self._is_fused = _compute_far_edges_m(layout) <= _MAX_FUSED_RANGE_M
         self.is_uncovered = np.zeros(layout.intersection_count, np.bool_)
 
     def record_plan(self, plan: Plan) -> None:
         """Update is_uncovered with the decided grants of a frame."""
         if len(self._distant_poles):
             poles = self._distant_poles[plan.byte_limits[self._distant_poles] > 0]
-            self._is_covering[poles] = plan.is_long_range[poles] & self._is_fused[poles]
+            self._is_covering[poles] = plan.is_long_range[poles]
             self.is_uncovered[self._rows] = True
             self.is_uncovered[self._rows[self._is_covering]] = False
