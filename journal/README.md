@@ -219,6 +219,12 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [failover-freezes-new-objects](bug-failover-freezes-new-objects.md),
 [fusion-drops-tokens-beyond-212-m](bug-fusion-drops-tokens-beyond-212-m.md),
 [length-without-width-ignored](bug-length-without-width-ignored.md),
+[one-miss-hides-young-road-user](bug-one-miss-hides-young-road-user.md),
+[start-of-a-car-taken-for-an-outlier](bug-start-of-a-car-taken-for-an-outlier.md),
+[complete-results-flagged-with-a-dozen-tokens](bug-complete-results-flagged-with-a-dozen-tokens.md),
+[one-camera-label-overrules-radars](bug-one-camera-label-overrules-radars.md),
+[radio-gap-reverses-stopping-vehicles](bug-radio-gap-reverses-stopping-vehicles.md),
+[two-cameras-duplicate-near-road-users](bug-two-cameras-duplicate-near-road-users.md),
 [no-alarm-for-standing-user-of-one-pole](bug-no-alarm-for-standing-user-of-one-pole.md),
 [parked-cars-cause-alarms](bug-parked-cars-cause-alarms.md),
 [camera-and-radar-of-one-pole-merge-neighbours](bug-camera-and-radar-of-one-pole-merge-neighbours.md),

@@ -13,6 +13,9 @@ matter. In virtual time, the positions without an object within 1 m fall from 20
 
 **Still open.** The two pedestrians are still not told apart. If both images are due in the same frame, 200 of 400 positions are missed,
 as before the regression. Their distance is within the tokens' stated error, and the pole does not know each camera's field of view.
-No fix for that was tried. `test_adjacent_pedestrians_of_two_cameras_are_both_listed` in `tests/known_issues` shows it.
+An attempt kept both tokens if they were over 1 m apart, and neither camera had ever reported anything at the other's bearing. Both
+cases then missed 0 of 400. But one pedestrian on a radial path, seen by two cameras that differ by 1.5 to 3°, was listed twice in 200 of 200
+results, against 0. No rule can get both right: the test's detections are those of one waiting pedestrian and cameras that differ by 1.9°.
+The attempt was dropped; a fix needs each camera's field as an input. `test_adjacent_pedestrians_of_two_cameras_are_both_listed` in `tests/known_issues` shows it.
 
 **Test.** `test_pedestrian_of_a_delayed_camera_is_not_withheld` in `tests/pole/test_sensor_pairs.py`.

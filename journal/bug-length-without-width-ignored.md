@@ -8,5 +8,11 @@
 
 **Test.** `test_detection_with_one_dimension_gets_the_typical_other_one`.
 
-**Still open** (`oversize`; no attempt). A width alone is ignored, since a typical length would dilute measured lengths by metres.
-Results store a length in one byte of decimetres, so at most 25.5 m. Both need a new format.
+**A width without a length** was ignored too, since a typical length would dilute measured lengths by metres. A length of 0 cannot
+mark its absence: the code saturates at a third of the typical length, and at 3 bytes a car of 2.5 m has the same code. The pole
+now sends the typical length, and fusion takes a length within 4% of that for unmeasured. **Cost.** The 3-byte code moves it by 15%,
+so it counts there. **Test.** `test_width_without_a_length_is_published` and the next one in `tests/fusion/test_detection_sweep.py`.
+
+**Still open** (`oversize`). Tokens carry a bus of up to 37 m, but `length_dm` is one byte in the stored outcome and in the binary
+stream, both released. Every value already has a meaning that rereads must keep, so no fix exists within those formats. A wider field
+needs a new version of both, and a conversion for released clients. That was not tried.

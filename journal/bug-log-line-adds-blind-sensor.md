@@ -5,9 +5,10 @@
 
 **Cause.** The fix for [invalid lines](bug-invalid-lines-hide-second-sensor.md) took any object with a `sensor` key for an image.
 
-**Fix.** An invalid line is an image if it has `detections`, or `sensor` with `time_s` or a list of objects. With a key of a log record,
+**Fix.** An invalid line is an image if it has `detections`, or `sensor` with objects at any depth, or with `time_s` and a `null`. With a key of a log record,
 such as `level` or `message`, it is one only if `detections` is a list.
 
-**Cost.** The rule is a heuristic. A line with `sensor` and `time_s` and no such key still counts, which errs towards the flag.
+**Cost.** The rule is a heuristic. It first counted any line with `sensor` and `time_s`, and so also timed statistics. A line that omits its empty list
+no longer adds its sensor, but hides no object.
 
 **Test.** `test_line_that_is_no_image_adds_no_sensor` in `tests/pole/test_sensor_pairs.py`.

@@ -71,6 +71,11 @@ def test_missed_and_false_detections_do_not_reach_the_results(seed):
     check_site(DetectionSite(case))
 
 
+@pytest.mark.parametrize("seed", [71002, 71009, 71028])
+def test_random_site_with_misses_and_clutter_publishes_its_traffic(seed):
+    check_site(DetectionSite(draw_case(seed, miss_probability=0.2, clutter_probability=0.3)))
+
+
 def create_column(speed_m_s, class_index=CAR):
     """Return vehicles that pass in both directions at a constant speed, 2.5 s apart."""
     along_m = np.arange(-70, 70, speed_m_s * STEP_S)
@@ -131,6 +136,27 @@ class DisagreeingSite(DetectionSite):
     def _detect_users(self, sensor, *arguments):
         detections = super()._detect_users(sensor, *arguments)
         return self._change_detections(sensor is self.sensors[0], detections)
+
+
+def measure_bus_size(first_fields, other_fields):
+    """Return the published size, if the first pole and the others add these detection fields."""
+
+    def add_fields(is_first, detections):
+        return [item | (first_fields if is_first else other_fields) for item in detections]
+
+    users = [RoadUser(BUS, 1, 0, [9j] * 400)]
+    site = DisagreeingSite(Case(), users, add_fields)
+    return site.run_frames(40)[-1].objects.size_m[0]
+
+
+def test_width_without_a_length_is_published():
+    assert measure_bus_size({"width_m": 4}, {"width_m": 4}) == pytest.approx([12, 4], rel=0.15)
+
+
+def test_widths_without_lengths_do_not_dilute_a_measured_length():
+    size_m = measure_bus_size({"length_m": 24, "width_m": 4}, {"width_m": 4})
+    assert size_m[0] == pytest.approx(measure_bus_size({"length_m": 24}, {})[0], abs=0.3)
+    assert size_m[1] == pytest.approx(4, rel=0.15)
 
 
 @pytest.mark.parametrize(("pole_count", "score"), [(3, 0.7), (4, 0.8), (8, 0.5)])

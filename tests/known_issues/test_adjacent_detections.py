@@ -1,28 +1,12 @@
 """Road users that fusion merges with a neighbour, or confirms late or never."""
 
-from polefuse.constants import CYCLIST, PEDESTRIAN
+from polefuse.constants import PEDESTRIAN
 from tests.fusion.detection_site import Case, DetectionSite
 from tests.fusion.signal_traffic import RoadUser
 from tests.fusion.test_ambiguous_detections import create_path
 from tests.fusion.test_camera_and_radar import collect_low_score_classes
-from tests.fusion.test_detection_sweep import CAMERA_AND_RADAR, check_site
+from tests.fusion.test_detection_sweep import check_site
 from tests.known_issues.marks import mark_known_issue
-
-
-class DisjointSensorSite(DetectionSite):
-    def _detect_users(self, sensor, name, *arguments):
-        detections = super()._detect_users(sensor, name, *arguments)
-        return detections[1:] if name == "radar" else detections[:1]
-
-
-@mark_known_issue("labels and mean residuals are kept per pole, not per sensor")
-def test_neighbours_in_disjoint_sensors_of_one_pole_are_both_published():
-    users = [
-        RoadUser(PEDESTRIAN, 1, 0, create_path(-6 + 7j, 0)),
-        RoadUser(CYCLIST, 1, 0, create_path(-4.9 + 7j, 0)),
-    ]
-    case = Case(duration_s=20, pole_count=1, sensor_names=CAMERA_AND_RADAR)
-    check_site(DisjointSensorSite(case, [users]), min_count=100)
 
 
 @mark_known_issue("misses are counted per pole, and its sensors' tokens rarely share a frame")
@@ -43,3 +27,8 @@ def test_noisy_group_is_published_promptly():
         outcomes = DetectionSite(case, [users]).run_frames(150)[8:]
         counts += [min((item.objects.scores >= 0.5).sum(), len(users)) for item in outcomes]
     assert sum(counts) > 0.99 * len(users) * len(counts)
+
+
+@mark_known_issue("a pole matches its cameras' tokens by their stated errors, not their scatter")
+def test_two_noisy_cameras_of_one_pole_duplicate_no_road_user():
+    check_site(DetectionSite(Case(pole_count=1, noise_m=0.5, sensor_names=(("camera", "wide"),))))

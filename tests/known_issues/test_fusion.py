@@ -16,7 +16,12 @@ from tests.fusion.test_ambiguous_detections import (
     measure_merged_share,
 )
 from tests.fusion.test_calibration import fuse_batches, simulate_world, survey_wrongly
-from tests.fusion.test_detection_sweep import ERROR_LIMITS, DisagreeingSite, check_site
+from tests.fusion.test_detection_sweep import (
+    ERROR_LIMITS,
+    DisagreeingSite,
+    check_site,
+    measure_bus_size,
+)
 from tests.known_issues.marks import mark_known_issue
 from tests.simulation.test_virtual_run import compute_report
 
@@ -141,16 +146,11 @@ def test_frequent_second_box_duplicates_no_pedestrian():
     check_site(DisagreeingSite(Case(noise_m=0.15), users, add_boxes))
 
 
-@mark_known_issue("a result holds at most 25.5 m, and a token has no width without a length")
-@pytest.mark.parametrize(("axis", "name", "size_m"), [(0, "length_m", 32), (1, "width_m", 4)])
-def test_oversize_vehicle_has_its_reported_size(axis, name, size_m):
-    users = [RoadUser(BUS, 1, 0, create_path(9j, 0))]
-    site = DisagreeingSite(
-        Case(), users, lambda _, items: [item | {name: size_m} for item in items]
-    )
-    assert site.run_frames(40)[-1].objects.size_m[0, axis] == pytest.approx(size_m, rel=0.15)
+@mark_known_issue("the released formats of a result hold at most 25.5 m")
+def test_oversize_vehicle_has_its_reported_size():
+    assert measure_bus_size({"length_m": 32}, {"length_m": 32})[0] == pytest.approx(32, rel=0.15)
 
 
-@mark_known_issue("about one such site in seven exceeds a limit; the cause is unknown")
-def test_random_site_with_misses_and_clutter_publishes_its_traffic():
-    check_site(DetectionSite(draw_case(71028, miss_probability=0.2, clutter_probability=0.3)))
+@mark_known_issue("a 2 Hz sensor with misses gives too few images of some road users")
+def test_slow_site_with_misses_and_clutter_publishes_its_traffic():
+    check_site(DetectionSite(draw_case(71061, miss_probability=0.2, clutter_probability=0.3)))

@@ -8,6 +8,7 @@ import pytest
 from polefuse.pole import DetectionEncoder
 from polefuse.pole.encoder import NoView
 from tests.pole.detectors import Detector, DetectorCluster, RoadUser, build_cars
+from tests.pole.test_distant_poles import build_world
 from tests.pole.test_sensors import assert_correct
 from tests.sector.cluster import get_bundle
 
@@ -64,6 +65,25 @@ def test_slow_camera_does_not_supersede_new_tracks_of_a_fast_one(rate_hz, delay_
     assert counts["missed"] < 0.15 * counts["road_users"], counts
 
 
+@pytest.mark.parametrize(("rate_hz", "delay_s"), [(2, 0.3), (3, 0.25), (5, 0.2)])
+def test_start_of_a_car_between_slow_images_is_no_outlier(rate_hz, delay_s):
+    counts = count_errors_of_central_cars(rate_hz, delay_s)
+    assert counts["missed"] < 0.05 * counts["road_users"], counts
+
+
+@pytest.mark.parametrize(
+    ("class_name", "offset_m", "noise_m"),
+    [("pedestrian", 0.5, 0.1), ("cyclist", 0, 0.25), ("car", 1.2, 0.1)],
+)
+def test_road_user_near_a_pole_with_two_cameras_is_published_once(class_name, offset_m, noise_m):
+    def create_detector(name, bias_m):
+        return Detector(lambda _: [RoadUser(class_name, 7j + bias_m)], name, noise_m=noise_m)
+
+    detectors = [create_detector("wide", 0), create_detector("narrow", offset_m)]
+    outcomes = DetectorCluster([detectors], world=build_world(10)).run_frames(200)
+    assert {(item.objects.scores >= 0.5).sum() for item in outcomes} == {1}
+
+
 def count_errors_of_adjacent_pedestrians(delay_s, arrival_s=0.17):
     users = [RoadUser("pedestrian", -20 - 20j), RoadUser("pedestrian", -21 - 19j)]
     prompt = Detector(lambda _: users[:1], "wide", 5)
@@ -93,6 +113,8 @@ def encode_beside_radar(line):
         {"detections": [], "time_s": float("nan")},
         {"sensor": "camera", "detections": [], "message": "image"},
         {"sensor": "camera", "time_s": 1.8e9, "objects": None},
+        {"sensor": "camera", "time_s": 1.8e9, "x_m": 5, "y_m": 1},
+        {"sensor": "camera", "data": {"objects": []}},
     ],
 )
 def test_sensor_whose_lines_are_all_invalid_is_blind(line):
@@ -108,6 +130,8 @@ def test_sensor_whose_lines_are_all_invalid_is_blind(line):
         {"level": "info", "sensor": "imx490", "fps": 10},
         {"sensor": "imx490", "resolution": [1920, 1080]},
         {"msg": "done", "sensor": "imx490", "time_s": 1.8e9, "detections": 3},
+        {"sensor": "imx490", "time_s": 1.8e9, "fps": 10},
+        {"sensor": "imx490", "time_s": 1.8e9, "statistics": {"resolution": [1920, 1080]}},
     ],
 )
 def test_line_that_is_no_image_adds_no_sensor(line):

@@ -1,7 +1,8 @@
 """Decides which slots skip the filter and the network in a frame.
 
 A deferred slot still takes tokens, which wait in its sums, and a moving one is extrapolated. It is
-due at once if a radial speed contradicts it, or if it is clutter and a new sensor sees it.
+due at once if a radial speed or a detection's position contradicts it, or if it is clutter and a
+new sensor sees it.
 """
 
 from typing import Final

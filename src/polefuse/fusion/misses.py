@@ -139,7 +139,7 @@ def describe_misses(context: Record, workspace: Workspace, index: int, coverage:
     context.age = math.sqrt(min(count_frames(slot.birth_frame, frame), MAX_AGE_FRAMES)) / 4
     context.pole_count = min(slot.link_count, 4) / 2
     _describe_links(context, table, index, poles, coverage)
-    check_reports(table, index)
+    check_reports(table, index, poles)
     for column in range(own_pole_rows.shape[1]):
         row = own_pole_rows[slot.intersection_row, column]
         if row == NO_POLE:

@@ -70,6 +70,8 @@ _FORWARD_EVIDENCE: Final = 0.02
 _MAX_FORWARD_SPEED_M_S: Final = 2.0
 # Without measured headings, a slower vehicle faces away from a point that trails it by this far.
 TRAILING_DISTANCE_M: Final = 3.0
+# A longer prediction may overshoot a stop, and would pull that point past the true position.
+_MAX_TRAILING_TOKEN_AGE_FRAMES: Final = 5
 _MIN_COURSE_SPEED_M_S: Final = 3.0
 # Below this speed, the velocity of a detected object may be noise, and need not show its heading.
 MIN_HEADING_SPEED_M_S: Final = 1.5
@@ -290,7 +292,7 @@ def _prepare_headings(slot: Block, modes: Block) -> None:
 
 
 @internal_kernel
-def _derive_heading(slot: Block) -> tuple[Mask, Vector]:
+def _derive_heading(slot: Block, frame: int) -> tuple[Mask, Vector]:
     """Return whether the slot's motion shows its heading, and that heading.
 
     At a stop, a vehicle's velocity is the filter's overshoot or noise. Neither pulls the trailing
@@ -302,8 +304,9 @@ def _derive_heading(slot: Block) -> tuple[Mask, Vector]:
     is_moving = squared_speed > STOPPING_VARIANCE + 2 * velocity_variance
     x_m, y_m = state[X] - trailing_m[0], state[Y] - trailing_m[1]
     share = max(0.0, 1 - TRAILING_DISTANCE_M / math.sqrt(x_m * x_m + y_m * y_m + 1e-6))
-    trailing_m[0] += share * x_m
-    trailing_m[1] += share * y_m
+    is_measured = count_frames(slot.update_frame, frame) <= _MAX_TRAILING_TOKEN_AGE_FRAMES
+    trailing_m[0] += is_measured * share * x_m
+    trailing_m[1] += is_measured * share * y_m
     has_axle = (slot.travel_m > TRAILING_DISTANCE_M) | (slot.seed_score > 0)
     has_axle &= slot.estimate.class_index != PEDESTRIAN
     is_slow = has_axle & ~(is_moving & (squared_speed > _MIN_COURSE_SPEED_M_S**2))
@@ -318,7 +321,7 @@ def _update_direction(slot: Block, sums: Block, frame: int) -> None:
     slot.heading_frame = select_lanes(sums.heading_count > 0, frame, slot.heading_frame)
     is_recent = count_frames(slot.heading_frame, slot.update_frame) <= _MAX_HEADING_AGE_FRAMES
     has_heading = is_recent & (slot.heading_variance <= MAX_USABLE_HEADING_VARIANCE)
-    is_derived, derived_rad = _derive_heading(slot)
+    is_derived, derived_rad = _derive_heading(slot, frame)
     is_derived &= ~has_heading
     state[HEADING] = select_lanes(is_derived, derived_rad, state[HEADING])
     slot.heading_variance = select_lanes(

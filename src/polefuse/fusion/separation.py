@@ -1,4 +1,4 @@
-"""Separates a pedestrian from an adjacent road user of another class, if no pole sees both.
+"""Separates a pedestrian from an adjacent road user of another class, if no sensor sees both.
 
 One detection cannot tell them from one mislabelled road user. The mean positions of the detections
 with either label can: two bodies have a minimum spacing.
@@ -9,13 +9,15 @@ from typing import Final
 
 from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.fusion.innovations import predict_position
-from polefuse.fusion.links import find_link, get_link
+from polefuse.fusion.links import MAX_LINK_AGE, find_link, get_link
 from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, X, Y, count_frames
 from polefuse.jit import internal_kernel
 
 # The minimum distance of a pedestrian's centre from that of a cyclist and of a motor vehicle.
 _CYCLIST_SPACING_M: Final = 0.4
 VEHICLE_SPACING_M: Final = 1.0
+# Calibration does not align the sensors of one pole, so this much adds to their spacing.
+_SENSOR_BIAS_M: Final = 0.4
 LABEL_MEMORY_FRAMES: Final = 15
 _TIMING_ERROR_S: Final = 0.15  # between poles; the travel in this time adds to the spacing
 _STANDARD_ERROR_COUNT: Final = 3.0
@@ -102,6 +104,34 @@ def _exceeds_spacing(
 
 
 @internal_kernel
+def _record_sensor_label(
+    link: Record, token: Record, label_index: int, residual_m: complex
+) -> None:
+    index = token.sensor_index
+    count = link.sensor_label_counts[index] * (link.sensor_labels[index] == label_index)
+    count = min(count + 1, _MAX_TOKEN_COUNT)
+    link.sensor_labels[index], link.sensor_label_counts[index] = label_index, count
+    link.sensor_residuals_m[index] += (residual_m - link.sensor_residuals_m[index]) * (1 / count)
+    link.sensor_variances_m2[index] = token.scatter_m2 / count
+
+
+@internal_kernel
+def _has_disjoint_sensors(link: Record, slot: Record) -> bool:
+    """Return whether one sensor of the link's pole reports a pedestrian, and the other a cyclist.
+
+    A motor vehicle's label proves nothing: a radar without a classifier gives it to everything.
+    """
+    labels, counts = link.sensor_labels, link.sensor_label_counts
+    has_both = min(labels[0], labels[1]) == CYCLIST and max(labels[0], labels[1]) == PEDESTRIAN
+    limit_m2 = (_CYCLIST_SPACING_M + _SENSOR_BIAS_M) ** 2
+    limit_m2 += _TIMING_ERROR_S**2 * (slot.state[VX] ** 2 + slot.state[VY] ** 2)
+    variance_m2 = link.sensor_variances_m2[0] + link.sensor_variances_m2[1]
+    offset_m = abs(link.sensor_residuals_m[0] - link.sensor_residuals_m[1])
+    is_apart = offset_m**2 > limit_m2 + _STANDARD_ERROR_COUNT**2 * variance_m2
+    return bool(has_both and is_apart and min(counts[0], counts[1]) >= _MIN_TOKEN_COUNT)
+
+
+@internal_kernel
 def record_label(link: Record, slot: Record, token: Record, label_index: int) -> None:
     """Add token to the link's mean residual, which restarts when label_index changes."""
     if link.label_count and (label_index == PEDESTRIAN) != (link.label_index == PEDESTRIAN):
@@ -111,6 +141,7 @@ def record_label(link: Record, slot: Record, token: Record, label_index: int) ->
     residual_m, gain = complex(token.x_m - x_m, token.y_m - y_m), 1 / link.label_count
     link.mean_residual_m += gain * (residual_m - link.mean_residual_m)
     link.mean_square_residual_m2 += gain * (abs(residual_m) ** 2 - link.mean_square_residual_m2)
+    _record_sensor_label(link, token, label_index, residual_m)
     if slot.birth_frame == link.frame:
         link.label_count = 0  # until its first estimate, the slot lies at one pole's token
 
@@ -118,7 +149,11 @@ def record_label(link: Record, slot: Record, token: Record, label_index: int) ->
 @internal_kernel
 def check_split(table: SlotTable, slot_index: int, link: Record) -> None:
     """Split off a link with another label than its slot's, if it reports another road user."""
-    if has_stable_label(table, link) and _exceeds_spacing(table, slot_index, slot_index, False):
+    if _has_disjoint_sensors(link, table.slots[slot_index]):
+        link.split_frame, link.label_count = link.frame, 0
+        link.relabel_frame = link.frame - MAX_LINK_AGE  # neither sensor has changed its label
+        link.sensor_label_counts[0] = link.sensor_label_counts[1] = 0
+    elif has_stable_label(table, link) and _exceeds_spacing(table, slot_index, slot_index, False):
         link.split_frame, link.label_count = link.frame, 0
 
 

@@ -72,6 +72,7 @@ LINK_DTYPE: Final = np.dtype(
         ("vote_balances", np.int16, SENSORS_PER_POLE),  # see unanimity.record_votes
         ("label_frame", np.int32),  # of the newest token without another label than the slot's
         ("image_balance", np.float32),  # see links.record_sighting
+        ("missed_share", np.float32),  # of its recent images, up to alive_frame
         ("joint_balance", np.float32),  # see links.record_sensor
         ("mean_log_odds", np.float32),  # of a real object; a moving average over its tokens
         # See separation.py. The means are over label_count tokens since relabel_frame.
@@ -79,6 +80,11 @@ LINK_DTYPE: Final = np.dtype(
         *((name, np.int16) for name in ("label_index", "label_count")),
         ("mean_residual_m", np.complex64),
         ("mean_square_residual_m2", np.float32),
+        # By sensor: its newest label, and the mean residual of its tokens since that label began.
+        ("sensor_labels", np.int16, SENSORS_PER_POLE),
+        ("sensor_label_counts", np.int16, SENSORS_PER_POLE),
+        ("sensor_residuals_m", np.complex64, SENSORS_PER_POLE),
+        ("sensor_variances_m2", np.float32, SENSORS_PER_POLE),  # of that mean
     ]
 )
 
@@ -254,7 +260,7 @@ SLOT_DTYPE: Final = np.dtype(
         *((name, np.int32) for name in ("distinct_frame", "is_second_slot")),
         ("is_new_seed", np.int32),  # seeded from an object that had just appeared
         # See unanimity._prefer_camera_labels.
-        *((name, np.int32) for name in ("has_camera_label", "camera_label_frame")),
+        *((name, np.int32) for name in ("camera_label_balance", "radar_label_frame")),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

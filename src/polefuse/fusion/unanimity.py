@@ -16,10 +16,10 @@ from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.lanes import check_lane
 from polefuse.fusion.links import (
-    MAX_MISSED_IMAGES,
     MAX_SILENT_LINK_FRAMES,
     find_link,
     get_link,
+    has_lost_candidate,
     is_reporting,
 )
 from polefuse.fusion.separation import (
@@ -28,8 +28,9 @@ from polefuse.fusion.separation import (
     check_split,
     is_split_off,
     record_label,
+    sum_variances,
 )
-from polefuse.fusion.slots import NO_LINK, VX, VY, Record, SlotTable, count_frames
+from polefuse.fusion.slots import NO_LINK, VX, VY, Record, RecordArray, SlotTable, X, count_frames
 from polefuse.jit import internal_kernel
 from polefuse.simd.blocks import Block
 from polefuse.simd.vectors import Vector, select_lanes
@@ -57,7 +58,12 @@ _CERTAIN_LOG_ODDS: Final = 2.0
 # A slot that lacks at most one vote is not treated as clutter. See deferral.CLUTTER_EXISTENCE.
 _TENTATIVE_LOG_ODDS: Final = -4.0
 _MAX_FLOOR_LOG_ODDS: Final = 3.0
-MIN_PROVEN_VOTES: Final = 2.2  # with fewer, one miss suffices: two false tokens can coincide
+# Two false tokens can coincide, so one miss ends the confirmation of a slot that has neither these
+# votes nor this balance of one sensor's tokens.
+MIN_PROVEN_VOTES: Final = 2.2
+_MIN_PROVEN_BALANCE: Final = 3
+# Without images, a moving slot stays confirmed up to this variance of its position, over both axes.
+_MAX_COASTING_VARIANCE_M2: Final = 4.0
 _SEEDED_FRAMES: Final = 5  # a seeded slot waits this long for its first token
 # With detections, one below this speed waits longer: poles send standing objects least often.
 _MAX_STANDING_SPEED_M_S: Final = 0.7
@@ -65,8 +71,10 @@ _SEEDED_STANDING_FRAMES: Final = 20
 _MIN_LABEL_LEAD: Final = 0.5  # of a token's likeliest class over the next, as a log-likelihood
 # After a sensor's first detection of a slot, its class vote grows with its log-odds. A radar must
 # state a class even if it has no classifier, so its vote counts less than any camera's, and not at
-# all for _CAMERA_LABEL_FRAMES after one, however many radars there are.
-_CAMERA_LABEL_FRAMES: Final = 30
+# all while camera_label_balance is positive, however many radars there are. A camera's label adds
+# _CAMERA_LABEL_WEIGHT to that balance, and a frame with a radar's label subtracts 1.
+_CAMERA_LABEL_WEIGHT: Final = 10
+_CAMERA_LABEL_BALANCE_RANGE: Final = (-20, 30)
 _FULL_LABEL_LOG_ODDS: Final = 2.0
 _MIN_LABEL_WEIGHT: Final = 0.5
 _RADAR_LABEL_WEIGHT: Final = 0.25
@@ -123,7 +131,8 @@ def _reports_other_label(slot: Record, token: Record, parameters: Record) -> boo
 
 
 @internal_kernel
-def _find_label(evidence: NDArray[np.float32]) -> int:
+def find_label(evidence: NDArray[np.float32]) -> int:
+    """Return the class with the most evidence."""
     label_index = 0
     for index in range(CLASS_COUNT):
         if evidence[index] > evidence[label_index]:
@@ -132,17 +141,20 @@ def _find_label(evidence: NDArray[np.float32]) -> int:
 
 
 @internal_kernel
-def _prefer_camera_labels(slot: Record, token: Record, frame: int) -> None:
-    """Discard the class votes of radars before the first camera label, and soon after any."""
+def _prefer_camera_labels(slot: Record, sums: Record, token: Record, frame: int) -> None:
+    """Discard the class votes of radars while cameras steadily label the slot."""
+    balance = slot.camera_label_balance
     if token.sensor_index > 0:
-        is_recent = count_frames(slot.camera_label_frame, frame) <= _CAMERA_LABEL_FRAMES
-        token.is_label_ignored = is_recent and slot.has_camera_label > 0
-        return
-    if not slot.has_camera_label:
+        balance -= slot.radar_label_frame != frame
+        slot.radar_label_frame, token.is_label_ignored = frame, balance > 0
+    else:
+        balance += _CAMERA_LABEL_WEIGHT
+    if slot.camera_label_balance <= 0 < balance:
         slot.label_votes = 0.0
         for index in range(CLASS_COUNT):
-            slot.class_votes[index] = 0.0
-    slot.has_camera_label, slot.camera_label_frame = True, frame
+            slot.class_votes[index] = sums.class_votes[index] = 0.0
+    lowest, highest = _CAMERA_LABEL_BALANCE_RANGE
+    slot.camera_label_balance = min(max(balance, lowest), highest)
 
 
 @internal_kernel
@@ -157,8 +169,8 @@ def record_votes(table: SlotTable, slot_index: int, link: Record, token: Record)
     gain = 1.0 if link.first_frame == link.frame else _LOG_ODDS_GAIN
     link.mean_log_odds += gain * (log_odds - link.mean_log_odds)
     if is_positive and parameters.reads_detections:
-        _prefer_camera_labels(slot, token, link.frame)
-        record_label(link, slot, token, _find_label(token.class_evidence))
+        _prefer_camera_labels(slot, table.sums[slot_index], token, link.frame)
+        record_label(link, slot, token, find_label(token.class_evidence))
         check_lane(table, slot_index, link)
     if not _reports_other_label(slot, token, parameters):
         link.label_frame = link.frame
@@ -182,7 +194,7 @@ def contradicts_label(table: SlotTable, slot_index: int, token: Record) -> bool:
     """
     slot, parameters = table.slots[slot_index], table.parameters[0]
     if not _reports_other_label(slot, token, parameters):
-        is_vehicle = parameters.reads_detections > 0 and _find_label(token.class_evidence) <= BUS
+        is_vehicle = parameters.reads_detections > 0 and find_label(token.class_evidence) <= BUS
         return bool(is_vehicle) and is_split_off(table, slot_index, token.pole_row)
     if is_split_off(table, slot_index, token.pole_row):
         return True
@@ -203,7 +215,7 @@ def _confirm_agreement(table: SlotTable, slot_index: int) -> None:
         slot.existence_votes = max(slot.existence_votes, table.parameters[0].confirmation_votes + 2)
         sums.negative_votes = 0.0
         if not _has_class_vote(slot):
-            slot.label_index, slot.label_votes = _find_label(slot.evidence.classes), 1.0
+            slot.label_index, slot.label_votes = find_label(slot.evidence.classes), 1.0
 
 
 @internal_kernel
@@ -215,25 +227,58 @@ def _has_class_vote(slot: Record) -> bool:
 
 
 @internal_kernel
-def check_reports(table: SlotTable, slot_index: int) -> None:
+def _is_standing(slot: Record) -> bool:
+    return math.hypot(slot.state[VX], slot.state[VY]) < _MAX_STANDING_SPEED_M_S
+
+
+@internal_kernel
+def _get_vote_balance(link: Record) -> int:
+    return int(max(link.vote_balances[0], link.vote_balances[1]))
+
+
+@internal_kernel
+def _is_denied(slot: Record, link: Record) -> bool:
+    """Return whether the misses of the link's pole end its support of the slot."""
+    is_proven = slot.existence_votes > MIN_PROVEN_VOTES
+    is_proven |= _get_vote_balance(link) >= _MIN_PROVEN_BALANCE
+    return has_lost_candidate(link) or not (is_proven or link.missed_frames < 0.5)
+
+
+@internal_kernel
+def _is_awaiting_image(table: SlotTable, slot_index: int, poles: RecordArray) -> bool:
+    """Return whether the slot is confirmed, and no pole that saw it last has denied it since.
+
+    A lost upload is no evidence of a departure, and a slow sensor's images are far apart.
+    """
+    slot, has_pole = table.slots[slot_index], False
+    for link_index in range(slot.link_count):
+        link = get_link(table.links, slot_index, link_index)
+        if count_frames(link.alive_frame, slot.alive_frame) <= MAX_SILENT_LINK_FRAMES:
+            if _is_denied(slot, link):
+                return False
+            has_pole |= poles[slot.link_pole_rows[link_index]].weight > 0
+    is_located = _is_standing(slot) or sum_variances(slot, X) < _MAX_COASTING_VARIANCE_M2
+    return bool(has_pole and is_located and slot.is_confirmed > 0)
+
+
+@internal_kernel
+def check_reports(table: SlotTable, slot_index: int, poles: RecordArray) -> None:
     """Set whether a pole still sees the slot. A positive balance cancels the negative votes."""
     slot, frame = table.slots[slot_index], table.counters[0].frame
+    has_report = False
     if table.parameters[0].reads_detections:
         _confirm_agreement(table, slot_index)
-    has_report = False
+        has_report = _is_awaiting_image(table, slot_index, poles)
     if slot.link_count == 0:
-        is_standing = math.hypot(slot.state[VX], slot.state[VY]) < _MAX_STANDING_SPEED_M_S
-        is_rarely_sent = is_standing and table.parameters[0].reads_detections > 0
+        is_rarely_sent = _is_standing(slot) and table.parameters[0].reads_detections > 0
         is_rarely_sent &= not slot.is_new_seed  # which may be a brief false object
         timeout_frames = _SEEDED_STANDING_FRAMES if is_rarely_sent else _SEEDED_FRAMES
         has_report = count_frames(slot.birth_frame, frame) <= timeout_frames
-    is_proven = slot.existence_votes > MIN_PROVEN_VOTES
     for link_index in range(slot.link_count):
         link = get_link(table.links, slot_index, link_index)
-        if is_reporting(link, frame) and (is_proven or link.missed_frames < 0.5):
+        if is_reporting(link, frame) and not _is_denied(slot, link):
             has_report = True
-            balance = max(link.vote_balances[0], link.vote_balances[1])
-            table.sums[slot_index].negative_votes *= balance <= 0
+            table.sums[slot_index].negative_votes *= _get_vote_balance(link) <= 0
     table.sums[slot_index].is_reported = has_report
 
 
@@ -244,7 +289,7 @@ def seed_votes(slot: Record, class_index: int, score: float, parameters: Record)
     slot.label_index, slot.label_votes = class_index, score >= 0.5
     if score >= 0.5 and parameters.reads_detections:
         # The published class may be a camera's, whose next token can follow those of the radars.
-        slot.has_camera_label, slot.camera_label_frame = True, slot.birth_frame
+        slot.camera_label_balance = _CAMERA_LABEL_BALANCE_RANGE[1]
         slot.class_votes[class_index] = _MAX_VOTE_NOVELTY
 
 
@@ -255,7 +300,7 @@ def _has_departed(table: SlotTable, slot_index: int) -> bool:
     has_departed = count_frames(slot.alive_frame, table.counters[0].frame) > MAX_SILENT_LINK_FRAMES
     for link_index in range(slot.link_count * has_departed):
         link = get_link(table.links, slot_index, link_index)
-        has_departed &= link.missed_frames >= MAX_MISSED_IMAGES
+        has_departed &= has_lost_candidate(link)
     return bool(has_departed and slot.link_count > 0)
 
 

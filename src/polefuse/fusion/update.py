@@ -22,6 +22,7 @@ from polefuse.fusion.geometry import (
 )
 from polefuse.fusion.innovations import (
     MAX_RATE_DURATION_S,
+    Covariance,
     PositionInnovation,
     compute_innovation_covariance,
     compute_line_of_sight,
@@ -59,7 +60,7 @@ from polefuse.simd.blocks import (
     store_block,
 )
 from polefuse.simd.functions import compute_exp
-from polefuse.simd.vectors import LANE_COUNT, Vector, select_lanes
+from polefuse.simd.vectors import LANE_COUNT, Value, Vector, select_lanes
 
 # Bits of a sensor track's modality_mask, above those of the modalities.
 _HAS_HEADING: Final = 1 << 8
@@ -72,6 +73,9 @@ _ANOMALY_RATE_GAIN: Final = 0.004  # per token
 _ANOMALY_RATE_FACTOR: Final = 1.3
 _ANOMALY_RATE_MARGIN: Final = 0.12
 _MAX_SURPRISE_INPUT: Final = 12.0
+_MANOEUVRE_SIGMA_M_S: Final = 0.6
+# The outlier threshold was fitted at one image per frame. A longer interval than these is a gap.
+_SLOW_IMAGE_INTERVALS_S: Final = (0.15, 0.95)
 # A pedestrian may turn by about this much in one frame without being an outlier, as a variance.
 _PEDESTRIAN_TURN_VARIANCE: Final = 0.3
 
@@ -101,13 +105,37 @@ def _compare_step(
 
 
 @internal_kernel
+def _measure_surprise(
+    innovation: PositionInnovation, covariance: Covariance, added_m2: Value
+) -> Vector:
+    """Return the squared Mahalanobis distance, with added_m2 more variance on each axis."""
+    xx, xy, yy = covariance
+    precision = invert_covariance(xx + added_m2, xy, yy + added_m2)
+    return abs(project_covariance(*precision, innovation.x_m, innovation.y_m))
+
+
+@internal_kernel
+def _compute_manoeuvre_variance(slot: Block, interval_s: Vector) -> Vector:
+    """Return the variance of the offset that a start or a stop causes between two images.
+
+    The slot's covariance is mostly that of its current mode, for which a start is an outlier.
+    """
+    shortest_s, longest_s = _SLOW_IMAGE_INTERVALS_S
+    is_slow = (interval_s > shortest_s) & (interval_s < longest_s)
+    offset_m = is_slow * _MANOEUVRE_SIGMA_M_S * interval_s
+    return offset_m * offset_m * (1 - slot.estimate.class_probabilities[PEDESTRIAN])
+
+
+@internal_kernel
 def _add_position(
     sums: Block, slot: Block, track: Block, token: Block, track_age_s: Vector, parameters: Record
 ) -> None:
     innovation = compute_position_innovation(slot, track, token, track_age_s, parameters)
-    precision = invert_covariance(*compute_innovation_covariance(slot, token, innovation))
-    surprise = abs(project_covariance(*precision, innovation.x_m, innovation.y_m))
+    covariance = compute_innovation_covariance(slot, token, innovation)
+    surprise = _measure_surprise(innovation, covariance, 0.0)
     sums.features.position_surprise = (min(surprise, _MAX_SURPRISE_INPUT) - 2) / 8
+    manoeuvre_m2 = _compute_manoeuvre_variance(slot, track_age_s - token.age_s)
+    surprise = _measure_surprise(innovation, covariance, parameters.reads_detections * manoeuvre_m2)
     inflation = max(1.0, surprise / parameters.position_outlier_threshold)
     noise_scale = innovation.noise_scale * inflation * inflation
     sums.step_excess = _compare_step(slot, track, token, innovation, parameters)
@@ -307,3 +335,5 @@ def sum_block(workspace: Workspace, rows: NDArray[np.int32]) -> None:
         log_rate = pole.log_error_rate + _ERROR_RATE_GAIN * terms[lane].step_excess
         pole.log_error_rate = min(max(log_rate, lowest), highest)
         _count_anomaly(pole, terms[lane].features)
+        if parameters.reads_detections and terms[lane].features.position_surprise > 1:
+            table.slots[source.slot_index].is_deferred = False

@@ -40,6 +40,7 @@ from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
 _LOG_INTERVAL_S: Final = 10.0
 _LOG_RECORD_KEYS: Final = {"level", "levelname", "severity", "message", "msg"}
+_DETECTION_KEYS: Final = {"x_m", "y_m", "x", "y", "score", "class"}
 _INVALID_SENSOR_FRAMES: Final = 10
 _MIN_BODY_RADII_M: Final = (0.8, 0.2)  # of a motor vehicle, and of any other road user
 
@@ -144,17 +145,21 @@ def _normalize_name(sensor: str) -> str:
     return sensor.strip().lower() or DEFAULT_SENSOR
 
 
+def _has_objects(value: object) -> bool:
+    """Return whether a JSON value holds a detection or a list of records, at any depth."""
+    if isinstance(value, dict):
+        return bool(value.keys() & _DETECTION_KEYS) or any(map(_has_objects, value.values()))
+    return isinstance(value, list) and all(isinstance(item, dict | list) for item in value)
+
+
 def _is_image(fields: Mapping[str, Any]) -> bool:
     """Return whether an invalid line is meant as an image, unlike a log record naming a sensor."""
     if fields.keys() & _LOG_RECORD_KEYS:
         return isinstance(fields.get("detections"), list)
     if "detections" in fields:
         return True
-    has_objects = any(
-        isinstance(value, list) and all(isinstance(item, dict | list) for item in value)
-        for value in fields.values()
-    )
-    return "sensor" in fields and (has_objects or "time_s" in fields)
+    is_blind = "time_s" in fields and None in fields.values()
+    return "sensor" in fields and (is_blind or _has_objects(fields))
 
 
 class DetectionEncoder:

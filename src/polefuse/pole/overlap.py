@@ -17,6 +17,8 @@ from polefuse.wire.view_code import AGE_STEP_NS
 
 _AGE_STEP_S: Final = AGE_STEP_NS / SECOND_NS
 _MAX_COST: Final = 3.0  # the squared distance, as a multiple of its expected value
+# Near the pole, the stated variances do not cover the points that two sensors choose on one body.
+_MIN_GATES_M: Final = (2.0, 1.0)  # for a motor vehicle, and for any other road user
 _SPEED_VARIANCE_M2_S2: Final = 4.0
 _FASTER_VIEW_FACTOR: Final = 2.7  # between the common rate ratios 2.5 and 3
 
@@ -38,9 +40,11 @@ def _compute_cost(first: Record, second: Record, lag_s: float) -> float:
     )
     offset_m = first.position_m - second.position_m - lag_s * velocity_m_s
     variance_m2 = first.variance_m2 + second.variance_m2 + _SPEED_VARIANCE_M2_S2 * lag_s**2
-    cost = (offset_m.real**2 + offset_m.imag**2) / variance_m2
+    group = _find_class_group(first)
+    min_variance_m2 = _MIN_GATES_M[int(group > BUS)] ** 2 / _MAX_COST
+    cost = (offset_m.real**2 + offset_m.imag**2) / max(variance_m2, min_variance_m2)
     is_comparable = first.has_camera == second.has_camera and is_finite(variance_m2)
-    if is_comparable and cost < _MAX_COST and _find_class_group(first) == _find_class_group(second):
+    if is_comparable and cost < _MAX_COST and group == _find_class_group(second):
         return float(cost)
     return np.inf
 

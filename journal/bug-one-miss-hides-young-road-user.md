@@ -1,0 +1,19 @@
+# One missed detection put a young road user below 0.5
+
+**Found by** a developer model, in the detection sweep with 20% misses and clutter.
+
+**Cause.** One miss ended the confirmation of a slot with at most 2.2 votes, because two false tokens can coincide. Votes grow with time,
+so that also held for a road user in twenty images. Besides, such a detector misses three images in a row once in 125.
+
+**Fix.** Three tokens of one sensor also prove a slot. A pole that has missed the slot in over a tenth of its recent images needs four misses.
+
+| With the fix for [lost uploads](bug-slow-camera-loss-drops-waiting-pedestrian.md) | Positions | Missed | False | Sites over a limit |
+|---|--:|--:|--:|--:|
+| Seeds 71000 to 71079 | 184,052 | 531 to 194 | 290 to 314 | 25 to 16 |
+| Seeds 72000 to 72059, not used for the design | 127,377 | 601 to 263 | 132 to 126 | 25 to 19 |
+
+**Cost.** With a false detection in every image, false objects rise from 1,283 to 1,350.
+
+**Still open** (`misses_and_clutter`, seed 71061). Most remaining sites have sensors of 2 to 3 Hz or 0.5 m of noise. They were not analysed one by one.
+
+**Test.** `test_random_site_with_misses_and_clutter_publishes_its_traffic`.
