@@ -389,6 +389,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [log-line-adds-blind-sensor](bug-log-line-adds-blind-sensor.md),
 [spare-stream-congests-link](bug-spare-stream-congests-link.md),
 [sudden-turn-uncorrected](bug-sudden-turn-uncorrected.md),
+[failover-ends-incomplete-before-sensor-recovers](bug-failover-ends-incomplete-before-sensor-recovers.md),
+[starting-car-published-as-standing](bug-starting-car-published-as-standing.md),
 [third-pole-off-disables-history-check](bug-third-pole-off-disables-history-check.md),
 [unmounted-add-node-blocks-revocation](bug-unmounted-add-node-blocks-revocation.md),
 [updated-directory-lacks-bundle](bug-updated-directory-lacks-bundle.md),

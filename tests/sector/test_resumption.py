@@ -1,7 +1,11 @@
-"""After a restart of all nodes, results are incomplete until the running poles are back."""
+"""After a restart or a sensor's fault, results are incomplete until the objects are back."""
+
+import itertools
 
 import pytest
 
+from polefuse.pole.agent import PoleAgent
+from polefuse.wire.view_code import TRUNCATED_FLAG, ViewState
 from tests.pole.detectors import Detector, DetectorCluster, list_nothing
 from tests.sector.cluster import RADIO_DELAY_NS
 from tests.sector.test_maintenance import list_waiting_users
@@ -51,3 +55,50 @@ def test_gap_awaits_no_hello_of_a_pole_that_was_already_cut_off():
     cluster.detectors = detectors
     results = [item for item in cluster.run_frames(250) if not item.abstain_reasons[0]]
     assert 0 < sum(item.is_incomplete[0] for item in results) <= 25
+
+
+def run_camera_stall(rate_hz, stall_frame_count, inject_fault):
+    """Return the outcomes of a stall and 4 s more. inject_fault takes the cluster and a frame."""
+    camera = Detector(list_waiting_users, rate_hz=rate_hz, score=0.7)
+    sensors = [camera, Detector(list_nothing, "radar")]
+    cluster, outcomes = DetectorCluster([sensors] + 3 * [[Detector(list_nothing)]]), []
+    for index in range(stall_frame_count + 40):
+        sensors[0] = camera._replace(scene=lambda _: False) if index < stall_frame_count else camera
+        inject_fault(cluster, index)
+        outcomes += cluster.run_frames(1)
+    return outcomes
+
+
+def check_complete_results(outcomes):
+    complete = [item for item in outcomes if not (item.is_incomplete[0] or item.abstain_reasons[0])]
+    counts = [(item.objects.scores >= 0.5).sum() for item in complete]
+    assert set(counts) == {len(list_waiting_users(0))}
+    assert not any(item.is_incomplete[0] for item in outcomes[-20:])
+
+
+@pytest.mark.parametrize("rate_hz", [2, 5, 10])
+@pytest.mark.parametrize("stall_frame_count", [32, 35, 40, 45])
+def test_sensor_that_recovers_soon_after_a_failover_is_awaited(stall_frame_count, rate_hz):
+    def kill_owner(cluster, index):
+        if index == 30:
+            del cluster.replicas[cluster.owner_node]
+
+    check_complete_results(run_camera_stall(rate_hz, stall_frame_count, kill_owner))
+
+
+@pytest.mark.parametrize("lost_count", [0, 1, 2, 3])
+@pytest.mark.parametrize("stall_frame_count", [14, 18, 22, 26, 30, 38])
+def test_sensor_is_awaited_although_fault_reports_are_lost(
+    stall_frame_count, lost_count, monkeypatch
+):
+    build_bodies, report_indices = PoleAgent._build_bodies, itertools.count()
+
+    def drop_reports(*arguments):
+        return [
+            (content, code)
+            for content, code in build_bodies(*arguments)
+            if code != ViewState.PARTLY_BLIND | TRUNCATED_FLAG or next(report_indices) >= lost_count
+        ]
+
+    monkeypatch.setattr(PoleAgent, "_build_bodies", drop_reports)
+    check_complete_results(run_camera_stall(5, stall_frame_count, lambda *_: None))

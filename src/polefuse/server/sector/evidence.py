@@ -52,12 +52,13 @@ _REPORT: Final = np.dtype(
 
 
 class Evidence(NamedTuple):
-    """One row per intersection, except in is_lacking."""
+    """One row per intersection, except where noted."""
 
     ages_ms: NDArray[np.int64]  # of the newest fused view of its own poles
     is_missing: NDArray[np.bool_]  # it must abstain
     is_truncated: NDArray[np.bool_]  # the tokens of one of its poles are known to lack objects
     is_lacking: NDArray[np.bool_]  # [pole], it is excluded, or a sensor of it may be blind
+    has_truncated_view: NDArray[np.bool_]  # [pole]
 
 
 @kernel
@@ -98,6 +99,7 @@ def _collect_evidence(
         np.ones(intersection_count, np.bool_),
         np.zeros(intersection_count, np.bool_),
         np.zeros(len(reports), np.bool_),
+        np.zeros(len(reports), np.bool_),
     )
     for pole, row in enumerate(intersection_rows):
         report = reports[pole]
@@ -114,13 +116,13 @@ def _collect_evidence(
         if pole_weights[pole] == 0 or report.state > _NO_NEW_IMAGE:
             continue
         if frame - report.frame < _TRUNCATION_FRAMES:
-            evidence.is_truncated[row] |= report.is_truncated
+            evidence.has_truncated_view[pole] = report.is_truncated
         if report.frame == frame or frame - EVIDENCE_WINDOW_FRAMES < report.frame <= decided_frame:
             evidence.is_missing[row] = False
         if report.frame == frame and report.state == _NEW_IMAGE:
             evidence.ages_ms[row] = min(evidence.ages_ms[row], round(1000 * ages_s[pole]))
     for pole, row in enumerate(intersection_rows):
-        evidence.is_truncated[row] |= evidence.is_lacking[pole]
+        evidence.is_truncated[row] |= evidence.is_lacking[pole] | evidence.has_truncated_view[pole]
     return evidence
 
 

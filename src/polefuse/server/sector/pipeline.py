@@ -33,7 +33,7 @@ from polefuse.server.sector.layout_changes import (
     limit_scores,
 )
 from polefuse.server.sector.outcomes import DecidedOutcomes
-from polefuse.server.sector.resumption import Resumptions
+from polefuse.server.sector.resumption import PoleFaults, Resumptions
 from polefuse.server.sector.status import SectorCounters
 from polefuse.wire.drops import DropReason
 from polefuse.wire.long_range import derive_long_range_bundle
@@ -87,7 +87,7 @@ class SectorPipeline:
         # The layout and the fusion that this pipeline replaces, until its first frame is fused.
         self.predecessor: tuple[SectorLayout, SectorFusion] | None = None
         self.views = ViewReports(layout, outcomes)
-        self._resumptions = Resumptions(layout, hello_period)
+        self._resumptions = Resumptions(layout, hello_period, bool(bundle.sensor_parameters))
         self._omissions = OmissionMonitor(layout, bundle, self.fusion)
         self._range_coverage = RangeCoverage(layout)
         if find_long_range_poles(layout, bundle).any():
@@ -262,7 +262,7 @@ class SectorPipeline:
         is_resuming = self._resumptions.find_incomplete_results(
             frame,
             ~evidence.is_missing,
-            evidence.is_lacking,
+            PoleFaults(evidence.is_lacking, evidence.has_truncated_view),
             self.views.find_new_images,
             self.fusion.find_unconfirmed,
         )

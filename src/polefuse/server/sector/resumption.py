@@ -1,7 +1,7 @@
 """Marks results as incomplete while an intersection's objects are found again after a gap."""
 
 from collections.abc import Callable
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,13 +23,23 @@ _NEVER: Final = -(2**40)
 _NOT_LACKING: Final = 2**60
 
 
+class PoleFaults(NamedTuple):
+    """One row per pole."""
+
+    is_lacking: NDArray[np.bool_]  # it is excluded, or a sensor of it may be blind
+    is_truncated: NDArray[np.bool_]
+
+
 class Resumptions:
     """Follows each intersection from its first result after a gap until its poles are heard.
 
     It also awaits a pole that has been blind, partly blind or excluded for as long as such a gap.
+    All uploads of a partly blind pole are truncated, but few report that cause, and those may be
+    lost or go to another replica. Adjacent truncated views therefore count as part of a fault.
     """
 
-    def __init__(self, layout: SectorLayout, hello_period: int) -> None:
+    def __init__(self, layout: SectorLayout, hello_period: int, reads_detections: bool) -> None:
+        self._reads_detections = reads_detections
         self._gap_timeout_frames = REPLICA_COUNT * hello_period + _FIRST_IMAGE_FRAMES
         self._rows = layout.pole_intersection_rows
         self._result_frames = np.full(layout.intersection_count, _NEVER)
@@ -40,6 +50,7 @@ class Resumptions:
         self._end_frame = _NEVER
         self._timeout_frames = np.full(layout.pole_count, _NEVER)  # [pole]: awaited until then
         self._lacking_frames = np.full(layout.pole_count, _NOT_LACKING)  # the first of a run
+        self._had_fault = np.zeros(layout.pole_count, np.bool_)  # that run was not only truncated
         # [pole]: the results of its intersection that this replica has fused since its last image.
         self._silent_counts = np.zeros(layout.pole_count, np.int64)
 
@@ -55,24 +66,39 @@ class Resumptions:
         timeout_frame = resumed_frame + self._gap_timeout_frames
         self._timeout_frames = np.maximum(self._timeout_frames, timeout_frame)
         self._silent_counts[:] = 0
-        self._lacking_frames = np.where(was_incomplete[self._rows], _NEVER, _NOT_LACKING)
+        self._had_fault = was_incomplete[self._rows]
+        self._lacking_frames = np.where(self._had_fault, _NEVER, _NOT_LACKING)
+
+    def _find_recovered_poles(
+        self, frame: int, faults: PoleFaults, find_unconfirmed: Callable[[], NDArray[np.bool_]]
+    ) -> NDArray[np.bool_]:
+        """Record faults, and return by pole whether a fault of MIN_GAP_FRAMES ends in frame."""
+        is_lacking = faults.is_lacking | faults.is_truncated
+        is_recovered = ~is_lacking & (self._lacking_frames <= frame - MIN_GAP_FRAMES)
+        # After an overflow, a pole itself flags its views until their objects are confirmed.
+        # Unconfirmed detections thus reveal an unreported fault. Other tokens always have clutter.
+        is_recovered &= self._had_fault | self._reads_detections
+        if (is_recovered & ~self._had_fault).any():
+            is_recovered &= self._had_fault | find_unconfirmed()[self._rows]
+        self._had_fault = is_lacking & (self._had_fault | faults.is_lacking)
+        first_frames = np.minimum(self._lacking_frames, frame)
+        self._lacking_frames = np.where(is_lacking, first_frames, _NOT_LACKING)
+        return is_recovered
 
     def find_incomplete_results(
         self,
         frame: int,
         has_result: NDArray[np.bool_],
-        is_lacking: NDArray[np.bool_],
+        faults: PoleFaults,
         find_new_images: Callable[[int], NDArray[np.bool_]],
         find_unconfirmed: Callable[[], NDArray[np.bool_]],
     ) -> NDArray[np.bool_]:
         """Record frame, and return by intersection whether objects may still be missing.
 
-        is_lacking and find_new_images are by pole, and find_unconfirmed by intersection.
+        find_new_images is by pole, and find_unconfirmed by intersection.
         """
         had_gap = (has_result & (self._result_frames < frame - MIN_GAP_FRAMES))[self._rows]
-        is_resumed = had_gap | ~is_lacking & (self._lacking_frames <= frame - MIN_GAP_FRAMES)
-        first_frames = np.minimum(self._lacking_frames, frame)
-        self._lacking_frames = np.where(is_lacking, first_frames, _NOT_LACKING)
+        is_resumed = had_gap | self._find_recovered_poles(frame, faults, find_unconfirmed)
         self.record_results(frame, has_result)
         has_image = find_new_images(frame)
         self._silent_counts = np.where(has_image, 0, self._silent_counts + has_result[self._rows])
