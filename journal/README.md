@@ -324,6 +324,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [restore-omits-added-intersection](bug-restore-omits-added-intersection.md),
 [restore-serves-replaced-survey](bug-restore-serves-replaced-survey.md),
 [restore-revives-lost-change](bug-restore-revives-lost-change.md),
+[given-up-line-wins-after-restore](bug-given-up-line-wins-after-restore.md),
+[revoked-pole-reported-as-silent](bug-revoked-pole-reported-as-silent.md),
 [revocation-lost-at-mount](bug-revocation-lost-at-mount.md),
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),
 [rollout-grants-dead-poles](bug-rollout-grants-dead-poles.md),

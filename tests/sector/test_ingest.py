@@ -118,6 +118,7 @@ def test_revoked_key_is_refused_at_once_and_new_key_is_accepted():
     assert list_fused_poles(cluster.run_frames(35)[1:]) == ALL_POLES - {5}
     assert cluster.count_drops(DropReason.UNKNOWN_POLE) > 0
     assert cluster.get_status().silent_poles == (5,)
+    assert "keys add-pole" in cluster.get_status().list_pole_faults()["silent"][5]
 
     cluster.keys[5] = b"a replacement 16"
     for replica in cluster.replicas.values():

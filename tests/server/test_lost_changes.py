@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from polefuse.config.access import compute_key_id
 from polefuse.config.configuration import Configuration
+from polefuse.config.revisions import seal_restored_revision, seal_revision
 from polefuse.config.site_directory import write_site_directory
 from polefuse.config.site_edits import add_node
 from polefuse.server.admin.cluster_client import ClusterClient
@@ -70,7 +71,7 @@ def install_copies(cluster, names):
     ],
 )
 def test_restore_gives_up_a_lost_change_whose_files_are_lost(cluster, change, revokes_first):
-    token = add_token(cluster, "cabinet")
+    token, initial_site = add_token(cluster, "cabinet"), cluster.site
     create_copies(cluster)
     cluster.run_command(*change)
     install_copies(cluster, (*NAMES, "site"))
@@ -83,7 +84,8 @@ def test_restore_gives_up_a_lost_change_whose_files_are_lost(cluster, change, re
     cluster.kill_node("n2")
     cluster.run_command("keys", "add-pole", "id:0")
     cluster.run_command("site", "pull")
-    assert (cluster.site.revision, cluster.directory.load_access().root_key_ids) == (1, ())
+    assert cluster.site == seal_restored_revision(initial_site, cluster.site.revision)
+    assert cluster.directory.load_access().root_key_ids == ()
 
 
 @pytest.mark.processes
@@ -95,7 +97,9 @@ def test_restore_keeps_and_saves_a_lost_revocation(cluster):
     install_copies(cluster, (*NAMES, "site"))
     cluster.run_command("site", "restore", "--yes")
     assert fetch_token_statuses(cluster, "n0", token) == {401}
-    assert cluster.directory.load_access() == expected
+    assert cluster.directory.load_access() == seal_restored_revision(
+        expected, cluster.site.revision
+    )
 
 
 @pytest.mark.processes
@@ -139,14 +143,16 @@ def test_no_command_sends_the_revisions_that_a_restore_gave_up(cluster):
     shutil.copytree(cluster.directory.path, cluster.path / "site-later")
     install_copies(cluster, (*NAMES, "site"))
     cluster.run_command("site", "restore", "--yes")
+    expected = cluster.site
     replace_directory(cluster, "site", "site-later")
     cluster.run_command("keys", "list")
-    assert cluster.fetch_status("n0")["site_revision"] == 1
-    assert "set revision = 1" in cluster.run_command("site", "pull", expected_status=2).stderr
-    cluster.directory.save_site(replace(cluster.site, revision=1))
+    assert cluster.fetch_status("n0")["site_revision"] == expected.revision
+    refusal = cluster.run_command("site", "pull", expected_status=2).stderr
+    assert f"set revision = {expected.revision}" in refusal
+    cluster.directory.save_site(replace(cluster.site, revision=expected.revision))
     cluster.run_command("site", "pull")
-    assert {cluster.fetch_status(name)["site_revision"] for name in NAMES} == {1}
-    assert cluster.site.lineage[1:] == ()
+    assert {cluster.fetch_status(name)["site_revision"] for name in NAMES} == {expected.revision}
+    assert cluster.site == expected
 
 
 @pytest.mark.processes
@@ -176,8 +182,8 @@ def test_pull_keeps_the_revisions_that_only_the_site_file_has(cluster):
         assert "has revision 3" in cluster.run_command("site", *arguments, expected_status=2).stderr
         assert cluster.site == expected
     cluster.run_command("site", "restore", "--yes")
-    assert cluster.site == expected
-    assert cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]["revision"] == 3
+    revision = cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]["revision"]
+    assert cluster.site == seal_restored_revision(expected, revision)
     assert not cluster.directory.get_pole_path(0).exists()
 
 
@@ -286,12 +292,10 @@ def test_name_with_another_id_in_a_later_site_file_is_ambiguous(cluster):
 
 @pytest.mark.processes
 def test_given_up_site_file_with_the_running_revision_needs_force(cluster):
-    create_copies(cluster)
+    given_up = cluster.site  # The restores of versions up to 0.2.0 skipped no revisions.
     for budget in (5, 6):
-        cluster.run_command("site", "set-budget", 0, budget)
-    given_up = cluster.site
-    install_copies(cluster, (*NAMES, "site"))
-    cluster.run_command("site", "restore", "--yes")
+        sectors = (replace(given_up.sectors[0], budget_mbit_s=budget),)
+        given_up = seal_revision(replace(given_up, sectors=sectors), given_up)
     for budget in (7, 8):
         cluster.run_command("site", "set-budget", 0, budget)
     assert cluster.site.revision == given_up.revision

@@ -77,7 +77,8 @@ runpy.run_module("polefuse", run_name="__main__")
 
 
 @pytest.mark.processes
-def test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token(tmp_path):
+def test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token(tmp_path, monkeypatch):
+    monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
     cluster = Cluster(tmp_path, 1, 1)
     cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
     with cluster:
@@ -88,6 +89,8 @@ def test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token(tmp_path
             cluster.processes[name].terminate()
             cluster.processes.pop(name).wait()
         shutil.rmtree(tmp_path / "n1")
+        # The merged revocations would give n2 the answer before n1 recovers its revision.
+        shutil.rmtree(tmp_path / "cache/forks")
         cluster.node_command = (sys.executable, "-c", NODE_PROGRAM, "serve")
         cluster.start_node("n2")
         wait_until(lambda: cluster.fetch_status("n2").get("sectors"))

@@ -23,14 +23,18 @@ def test_pull_repeats_no_rotation_that_a_restore_gave_up(tmp_path):
         shutil.copytree(cluster.directory.path, tmp_path / "site-later")
         install_copies(cluster, (*NAMES, "site"))
         cluster.run_command("site", "restore", "--yes")
+        restored_revision = cluster.directory.load_access().revision
         replace_directory(cluster, "site", "site-later")
+        expected_key_ids = cluster.directory.load_access().root_key_ids
         with contextlib.suppress(AssertionError):
             cluster.run_command("site", "pull")
-        assert cluster.fetch_status("n0")["access_revision"] == 1
+        assert cluster.fetch_status("n0")["access_revision"] == restored_revision
         refusal = cluster.run_command("keys", "revoke-pole", "id:1", expected_status=2).stderr
         assert "with changes of keys" in refusal
         cluster.run_command("site", "restore", "--yes")
-        assert cluster.fetch_status("n0")["access_revision"] == 3
+        access = cluster.directory.load_access()
+        assert cluster.fetch_status("n0")["access_revision"] == access.revision
+        assert access.root_key_ids == expected_key_ids
 
 
 @pytest.mark.processes

@@ -11,6 +11,7 @@ from polefuse.config.revisions import (
     descends_from,
     hash_content,
     is_decided,
+    seal_restored_revision,
     seal_revision,
 )
 from polefuse.config.revocations import Revocations
@@ -38,6 +39,13 @@ class Configuration(Record, frozen=True):
     def descends_from(self, other: "Configuration") -> bool:
         """Return whether both documents are those of other, or follow them."""
         return descends_from(self.site, other.site) and descends_from(self.access, other.access)
+
+    def seal_restore(self, revision: int) -> "Configuration":
+        """Return the successor that records a restore. Both of its documents have revision."""
+        return Configuration(
+            seal_restored_revision(self.site, revision),
+            seal_restored_revision(self.access, revision),
+        )
 
     def seal_documents(self) -> "Configuration":
         """Return this configuration, declared as decided."""
@@ -100,6 +108,9 @@ def validate_successor(current: Configuration, successor: Configuration) -> None
     """Raise InputError unless successor is one valid change after current."""
     site_step = successor.site.revision - current.site.revision
     access_step = successor.access.revision - current.access.revision
+    is_restore = current.is_decided and min(site_step, access_step) > 1
+    if is_restore and successor == current.seal_restore(successor.site.revision):
+        return
     if site_step + access_step != 1 or not (
         current.is_decided and successor.is_decided and successor.descends_from(current)
     ):

@@ -1,4 +1,8 @@
-"""Checksums that tell a decided revision from an edited file, and from another line of changes."""
+"""Checksums that tell a decided revision from an edited file, and from another line of changes.
+
+A restore skips revision numbers, so that its line is above every line that it gives up, also one
+that only a stopped node holds. In a lineage, one entry stands for all the skipped numbers.
+"""
 
 import hashlib
 from typing import Final, TypeVar
@@ -14,6 +18,7 @@ Document = TypeVar("Document", Site, AccessList)
 
 # 48 bits, which a Prometheus gauge holds exactly.
 _CHECKSUM_DIGITS: Final = 12
+_RESTORE_PREFIX: Final = "restore+"  # followed by the count of skipped revision numbers
 
 
 def hash_content(content: bytes) -> str:
@@ -33,6 +38,27 @@ def _get_lineage(document: Site | AccessList) -> tuple[str, ...]:
     return document.lineage or (compute_checksum(document),)
 
 
+def index_lineage(document: Site | AccessList) -> dict[int, str]:
+    """Return the checksums of document and its ancestors, by revision."""
+    checksums, revision = {}, document.revision
+    for entry in reversed(_get_lineage(document)):
+        skipped_count = entry.removeprefix(_RESTORE_PREFIX)
+        if skipped_count != entry and skipped_count.isdecimal():
+            revision -= int(skipped_count)
+        else:
+            checksums[revision] = entry
+            revision -= 1
+    return checksums
+
+
+def has_given_up(document: Site | AccessList, revision: int, lineage: tuple[str, ...]) -> bool:
+    """Return whether a restore among document's ancestors supersedes revision with lineage."""
+    checksums = index_lineage(document)
+    restored_revision = max((item for item in checksums if item - 1 not in checksums), default=0)
+    is_superseded = min(checksums, default=0) < revision < restored_revision
+    return is_superseded and bool(lineage) and checksums.get(revision) != lineage[-1]
+
+
 def is_decided(document: Site | AccessList) -> bool:
     """Return whether document is the first revision, or an unedited result of a change."""
     if not document.lineage:
@@ -49,6 +75,13 @@ def seal_revision(document: Document, predecessor: Document | None = None) -> Do
     # Decoding converts an int in a float field, as every reader of document will.
     document = msgspec.json.decode(msgspec.json.encode(document), type=type(document))
     return replace(document, lineage=(*ancestors, compute_checksum(document)))
+
+
+def seal_restored_revision(document: Document, revision: int) -> Document:
+    """Return the content of document as revision, which gives up all other lines below it."""
+    restored = replace(document, revision=revision)
+    entry = f"{_RESTORE_PREFIX}{revision - document.revision - 1}"
+    return replace(restored, lineage=(*_get_lineage(document), entry, compute_checksum(restored)))
 
 
 def seal_released_revision(document: Document, running: Document, site: Site) -> Document:
@@ -70,10 +103,14 @@ def descends_from(document: Document, ancestor: Document) -> bool:
 
     Only the revisions of versions up to 0.2.0 can be missing from a lineage.
     """
-    lineage, distance = _get_lineage(document), document.revision - ancestor.revision
-    if not 0 <= distance < len(lineage):
-        return distance > 0
-    return lineage[-1 - distance] == _get_lineage(ancestor)[-1]
+    checksums = index_lineage(document)
+    is_missing = ancestor.revision < min(checksums, default=0)
+    return is_missing or checksums.get(ancestor.revision) == _get_lineage(ancestor)[-1]
+
+
+def supersedes_revision(document: Document, other: Document) -> bool:
+    """Return whether document descends from other, or from a restore that has given other up."""
+    return descends_from(document, other) or has_given_up(document, other.revision, other.lineage)
 
 
 def choose_revision(current: Document, offered: Document) -> Document:
@@ -88,7 +125,7 @@ def choose_revision(current: Document, offered: Document) -> Document:
     if not is_decided(offered):
         raise InputError(f"{subject} was edited by hand; use `polefuse site apply`")
     # No checksum protects the first revision, so a node may hold an edited copy of it.
-    if descends_from(offered, current) or offered.revision > current.revision == 1:
+    if supersedes_revision(offered, current) or offered.revision > current.revision == 1:
         return offered if offered.revision > current.revision else current
     if offered.revision == current.revision:
         raise InputError(f"{subject} already has other content")

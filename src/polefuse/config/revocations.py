@@ -4,7 +4,7 @@ import msgspec
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList, create_key_generation
-from polefuse.config.revisions import hash_content
+from polefuse.config.revisions import descends_from, hash_content, is_decided
 from polefuse.config.site import Record
 
 
@@ -51,6 +51,20 @@ class Revocations(Record, frozen=True):
                 if generation >= self.oldest_generations.get(pole, 0)
             },
         )
+
+
+def extract_decided_revocations(previous: AccessList, access: AccessList) -> Revocations:
+    """Return what a node must remember when it replaces previous, in case access is given up."""
+    if not (is_decided(previous) and is_decided(access)) or previous == access:
+        return Revocations()
+    if not descends_from(access, previous):
+        access = previous  # Its revoked poles are all that a list shows without its predecessor.
+    return Revocations(
+        frozenset(item.sha256 for item in previous.tokens).difference(
+            item.sha256 for item in access.tokens
+        ),
+        {pole: access.key_generations.get(pole, 0) + 1 for pole in access.revoked_poles},
+    )
 
 
 def extract_revocations(current: AccessList, target: AccessList) -> Revocations:

@@ -23,6 +23,7 @@ from polefuse.errors import InputError
 DEFAULT_PORT: Final = 7400
 MAX_PORT: Final = 65535
 MAX_ID: Final = 2**24 - 1
+_MAX_REVISION: Final = 2**53  # exact in JSON and in a Prometheus gauge
 MAX_NAME_LENGTH: Final = 200
 MAX_WORKER_COUNT: Final = 256
 MAX_POLES_PER_SECTOR: Final = 2048
@@ -215,7 +216,7 @@ class Site(Record, frozen=True):
     removed_node_ids: tuple[int, ...] = ()
     # The removed nodes whose disks are declared lost for good; epochs do not wait for their votes.
     destroyed_node_ids: tuple[int, ...] = ()
-    revision: Annotated[int, Meta(ge=1, le=MAX_ID)] = 1
+    revision: Annotated[int, Meta(ge=1, le=_MAX_REVISION)] = 1
     # The checksums of all revisions, ending with this one; see polefuse.config.revisions.
     lineage: tuple[str, ...] = ()
     id: str = ""  # random; empty in a site that version 0.1.0 created

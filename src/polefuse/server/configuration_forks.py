@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from polefuse.config.access import AccessList
-from polefuse.config.revisions import descends_from
+from polefuse.config.revisions import descends_from, index_lineage
 from polefuse.config.revocations import Revocations
 from polefuse.config.site import Record
 
@@ -42,9 +42,10 @@ class AccessFork(Record, frozen=True):
 
 def _extends_line(access: AccessList, ancestor: AccessList) -> bool:
     """Unlike descends_from, this tells apart two lines that have reached the same content."""
-    checksums = access.lineage[::-1][access.revision - ancestor.revision :]
-    pairs = zip(checksums, reversed(ancestor.lineage), strict=False)
-    return descends_from(access, ancestor) and all(own == other for own, other in pairs)
+    own, other = index_lineage(access), index_lineage(ancestor)
+    return descends_from(access, ancestor) and all(
+        own[revision] == other[revision] for revision in own.keys() & other.keys()
+    )
 
 
 class AccessForks(Record, frozen=True):

@@ -19,12 +19,13 @@ from polefuse.config.files import read_file, replace_file
 from polefuse.config.revisions import (
     Document,
     choose_revision,
-    descends_from,
+    has_given_up,
     hash_content,
     is_decided,
     seal_released_revision,
+    supersedes_revision,
 )
-from polefuse.config.revocations import Revocations
+from polefuse.config.revocations import Revocations, extract_decided_revocations
 from polefuse.config.site import Record, Site
 from polefuse.config.votes import (
     Proposal,
@@ -47,6 +48,7 @@ from polefuse.server.configuration_vote import (
     select_vote,
     update_host_vote,
 )
+from polefuse.server.data_directory import DataDirectory
 from polefuse.server.disk_reserve import DiskReserve
 from polefuse.server.logs import log_error, log_info, log_warning
 
@@ -94,7 +96,7 @@ class ConfigurationStore:
             another node or an administrator offers a configuration.
         has_lost_revisions: Whether a document in host_directory follows the one in use, as after
             the loss of directory. It is not adopted at once, since a restore may give it up.
-        revocations: Those that were made without a round, or on another line of access lists.
+        revocations: Those of every line of access lists, and those that were made without a round.
         enforced_access: The access list in use, restricted by revocations.
         added_sector_ids: The sectors that were added with this node as a member while it had
             host_directory. Its host records therefore show whether they have started.
@@ -124,6 +126,7 @@ class ConfigurationStore:
         self._saved: Configuration | None = None
         self.configuration = installed
         stored = self._load_configuration(installed)
+        self._stored_site = (stored or installed).site
         self.revocations = self._saved_revocations | self._forks.revocations
         self.is_verified = stored is not None or not self._path.exists()
         if stored:
@@ -131,6 +134,9 @@ class ConfigurationStore:
             self.configuration = Configuration(
                 _choose_installed(stored.site, installed.site),
                 _choose_installed(stored.access, access),
+            )
+            self.revocations |= extract_decided_revocations(
+                stored.access, self.configuration.access
             )
         # It is kept if it is for another configuration, which the node may yet fetch again.
         self._vote = _load_vote(self._vote_path)
@@ -175,6 +181,9 @@ class ConfigurationStore:
             self.is_verified |= part == "access" and is_decided(offered.access)
             if merged != self.configuration:
                 self.added_sector_ids |= self._list_added_sectors(merged.site)
+                self.revocations |= extract_decided_revocations(
+                    self.configuration.access, merged.access
+                )
                 self._use_configuration(merged)
         if conflicts:
             raise conflicts[0]
@@ -230,7 +239,9 @@ class ConfigurationStore:
                 save_host_record(self._host_copy_path, stored)
                 self._host_copy = configuration
             if configuration != self._saved or has_new_revocations:
+                self._quarantine_given_up_replicas()
                 self._replace_file(self._path, stored)
+                self._stored_site = configuration.site
         self._saved, self._saved_revocations = configuration, self.revocations
 
     def get_lost_access_revision(self) -> int:
@@ -299,6 +310,21 @@ class ConfigurationStore:
             return set()
         own_ids = {sector.id for sector in site.sectors if self._node in sector.node_ids}
         return own_ids - {sector.id for sector in current.sectors}
+
+    def _quarantine_given_up_replicas(self) -> None:
+        """Replicas that only a given-up line has may have decided the restored frames again."""
+        previous, site = self._stored_site, self.configuration.site
+        if has_given_up(site, previous.revision, previous.lineage):
+            for sector in self._list_hosted_sectors(previous) - self._list_hosted_sectors(site):
+                DataDirectory(self._path.parent).quarantine_sector(sector)
+                log_warning("replica_given_up", sector=sector)
+
+    def _list_hosted_sectors(self, site: Site) -> set[int]:
+        return {
+            sector.id
+            for sector in site.sectors
+            if any(replica.node == self._node for replica in sector.replicas + sector.retiring)
+        }
 
     def _mark_host_vote(self, lacks_earlier_votes: bool) -> None:
         vote = replace(self._host_vote.vote, lacks_earlier_votes=lacks_earlier_votes)
@@ -372,7 +398,7 @@ class ConfigurationStore:
 
 
 def _choose_descendant(current: Document, copy: Document) -> Document:
-    return copy if descends_from(copy, current) else current
+    return copy if supersedes_revision(copy, current) else current
 
 
 def _choose_installed(stored: Document, installed: Document) -> Document:

@@ -51,6 +51,12 @@ class DataDirectory:
             marker_path.unlink()
             sync_directory(self.path)
 
+    def quarantine_sector(self, sector: int) -> None:
+        """Move the directory of sector, if there is one, to where no replica or backup reads it."""
+        if (path := self.get_sector_path(sector)).exists():
+            path.rename(self.path / f"given-up-{path.name}-{time.time_ns()}")
+            sync_directory(self.path)
+
     def list_sector_paths(self) -> list[Path]:
         """Return the existing directories of replicas."""
         return sorted(path for path in self.path.glob("sector-*") if path.is_dir())

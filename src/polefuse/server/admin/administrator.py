@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import functools
+import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from datetime import UTC, datetime
@@ -17,6 +18,8 @@ from polefuse.config.revisions import (
     choose_revision,
     compute_checksum,
     descends_from,
+    has_given_up,
+    index_lineage,
     is_decided,
     seal_released_revision,
     seal_revision,
@@ -26,6 +29,7 @@ from polefuse.config.site import Intersection, Node, Pole, Sector, Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.site_file import SiteHeader
 from polefuse.config.votes import compute_vote_weights, is_quorum
+from polefuse.constants import FRAME_PERIOD_NS
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_client import ClusterClient, ClusterError
 from polefuse.server.admin.cluster_view import ClusterView, check_move, list_pending_work
@@ -45,6 +49,7 @@ from polefuse.server.admin.histories import (
 )
 from polefuse.server.admin.lost_changes import (
     awaits_restore,
+    choose_restore_revision,
     describe_missing_input,
     has_history,
     list_copy_ids,
@@ -87,6 +92,14 @@ def _changes_keys(current: AccessList, target: AccessList) -> bool:
     return target != replace(expected, revision=target.revision, lineage=target.lineage)
 
 
+def _repeat_access_changes(running: AccessList, given_up: AccessList) -> AccessList:
+    """Return given_up as the successor of running if that undoes no change, or else running."""
+    checksums = index_lineage(given_up)
+    revision, checksum = max(checksums.items() & index_lineage(running).items(), default=(0, ""))
+    is_unchanged = compute_checksum(replace(running, revision=revision)) == checksum
+    return seal_revision(given_up, running) if is_unchanged else running
+
+
 def _omit_placement(site: Site) -> Site:
     """Return the part of site that no addition, removal or replacement of a node changes."""
     sectors = tuple(replace(sector, replicas=(), retiring=()) for sector in site.sectors)
@@ -117,9 +130,14 @@ class Administrator:
         self._initial_access = running.access
         self._client.destroyed_ids = self.site.destroyed_node_ids
         self.down_ids = {node.id for node in view.failures}
+        if is_restore and local_access and self._is_access_given_up(local_access):
+            self.access = _repeat_access_changes(self.access, local_access)
         self._adopt_local_access(local_access)
         if not is_restore:
             self._require_known_keys(view)
+
+    def _is_access_given_up(self, local: AccessList) -> bool:
+        return is_decided(local) and has_given_up(self.access, local.revision, local.lineage)
 
     def _require_known_keys(self, view: ClusterView) -> None:
         """Raise InputError if access.json would change the keys of a site that awaits no restore.
@@ -149,6 +167,9 @@ class Administrator:
         if local is None:
             return
         local = seal_released_revision(local, self.access, self.site)
+        if self._is_access_given_up(local):
+            self._require_repeated_access(local)
+            return
         older, newer = sorted((local, self.access), key=lambda access: access.revision)
         if is_decided(local) and (descends_from(newer, older) or older.revision == 1):
             self.access = newer
@@ -158,6 +179,26 @@ class Administrator:
                 f"of another line of changes than the nodes' revision {self.access.revision}; move "
                 "it elsewhere, run `polefuse site pull`, and repeat the revocations that it holds"
             )
+
+    def _require_repeated_access(self, given_up: AccessList) -> None:
+        """Raise InputError unless the running access list has the content of given_up."""
+        running = self.access
+        if replace(given_up, revision=running.revision, lineage=running.lineage) == running:
+            return
+        remedy = "; move"
+        if (
+            _changes_keys(running, given_up)
+            and _repeat_access_changes(running, given_up) != running
+        ):
+            remedy = (
+                ", with changes of keys. To use those keys, run `polefuse site restore`. "
+                "Otherwise move"
+            )
+        raise InputError(
+            f"{self.directory.access_path} has revision {given_up.revision}, of another line of "
+            f"changes that a restore has given up{remedy} it elsewhere, run `polefuse site pull`, "
+            "and repeat the revocations that it holds"
+        )
 
     def _fetch_newest_configuration(self, view: ClusterView) -> Configuration:
         checksums = {node: status.configuration_checksum for node, status in view.statuses.items()}
@@ -526,6 +567,7 @@ class Administrator:
 
     def push_directory(self) -> None:
         """Send the directory's decided revisions to nodes that were started from old copies."""
+        self._require_retained_line(self._initial_header)
         site = seal_released_revision(self.local_site, self.site, self.site)
         local = Configuration(site, self.access)
         self._push_configuration(merge_configurations(Configuration(self.site, self.access), local))
@@ -564,12 +606,30 @@ class Administrator:
             self._commit_configuration(step, self.fetch_view())
             with _report_as_applied(), self._lock_directory():
                 self._save_directory()
-        operator.restore_sectors(allows_empty)
+        operator.validate_copies(allows_empty)
+        self._record_restore()
+        HistoryOperator(self.directory, self.site, self.site.sectors).restore_sectors(allows_empty)
         # A sector resumes in the epoch of its copies, which may still have removed poles.
         sector_ids = [sector.id for sector in self.site.sectors if not sector.retiring]
         wait_for_sectors(self._refresh_state, sector_ids, (), self._report)
         if any(sector.retiring for sector in self.site.sectors):
             self._report("Some replicas are still moving; `polefuse site apply` waits for them")
+
+    def _record_restore(self) -> None:
+        """Decide a revision above all lines that stopped nodes or unmounted volumes may hold."""
+        base = Configuration(self.site, self.access)
+        revision = choose_restore_revision(base, time.time_ns() // FRAME_PERIOD_NS)
+        try:
+            self._commit_configuration(base.seal_restore(revision), self.fetch_view())
+        except _OvertakenError as error:
+            if error.decided != base.seal_restore(error.decided.site.revision):
+                raise
+            self._adopt_configuration(error.decided)  # A concurrent restore has decided it.
+        try:
+            with _report_as_applied(), self._lock_directory():
+                self._save_directory()
+        except InputError as error:
+            self._report(f"Warning: {error}")  # A read-only directory must not stop a restore.
 
     def _skip_lost_revisions(self, site: Site) -> None:
         """Move the running site to a result of supersede_epochs in one step."""
@@ -664,9 +724,21 @@ class Administrator:
         # Version 0.1.0 wrote no lineage.
         is_released = not (running.id or header.lineage or running.lineage[1:])
         is_unknown = bool(set(header.lineage[-1:]) - set(running.lineage))
-        return header.revision > running.revision and (is_released or is_unknown)
+        is_later = header.revision > running.revision and (is_released or is_unknown)
+        return is_later or has_given_up(running, header.revision, header.lineage)
+
+    def _require_retained_line(self, header: SiteHeader) -> None:
+        """Raise InputError if a restore has given up the site file with header."""
+        if has_given_up(self.site, header.revision, header.lineage):
+            raise InputError(
+                f"{self.directory.site_path} has revision {header.revision}, of another line of "
+                "changes that a restore has given up; keep a copy, set revision = "
+                f"{self.site.revision}, run `polefuse site pull`, and repeat the changes that the "
+                "copy holds"
+            )
 
     def _require_known_revision(self, header: SiteHeader) -> None:
+        self._require_retained_line(header)
         if self._is_later_revision(header):
             running = self.site
             self._require_data_volume(self.fetch_view())

@@ -2,19 +2,38 @@
 
 import contextlib
 from collections.abc import Callable, Collection
+from typing import Final
 
 from msgspec.structs import replace
 
 from polefuse.config.access import compute_key_id
 from polefuse.config.configuration import Configuration, SectorEpoch
 from polefuse.config.pole_edits import fill_empty_sector
-from polefuse.config.revisions import seal_revision
+from polefuse.config.revisions import seal_restored_revision, seal_revision
 from polefuse.config.site import Site
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.cluster_view import ClusterView
 from polefuse.server.admin.histories import list_interrupted_sectors
 from polefuse.server.status import NodeStatus
+
+# Above the revisions of any site that has never been restored, whatever the clock reads.
+_FIRST_RESTORE_REVISION: Final = 1_000_000
+# Applies if the clock is behind that of an earlier restore.
+_FALLBACK_REVISION_STEP: Final = 10_000
+
+
+def choose_restore_revision(base: Configuration, frame: int) -> int:
+    """Return the revision for a restore of base at frame.
+
+    Frames pass faster than changes are decided, so it also exceeds the revisions that followed an
+    earlier restore of which base has no record.
+    """
+    revision = _FIRST_RESTORE_REVISION + max(frame - base.site.first_frame, 0)
+    highest_revision = max(base.site.revision, base.access.revision)
+    if revision > highest_revision + 1:
+        return revision
+    return highest_revision + _FALLBACK_REVISION_STEP
 
 
 def list_copy_ids(view: ClusterView) -> set[int]:
@@ -68,9 +87,8 @@ def supersede_epochs(site: Site, epochs: Collection[SectorEpoch]) -> Site:
     ):
         return site
     site = seal_revision(replace(site, sectors=tuple(sectors)), site)
-    while any(site.revision <= epoch.revision for epoch in epochs):
-        site = seal_revision(site, site)
-    return site
+    revision = max(epoch.revision for epoch in epochs) + 1
+    return seal_restored_revision(site, revision) if site.revision < revision else site
 
 
 def describe_missing_input(

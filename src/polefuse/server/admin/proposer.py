@@ -9,6 +9,7 @@ from typing import Final
 
 from polefuse.config.access import AccessList
 from polefuse.config.configuration import Configuration, merge_configurations
+from polefuse.config.revisions import index_lineage
 from polefuse.config.site import Node, Site
 from polefuse.config.votes import (
     Proposal,
@@ -117,7 +118,7 @@ class ConfigurationProposer:
         own: Site | AccessList = proposed.site
         if proposed.site == self._base.site:
             newest, own = decided.access, proposed.access
-        if newest.revision - own.revision < len(newest.lineage):
+        if own.revision >= min(index_lineage(newest)):
             return decided.descends_from(proposed)
         if self._was_offered:
             raise ClusterError(

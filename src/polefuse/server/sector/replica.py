@@ -264,6 +264,7 @@ class SectorReplica:
         newest = next(reversed(self._ingest.collections.values()), None)
         sessions = self._sessions.by_pole
         blindness_causes = pipeline.views.describe_blind_poles() if is_owner else {}
+        silent_poles = self._list_silent_poles(now) if is_owner else ()
         status = SectorStatus(
             replica=self._replica.get_status(now),
             is_owner=is_owner,
@@ -276,7 +277,8 @@ class SectorReplica:
             intersections=outcomes.list_intersections(),
             result_count=outcomes.result_count,
             abstain_count=outcomes.abstain_count,
-            silent_poles=self._list_silent_poles(now) if is_owner else (),
+            silent_poles=silent_poles,
+            keyless_poles=tuple(pole for pole in silent_poles if pole not in sessions),
             blind_poles=tuple(blindness_causes),
             blindness_causes=tuple(blindness_causes.values()),
             incompatible_poles=dict(self._sessions.foreign_versions),

@@ -90,13 +90,18 @@ class SectorStatus(msgspec.Struct, frozen=True):
     refused_birth_count: int = 0  # objects that found no free slot in this replica's fusion
     result_count: int = 0  # streamed by this replica, abstains included
     abstain_count: int = 0
+    keyless_poles: tuple[int, ...] = ()  # those of silent_poles that have no valid key
 
     def list_pole_faults(self) -> dict[str, dict[int, str]]:
         """Return by the name of each fault, and then by pole ID, a description for operators."""
         blind = zip(self.blind_poles, self.blindness_causes, strict=True)
         stale = zip(self.stale_poles, self.unreported_latencies_ms, strict=True)
         return {
-            "silent": dict.fromkeys(self.silent_poles, "is silent"),
+            "silent": dict.fromkeys(self.silent_poles, "is silent")
+            | dict.fromkeys(
+                self.keyless_poles,
+                "is silent: it has no valid key; after a revocation, run `polefuse keys add-pole`",
+            ),
             "incompatible": {
                 pole: f"uses protocol {version}, but the nodes use {POLE_PROTOCOL_VERSION}"
                 for pole, version in self.incompatible_poles.items()

@@ -1,0 +1,34 @@
+# Changes that a restore gave up take effect again when stopped nodes return
+
+**Found by** a tester model, on real processes.
+
+**Symptom.** Nodes were off during a restore from old backups and an old site directory, and then returned with their disks.
+
+- After a given-up move to those nodes, the restored nodes stopped their replicas. 20 of 20 sampled results that they had delivered reread as `outage`.
+- Two spare nodes with a given-up access list made all voters answer 503 and refuse all poles. The spares accepted a token that was revoked after the restore.
+- With one spare, every command took the given-up list for the current one. A given-up removal of an intersection applied again.
+
+**Cause.** A restore left no record in the configuration. Nodes, commands, `status`, clients and epochs all prefer the higher revision, which was the given-up one.
+
+**Fix.** Before it sends any permit, a restore decides a successor of both documents in an ordinary round. It has the same content, and revision
+1,000,000 plus the site's age in frames. One lineage entry stands for the skipped numbers, and a document with it replaces every lower one, of any line.
+The clock orders two restores from the same backups, of which neither has a record of the other.
+
+Each node also adds the revocations that it sees decided to its merged set, which is independent of lines and is copied to its cache directory.
+A given-up rotation or `keys add-pole` revokes nothing, since the restored site has no other keys for those poles.
+
+That was not enough if the returning members started before the restored nodes. They decided the same frames again, and a later move to them
+brought those outcomes into the restored history. A node therefore renames the directories of the replicas that it had only on a given-up line.
+
+Rejected:
+
+- A restore counter beside the revision. Every comparison, also in released clients and in stored epochs, would need both numbers.
+- Skipping revisions only while a node is unreachable. An unmounted volume or a node that the old site file lacks is not noticed.
+
+**Cost.** Every restore is a site change with a new epoch, and rewrites the site directory. Revisions have seven or more digits afterwards.
+Each revocation stays in the nodes' files. A second restore no longer takes over a given-up `site.toml`; its changes must be repeated.
+
+**Limits.** Returning nodes that reach no restored node, and have their old site files, cannot know of the restore.
+If the administrator's clock is earlier at a second restore than at a first of which nothing restored has a record, the first has the higher revision.
+
+**Tests.** `tests/server/test_given_up_lines.py`.
