@@ -28,7 +28,8 @@ Rejected:
 **Cost.** Every restore is a site change with a new epoch, and rewrites the site directory. Revisions have seven or more digits afterwards.
 Each revocation stays in the nodes' files. A second restore no longer takes over a given-up `site.toml`; its changes must be repeated.
 
-**Limits.** Returning nodes that reach no restored node, and have their old site files, cannot know of the restore.
+**Limits.** Returning nodes that reach no restored node, and have their old site files, cannot know of the restore: all their inputs equal those after a power failure.
+If they are a sector's quorum, they answer `outage` for the restored frames until they reach one (`tests/known_issues/test_given_up_members.py`).
 If the administrator's clock is earlier at a second restore than at a first of which nothing restored has a record, the first has the higher revision.
 
 **Tests.** `tests/server/test_given_up_lines.py`.
