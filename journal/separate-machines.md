@@ -175,3 +175,24 @@ Among 36 shared VMs, one had 30% steal or more in every run, so no number of the
 **A slow server is still open.** At 7,200 intersections, one server returned with 57% steal. It owned frames again, standbys
 kept taking them over, and 861 results of its sectors were late within 35 s. The busy loops among the 46 faults last
 only 4 s, and did not show this.
+
+## The same faults on one machine
+
+`audit/machine_faults.py` played the 46 faults on three nodes in network namespaces, with two pinned cores each and 200 intersections.
+The load had six more cores of a 32-core VM, whose other cores ran unrelated jobs. Each row is one run, after the
+[changes to a busy failover](bug-late-failover-between-busy-workers.md). There is no run without them.
+
+| Run | Late of 960,000 | Median, slowest, ms | Abstains | Accuracy | Poles' lag at p99 and at most, ms | VM idle | Load average at the end |
+|---|--:|---|--:|--:|---|---|--:|
+| `compact` | 0 | 50, 196 | 0 | 97.7 | 41, 159 | 16 to 77% | 74 |
+| Field world | 0 | 52, 222 | 2,518 | 93.5 | 69, 715: **invalid** | 35 to 76% | 15 |
+| `dense` | 0 | 84, 247 | 4,830 | 96.2 | 141, 695: **invalid** | 18 to 42% | 50 |
+
+Every promise held in all three. Two are invalid because the load generator fell behind, and they were not repeated. All but 16 abstains were in
+incidents in which the poles lagged by over 90 ms. The slowest traced frame was published at 230 ms, after waiting for such uploads until 206 ms.
+
+These runs do not clear the failures on separate machines. Steal was at most 2%, no tunnel took CPU time, and workers used 22 to 29% of a core with `dense`.
+
+A first `dense` run was abandoned. The runner did not end a delay for 40 s, so later faults overlapped. It now stops if a fault would start late.
+
+The audit seeds 930001 (`gray`) and 930035 (`slow-sensors`) both passed, on four cores each at a load average of 40. Their slowest results took 168 and 162 ms.
