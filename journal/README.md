@@ -192,6 +192,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [epoch-list-grows](bug-epoch-list-grows.md),
 [false-no-evidence-after-inbound-cut](bug-false-no-evidence-after-inbound-cut.md),
 [late-failover-between-busy-workers](bug-late-failover-between-busy-workers.md),
+[nine-sectors-uneven](bug-nine-sectors-uneven.md),
 [known-26-overload-collapse](bug-known-26-overload-collapse.md),
 [overload-of-two-nodes-saved-as-outage](bug-overload-of-two-nodes-saved-as-outage.md),
 [known-27-fault-during-overload](bug-known-27-fault-during-overload.md),

@@ -67,6 +67,12 @@ def test_eight_sectors_share_two_phases_and_two_peers_per_worker():
     assert {len(values) for values in (*phases.values(), *peers.values())} == {2}
 
 
+def test_nine_sectors_put_at_most_five_replicas_on_a_worker():
+    site = build_test_site(9, 25, build_nodes(3, workers=2))
+    counts = Counter(replica for sector in site.sectors for replica in sector.replicas)
+    assert max(counts.values()) <= 5
+
+
 def test_rebalance_unloads_the_worker_of_a_downtown_sector():
     site = build_test_site(24, 1, build_nodes(4))
     skewed = replace(site, sectors=(replace(site.sectors[0], load_factor=4.0), *site.sectors[1:]))

@@ -18,7 +18,7 @@ from polefuse.config.site import (
     ZoneLink,
     validate_zones,
 )
-from polefuse.config.worker_loads import WorkerLoads
+from polefuse.config.worker_loads import STANDBY_COST, WorkerLoads
 from polefuse.constants import REPLICA_COUNT
 from polefuse.errors import InputError
 
@@ -27,6 +27,8 @@ _MOVE_COST: Final = 0.15
 _MAX_IMPROVEMENT_PASSES: Final = 12
 # Tolerances of choose_replica, in sector loads. The first that gives the most even load is used.
 _INDEX_TOLERANCES: Final = (1.0, 0.001)
+# Both are tried. The second applies to a busy site, where publishing costs as much as a fusion.
+_STANDBY_COSTS: Final = (STANDBY_COST, 0.5)
 # The share of a new sector's budget that its hellos should not exceed.
 _HELLO_SHARE: Final = 0.025
 # The cost of a group whose first two replicas are not its nearest pair, in squared sector loads.
@@ -41,7 +43,7 @@ _WORKER_FUSION_CAPACITY: Final = 500.0
 
 
 class _Placement(NamedTuple):
-    peaks: tuple[float, float]  # from WorkerLoads.compute_peaks
+    peaks: tuple[float, float, float]  # from WorkerLoads.compute_peaks
     groups: dict[int, list[Replica]]  # by sector ID
 
 
@@ -80,13 +82,13 @@ def place_sectors(
     def search_groups(links: Sequence[ZoneLink], max_fusion_load: float) -> _Placement:
         placements = (
             _GroupSearch(
-                by_load, active_nodes, links, max_fusion_load, rebalance, down_ids
+                by_load, active_nodes, links, max_fusion_load, rebalance, down_ids, standby_cost
             ).fill_groups(share)
-            for share in _INDEX_TOLERANCES
+            for standby_cost, share in itertools.product(_STANDBY_COSTS, _INDEX_TOLERANCES)
         )
         return min(placements, key=lambda placement: placement.peaks)
 
-    (fusion_load, _), groups = search_groups((), math.inf)
+    (fusion_load, *_), groups = search_groups((), math.inf)
     if links:
         # Near pairs concentrate the primaries, so they must leave room for the loss of any zone.
         max_fusion_load = max(fusion_load, _WORKER_FUSION_CAPACITY)
@@ -121,11 +123,12 @@ class _GroupSearch:
         max_fusion_load: float,
         rebalance: bool,
         down_ids: Container[int],
+        standby_cost: float,
     ) -> None:
         self._sectors, self._nodes = sectors, nodes
         self._round_trips_ms = {frozenset(link.zones): link.round_trip_ms for link in links}
         self._rebalance, self._max_fusion_load = rebalance, max_fusion_load
-        self._loads = WorkerLoads(list(nodes.values()), max_fusion_load, down_ids)
+        self._loads = WorkerLoads(list(nodes.values()), max_fusion_load, down_ids, standby_cost)
         self._groups = {sector.id: self._list_valid_replicas(sector) for sector in sectors}
 
     def fill_groups(self, tolerance_share: float) -> _Placement:

@@ -19,8 +19,13 @@ class WorkerLoads:
     """
 
     def __init__(
-        self, nodes: Sequence[Node], max_fusion_load: float, down_ids: Container[int] = ()
+        self,
+        nodes: Sequence[Node],
+        max_fusion_load: float,
+        down_ids: Container[int] = (),
+        standby_cost: float = STANDBY_COST,
     ) -> None:
+        self._standby_cost = standby_cost
         self._down_ids = down_ids
         self._max_fusion_load = max_fusion_load
         self._worker_counts = {node.id: node.workers for node in nodes}
@@ -29,6 +34,7 @@ class WorkerLoads:
         self._node_loads = dict.fromkeys(self._worker_counts, 0.0)
         self._index_loads = defaultdict[int, float](float)
         self._primary_loads = dict(self._loads)
+        self._published_loads = dict(self._loads)  # Every replica publishes.
         # By worker, then by the failure domain whose loss adds the load.
         self._failover_loads = {
             worker: defaultdict[str | int, float](float) for worker in self._loads
@@ -36,8 +42,9 @@ class WorkerLoads:
 
     def add_replica(self, load: float, group: Sequence[Replica], replica: Replica) -> None:
         """Account for replica, which follows group in priority order."""
-        cost = load * STANDBY_COST if group else load
+        cost = load * self._standby_cost if group else load
         self._loads[replica] += cost
+        self._published_loads[replica] += load
         self._node_loads[replica.node] += cost / self._worker_counts[replica.node]
         self._index_loads[replica.worker] += cost
         if not group:
@@ -83,7 +90,7 @@ class WorkerLoads:
             if priority == 0:
                 return self._primary_loads[worker] + self._compute_fusion_load(worker)
             failover_load = self._failover_loads[worker].get(used_domains[0], 0.0)
-            return self._primary_loads[worker] + failover_load / (1 - STANDBY_COST)
+            return self._primary_loads[worker] + failover_load / (1 - self._standby_cost)
 
         others.insert(priority, min(self._list_candidates(used_domains), key=compute_fusion_load))
         return others
@@ -102,10 +109,11 @@ class WorkerLoads:
         self.add_group(-load, group)
         return cost - previous_cost
 
-    def compute_peaks(self) -> tuple[float, float]:
-        """Return the highest fusion load and the highest cost of any worker."""
+    def compute_peaks(self) -> tuple[float, float, float]:
+        """Return the highest fusion load, published load and cost of any worker."""
         return (
             round(max(map(self._compute_fusion_load, self._loads)), 3),
+            round(max(self._published_loads.values()), 3),
             round(max(map(self._compute_worker_cost, self._loads)), 3),
         )
 
@@ -114,7 +122,9 @@ class WorkerLoads:
 
     def _compute_fusion_load(self, worker: Replica) -> float:
         """Return the load of the sectors that worker fuses after the worst failure."""
-        return self._primary_loads[worker] + self._get_failover_load(worker) / (1 - STANDBY_COST)
+        return self._primary_loads[worker] + self._get_failover_load(worker) / (
+            1 - self._standby_cost
+        )
 
     def _compute_worker_cost(self, worker: Replica) -> float:
         load = self._loads[worker]
