@@ -91,11 +91,18 @@ class MockReplica:
             self.socket.sendto(sealed, address)
         return hello.boot_id
 
-    def receive_view_code(self, bundle="compact", rate=256):
-        """Grant the pole, and return the view code of its next upload."""
+    def receive_upload(self, bundle="compact", rate=256):
+        """Grant the pole, and return its next upload."""
         while parse_hello(self.socket.recv(2048, socket.MSG_PEEK)):
             self.answer_hello(load_bundle(bundle).hash, self.address, rate)
-        return UPLOAD_HEADER.unpack_from(self.socket.recv(2048))[-1]
+        return self.socket.recv(2048)
+
+    def receive_view_code(self, bundle="compact", rate=256):
+        return get_view_code(self.receive_upload(bundle, rate))
+
+
+def get_view_code(datagram):
+    return UPLOAD_HEADER.unpack_from(datagram)[-1]
 
 
 @pytest.fixture
@@ -127,14 +134,15 @@ def start_pole(tmp_path, replicas):
 def test_pole_uploads_to_announced_replica_and_saves_its_address(tmp_path, replicas, start_pole):
     start_pole(OneTokenEncoder())
     boot_id = replicas[0].answer_hello(load_bundle("compact").hash, replicas[1].address)
-    while parse_hello(datagram := replicas[1].socket.recv(2048, socket.MSG_PEEK)):
-        replicas[1].answer_hello(load_bundle("compact").hash, replicas[1].address)
+    deadline_s = time.monotonic() + 30
+    # An encoder thread that wakes over 25 ms late skips the frame, so a grant can precede any view.
+    while get_view_code(datagram := replicas[1].receive_upload()) == ViewState.OUTDATED:
+        assert time.monotonic() < deadline_s
     frame = resolve_frame(get_frame_residue(datagram), time.time_ns() // FRAME_PERIOD_NS)
     cipher = KEY.derive_upload_cipher(boot_id)
     body = open_upload(cipher, datagram, encode_nonce_prefix(frame), encode_destination(1))
     assert body[0] == 1
     assert body[2:].startswith(np.full(127, 0.5, np.float16).tobytes())
-    deadline_s = time.monotonic() + 30
     while load_pole_file(tmp_path / "pole.toml").replicas != (replicas[1].address,):
         assert time.monotonic() < deadline_s
         time.sleep(0.01)
