@@ -262,6 +262,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [radar-poles-lose-standing-users](bug-radar-poles-lose-standing-users.md),
 [replaced-crowd-moves-pole](bug-replaced-crowd-moves-pole.md),
 [rear-end-alarm-suppressed](bug-rear-end-alarm-suppressed.md),
+[safe-stop-behind-truck-causes-alarm](bug-safe-stop-behind-truck-causes-alarm.md),
+[left-turn-causes-head-on-alarm](bug-left-turn-causes-head-on-alarm.md),
+[parallel-street-pole-turned-at-startup](bug-parallel-street-pole-turned-at-startup.md),
 [score-dips-erase-waiting-pedestrian](bug-score-dips-erase-waiting-pedestrian.md),
 [second-camera-erases-waiting-user](bug-second-camera-erases-waiting-user.md),
 [slow-camera-beside-fast-sensor](bug-slow-camera-beside-fast-sensor.md),

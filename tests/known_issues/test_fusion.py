@@ -91,7 +91,7 @@ def test_alarms_find_nine_of_ten_conflicts_in_the_field_world():
     "case",
     [
         draw_case(303, noise_m=0.5, pole_count=4, outward_count=4, field_deg=90),
-        draw_case(400, noise_m=0.25, pole_count=4, outward_count=4, field_deg=90),
+        draw_case(502),
     ],
 )
 def test_sparse_noisy_detections_cause_no_alarm_and_no_misplaced_objects(case):
