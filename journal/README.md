@@ -382,6 +382,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [replay-ends-empty-on-cut-off-replica](bug-replay-ends-empty-on-cut-off-replica.md),
 [replay-of-removed-intersection-never-ends](bug-replay-of-removed-intersection-never-ends.md),
 [restore-succeeds-with-unreadable-frames](bug-restore-succeeds-with-unreadable-frames.md),
+[admin-token-after-restore-locks-out](bug-admin-token-after-restore-locks-out.md),
 [returned-sector-blocks-backup](bug-returned-sector-blocks-backup.md),
 [reversed-heading-unreported](bug-reversed-heading-unreported.md),
 [shared-stream-never-learns-removal](bug-shared-stream-never-learns-removal.md),
