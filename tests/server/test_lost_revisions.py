@@ -76,31 +76,66 @@ runpy.run_module("polefuse", run_name="__main__")
 """
 
 
+def lose_revocation(cluster):
+    """Stop all nodes, and return a token whose revocation n2 missed and n1 lost."""
+    token = add_token(cluster, "cabinet")
+    cluster.kill_node("n2")
+    cluster.run_command("keys", "revoke-token", "cabinet")
+    for name in ("n0", "n1"):
+        cluster.processes[name].terminate()
+        cluster.processes.pop(name).wait()
+    shutil.rmtree(cluster.path / "n1")
+    return token
+
+
+def start_nodes_without_recovery(cluster):
+    """Start n2, then n1, and wait until n2 has evaluated an announcement of n1."""
+    cluster.node_command = (sys.executable, "-c", NODE_PROGRAM, "serve")
+    cluster.start_node("n2")
+    wait_until(lambda: cluster.fetch_status("n2").get("sectors"))
+    cluster.start_node("n1")
+    wait_until((cluster.path / "n2.informed").exists)
+
+
 @pytest.mark.processes
 def test_peer_of_a_node_with_a_lost_revocation_does_not_serve_the_token(tmp_path, monkeypatch):
     monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
     cluster = Cluster(tmp_path, 1, 1)
     cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
     with cluster:
-        token = add_token(cluster, "cabinet")
-        cluster.kill_node("n2")
-        cluster.run_command("keys", "revoke-token", "cabinet")
-        for name in ("n0", "n1"):
-            cluster.processes[name].terminate()
-            cluster.processes.pop(name).wait()
-        shutil.rmtree(tmp_path / "n1")
+        token = lose_revocation(cluster)
         # The merged revocations would give n2 the answer before n1 recovers its revision.
         shutil.rmtree(tmp_path / "cache/forks")
-        cluster.node_command = (sys.executable, "-c", NODE_PROGRAM, "serve")
-        cluster.start_node("n2")
-        wait_until(lambda: cluster.fetch_status("n2").get("sectors"))
-        cluster.start_node("n1")
-        wait_until((tmp_path / "n2.informed").exists)
+        start_nodes_without_recovery(cluster)
         with contextlib.suppress(ConnectionError):
             assert fetch_token_statuses(cluster, "n2", token) == {503}
         wait_until(lambda: fetch_token_statuses(cluster, "n2", token) == {503})
         (tmp_path / "n1.recover").touch()
         wait_until(lambda: fetch_token_statuses(cluster, "n2", token) == {401})
+
+
+@pytest.mark.processes
+def test_informed_peer_of_a_node_with_an_intact_cache_never_serves_the_token(tmp_path, monkeypatch):
+    monkeypatch.setenv("CACHE_DIRECTORY", str(tmp_path / "cache"))
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        token = lose_revocation(cluster)
+        start_nodes_without_recovery(cluster)
+
+        def is_revoked():
+            statuses = fetch_token_statuses(cluster, "n2", token)
+            assert statuses <= {401, 503}
+            return statuses == {401}
+
+        def is_recovered():
+            assert fetch_token_statuses(cluster, "n1", token) <= {401, 503}
+            revision = cluster.fetch_status("n2").get("access_revision")
+            return is_revoked() and revision == cluster.directory.load_access().revision
+
+        wait_until(is_revoked)
+        (tmp_path / "n1.recover").touch()
+        wait_until(is_recovered)
 
 
 @pytest.mark.processes
