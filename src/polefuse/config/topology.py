@@ -1,6 +1,7 @@
 """The view of a site that the HTTP API gives to subscribers."""
 
 import msgspec
+from msgspec.structs import replace
 
 from polefuse.config.site import Intersection, Site
 
@@ -74,6 +75,12 @@ class Topology(msgspec.Struct, frozen=True):
     sectors: list[SectorTopology]
 
 
+def _omit_key_salts(intersection: Intersection) -> Intersection:
+    """Released clients reject a Pole with the field key_salt, which is encoded unless empty."""
+    poles = tuple(replace(pole, key_salt="") for pole in intersection.poles)
+    return replace(intersection, poles=poles)
+
+
 def build_topology(site: Site) -> Topology:
     """Return the subscribers' view of site."""
     nodes = {
@@ -93,7 +100,7 @@ def build_topology(site: Site) -> Topology:
             sector.budget_mbit_s,
             sector.phase_ms,
             [ReplicaUrl(item.node, nodes[item.node].urls[item.worker]) for item in sector.replicas],
-            sector.intersections,
+            tuple(map(_omit_key_salts, sector.intersections)),
         )
         for sector in site.sectors
     ]
