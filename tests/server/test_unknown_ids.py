@@ -4,8 +4,11 @@ import shutil
 
 import pytest
 
+from polefuse.config.site_directory import SiteDirectory
 from polefuse.config.votes import Proposal
+from polefuse.server.admin.administrator import Administrator
 from polefuse.server.admin.cluster_client import ClusterClient
+from polefuse.server.admin.site_status import fetch_site_summary
 from tests.server.cluster import Cluster, find_free_port, wait_until
 from tests.server.test_configuration_rounds import change_budget
 from tests.server.test_given_up_epochs import write_intersection_table
@@ -96,3 +99,19 @@ def test_removed_node_does_not_answer_for_the_new_node_at_its_address(tmp_path):
         cluster.run_command("site", "remove-node", "n3")
         cluster.run_command(*command)
         assert "ID 3 answers" in cluster.run_command("status", expected_status=1).stdout
+
+
+@pytest.mark.processes
+def test_old_directory_learns_the_site_from_a_new_node_at_a_known_address(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        command = ("site", "add-node", "n3", f"127.0.0.1:{find_free_port()}", "--workers", 1)
+        cluster.run_command(*command)
+        old_directory = SiteDirectory(shutil.copytree(cluster.directory.path, tmp_path / "old"))
+        cluster.run_command("site", "remove-node", "n3")
+        cluster.run_command(*command)
+        cluster.start_node("n3")
+        cluster.wait_until_ready()
+        for name in ("n0", "n1", "n2"):
+            cluster.kill_node(name)
+        assert Administrator(old_directory, print).site == cluster.directory.load_site()
+        assert fetch_site_summary(old_directory).nodes[-1].state != "unreachable"

@@ -120,9 +120,9 @@ class Administrator:
         self._report = report
         self._client = ClusterClient(directory, "admin")
         # These are read first, so no concurrent command makes them later than the nodes' answers.
-        self._initial_header = directory.load_header()
+        self._initial_header = header = directory.load_header()
         local_access = self._load_local_access()
-        view = ClusterView(self._client.fetch_statuses(self._initial_header.nodes))
+        view = ClusterView(self._client.fetch_statuses(header.nodes, header.revision))
         if not view.statuses:
             raise ClusterError(f"no node answered: {next(iter(view.failures.values())).message}")
         running = self._fetch_newest_configuration(view)

@@ -8,6 +8,7 @@ from http.client import HTTPException
 from typing import Final, NamedTuple, TypeVar, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from polefuse import __version__
 from polefuse.config.access import Role
@@ -85,14 +86,23 @@ class ClusterClient:
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
         )
 
-    def fetch_statuses(self, nodes: Sequence[Node]) -> dict[Node, NodeStatus | Failure]:
-        """Return the status of each of nodes."""
+    def fetch_statuses(
+        self, nodes: Sequence[Node], site_revision: int | None = None
+    ) -> dict[Node, NodeStatus | Failure]:
+        """Return the status of each of nodes.
+
+        site_revision is that of a possibly outdated site file that lists nodes. The result then
+        also has each other node that answers at one of their addresses with a later revision.
+        """
         answers = self._request_all(nodes, "/v1/status", NodeStatus, _STATUS_TIMEOUT_S)
-        for node, answer in answers.items():
+        for node, answer in list(answers.items()):
             if isinstance(answer, NodeStatus) and answer.node != node.id:
                 answers[node] = Failure(
                     f"the node with ID {answer.node} answers at {node.get_api_url()}; stop it"
                 )
+                is_later = site_revision is not None and answer.site_revision > site_revision
+                if is_later and answer.node not in self.destroyed_ids:
+                    answers[replace(node, id=answer.node, name=answer.name)] = answer
         return answers
 
     def fetch_topology(self, node: Node) -> Topology | Failure:

@@ -267,7 +267,7 @@ def fetch_site_summary(directory: SiteDirectory) -> SiteSummary:
     The rows are those of the running site, because the site file in directory may be an old copy.
     """
     header, client = directory.load_header(), ClusterClient(directory, "subscriber")
-    statuses = client.fetch_statuses(header.nodes)
+    statuses = client.fetch_statuses(header.nodes, header.revision)
     topology = _fetch_newest_topology(client, statuses) or build_topology(directory.load_site())
     nodes = [_build_node(node) for node in topology.nodes]
     statuses |= client.fetch_statuses([node for node in nodes if node not in statuses])
