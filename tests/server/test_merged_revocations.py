@@ -12,6 +12,7 @@ from polefuse.config.revocations import Revocations
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.errors import InputError
 from polefuse.server.admin.administrator import Administrator
+from polefuse.server.admin.rotation import rotate_pole_keys
 from polefuse.server.configuration_store import ConfigurationStore
 from tests.server.cluster import Cluster, find_free_port, wait_until
 from tests.server.test_access_forks import change_access
@@ -150,3 +151,17 @@ def test_revocations_that_are_repeated_in_another_order_end_no_later_key(tmp_pat
         change_access(store, revoked_poles=frozenset(), key_generations={0: 1})
         assert store.enforced_access == store.configuration.access
         shutil.rmtree(tmp_path / "data")
+
+
+@pytest.mark.processes
+def test_rotation_keeps_a_revocation_without_a_round(cluster, monkeypatch):
+    lose_node_and_cache(cluster, monkeypatch)
+    cluster.run_command("keys", "revoke-pole", "id:1")
+    cluster.start_node("n2")
+    cluster.wait_until_ready()
+    cluster.run_command("keys", "rotate-poles")
+    output = cluster.run_command("keys", "list").stdout
+    assert "pole 0: key replaced" in output
+    assert "pole 1: revoked" in output
+    with pytest.raises(InputError, match="are revoked"):
+        rotate_pole_keys(Administrator(cluster.directory, print), [1])

@@ -136,12 +136,12 @@ def rotate_poles(
 ) -> None:
     """Issue new keys for poles. Their old keys work until retire-pole-keys."""
     with connect_administrator(site) as administrator:
-        running = administrator.site
+        running, revoked_ids = administrator.site, administrator.enforced_access.revoked_poles
         chosen = [*map(running.get_pole, poles or ())] or [
             pole
             for sector in running.sectors
             for pole in sector.poles
-            if pole.id not in administrator.access.revoked_poles
+            if pole.id not in revoked_ids
         ]
         rotation.rotate_pole_keys(administrator, [pole.id for pole in chosen])
     _report_new_pole_files(site)

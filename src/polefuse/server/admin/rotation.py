@@ -23,7 +23,7 @@ def rotate_pole_keys(administrator: Administrator, poles: Collection[int]) -> No
     """Issue a second key for each of poles. One that has two must be using the newer one."""
     access = administrator.access
     select_root_keys(administrator.directory.load_root_keys(), access)
-    if revoked := sorted(access.revoked_poles.intersection(poles)):
+    if revoked := sorted(administrator.enforced_access.revoked_poles.intersection(poles)):
         raise InputError(
             f"poles {revoked[:10]} are revoked; `polefuse keys add-pole` issues a key for one"
         )
@@ -39,8 +39,7 @@ def rotate_pole_keys(administrator: Administrator, poles: Collection[int]) -> No
             "interrupted rotation"
         )
     previous = {pole: access.key_generations.get(pole, 0) for pole in poles}
-    oldest = administrator.revocations.oldest_generations
-    generations = {pole: max(n + 1, oldest.get(pole, 0)) for pole, n in previous.items()}
+    generations = {pole: n + 1 for pole, n in previous.items()}
     administrator.change_access(
         replace(
             access,
