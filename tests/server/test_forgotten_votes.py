@@ -8,8 +8,8 @@ import msgspec
 import pytest
 
 from polefuse.config.votes import Proposal
-from polefuse.server.admin.cluster_client import ClusterError
-from polefuse.server.admin.proposer import ConfigurationProposer
+from polefuse.server.admin.cluster_client import ClusterError, Failure
+from polefuse.server.admin.proposer import ConfigurationProposer, UnknownVotesError
 from polefuse.server.configuration_store import ConfigurationStore, StoredConfiguration
 from tests.server.cluster import Cluster, wait_until
 from tests.server.test_configuration_rounds import (
@@ -146,3 +146,23 @@ def test_replaced_machine_votes_only_after_it_has_caught_up(tmp_path, monkeypatc
         cluster.kill_node("n2")
         cluster.run_command("keys", "revoke-pole", "id:1", *options)
         assert fetch_token_statuses(cluster, "n0", token) == {401}
+
+
+@pytest.mark.parametrize(("is_excluded", "max_pause_s"), [(True, 1), (False, 64)])
+def test_slow_vote_does_not_multiply_the_pauses(cluster, monkeypatch, is_excluded, max_pause_s):
+    replace_machine(cluster, MEMBERS[1])
+    durations_s, request_votes = [], cluster.request_votes
+
+    def delay_first_request(nodes, proposal):
+        if not durations_s:
+            durations_s.append(20)
+        stalled = {node: Failure("timed out") for node in nodes if node.id == MEMBERS[2]}
+        return request_votes([node for node in nodes if node not in stalled], proposal) | stalled
+
+    monkeypatch.setattr(cluster, "request_votes", delay_first_request)
+    monkeypatch.setattr(time, "sleep", durations_s.append)
+    monkeypatch.setattr(time, "monotonic", lambda: sum(durations_s))
+    monkeypatch.setattr("random.uniform", max)
+    with pytest.raises(UnknownVotesError):
+        decide_change(cluster, MEMBERS if is_excluded else MEMBERS[:2], FIRST)
+    assert sum(durations_s[1:]) <= max_pause_s

@@ -24,6 +24,7 @@ from polefuse.server.admin.cluster_client import ClusterClient, ClusterError, Fa
 _MAX_ATTEMPT_COUNT: Final = 8
 # The longest pause between attempts, relative to the time that all earlier ones took.
 _BACKOFF_FACTOR: Final = 1.0
+_MAX_BACKOFF_S: Final = 8.0
 # Covers three polls of a node that the command's requests do not reach.
 _ADOPTION_TIMEOUT_S: Final = 10.0
 _ADOPTION_RETRY_INTERVAL_S: Final = 0.5
@@ -98,10 +99,14 @@ class ConfigurationProposer:
         for _ in range(_MAX_ATTEMPT_COUNT):
             if not self._is_quorum(self._voters):
                 break
+            voter_count = len(self._voters)
             self._run_ballot(proposed)
             if self._newest != self._base or self._is_void:
                 return self._newest
-            time.sleep(random.uniform(0, _BACKOFF_FACTOR * (time.monotonic() - start_s)))
+            if len(self._voters) < voter_count:
+                start_s = time.monotonic()  # No later attempt waits for the excluded voter.
+            backoff_s = min(_BACKOFF_FACTOR * (time.monotonic() - start_s), _MAX_BACKOFF_S)
+            time.sleep(random.uniform(0, backoff_s))
         reasons = [f"node {node.name} {text}" for node, text in self._refusals.items()]
         quorum = f"{len(self._weights) // 2 + 1} nodes"
         if len(set(self._weights.values())) > 1:
