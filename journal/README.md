@@ -353,6 +353,11 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [recovered-configuration-lacks-bundle](bug-recovered-configuration-lacks-bundle.md),
 [deleted-cache-blocks-revocation](bug-deleted-cache-blocks-revocation.md),
 [rotation-accepts-revoked-pole-key](bug-rotation-accepts-revoked-pole-key.md),
+[key-salt-breaks-released-clients](bug-key-salt-breaks-released-clients.md),
+[old-directory-rejects-replaced-nodes](bug-old-directory-rejects-replaced-nodes.md),
+[rotation-ends-revocation-without-round](bug-rotation-ends-revocation-without-round.md),
+[stalled-node-serves-token-revoked-without-round](bug-stalled-node-serves-token-revoked-without-round.md),
+[revocation-sleeps-after-stalled-voter](bug-revocation-sleeps-after-stalled-voter.md),
 [unfinished-drain-exits-0](bug-unfinished-drain-exits-0.md),
 [vector-loads-unchecked](bug-vector-loads-unchecked.md),
 [zone-loss-blocks-all-changes](bug-zone-loss-blocks-all-changes.md)

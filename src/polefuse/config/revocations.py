@@ -30,6 +30,10 @@ class Revocations(Record, frozen=True):
         fields = sorted(self.token_digests), sorted(self.oldest_generations.items())
         return hash_content(msgspec.json.encode(fields)) if self else ""
 
+    def compute_rank(self) -> int:
+        """Return a number that exceeds the rank of every proper subset."""
+        return len(self.token_digests) + sum(self.oldest_generations.values())
+
     def restrict_access(self, access: AccessList) -> AccessList:
         """Return access without the revoked credentials."""
         tokens = [item for item in access.tokens if item.sha256 not in self.token_digests]

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Iterator
-from typing import Final
+from typing import Annotated, Final
 
 import msgspec
 
 from polefuse.config.site import Replica
 from polefuse.constants import SECOND_NS
+from polefuse.server.api.node_endpoints import format_configuration_tag
 from polefuse.server.configuration_sync import ConfigurationSynchronizer, Decision
 from polefuse.server.node_context import NodeContext
 from polefuse.server.peer_links import PeerLinks
@@ -42,6 +43,8 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True, tag=0):
     missed_decisions: list[Decision]
     lost_access_revision: int = 0  # which only the sender's cache directory has
     revocations_checksum: str = ""
+    # In decimal, since it can exceed the 64 bits of a MessagePack integer.
+    revocations_rank: Annotated[str, msgspec.Meta(pattern="^[0-9]{1,40}$")] = "0"
 
 
 class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, tag=1):
@@ -144,6 +147,7 @@ class ConfigurationGossip:
                 missed_decisions,
                 configuration.lost_access_revision,
                 configuration.revocations_checksum,
+                str(0 if configuration.is_placeholder else configuration.revocations_rank),
             )
             for peer in connected_peers:
                 self._queue_message(peer, announcement)
@@ -155,6 +159,9 @@ class ConfigurationGossip:
             )
             if self._has_newer_revision(peer) and now_s - received_s < 3 * _ANNOUNCEMENT_INTERVAL_S:
                 sources.append(peer)
+                # A missing revocation counts as a missing revision, while peer can supply it.
+                if int(item.revocations_rank) > configuration.revocations_rank:
+                    revisions[peer.node] = max(revisions[peer.node], access.revision + 1)
         self._context.announced_access_revisions[self._links.local.worker] = (
             self._synchronizer.select_revision(revisions)
         )
@@ -200,7 +207,7 @@ class ConfigurationGossip:
 
     async def _adopt_newer_configuration(self, source: _Source) -> None:
         """Fetch from source. Each source has its own task, so a silent one delays no other."""
-        checksum = self._get_configuration().checksum
+        tag = format_configuration_tag(self._get_configuration())
         try:
             if isinstance(source, frozenset):
                 await self._wait_for_lease()
@@ -210,7 +217,7 @@ class ConfigurationGossip:
             elif content := await self._fetch_configuration(source):
                 with self._hold_adoption_lease():
                     await self._synchronizer.adopt_configuration(source.node, content)
-            if checksum == self._get_configuration().checksum:
+            if tag == format_configuration_tag(self._get_configuration()):
                 await asyncio.sleep(_FETCH_INTERVAL_S)
         finally:
             del self._fetch_tasks[source]

@@ -30,6 +30,7 @@ class WorkerConfiguration(NamedTuple):
     documents: tuple[SharedDocument, ...]
     vote_weights: dict[Node, int]  # of the whole site's voters
     revocations_checksum: str = ""  # of the Revocations that restrict access
+    revocations_rank: int = 0  # likewise
     outdated_reason: str = ""  # why access may lack revocations, so that it must not be used
     has_lost_revisions: bool = False  # see ConfigurationStore
     lost_access_revision: int = 0  # likewise
@@ -87,6 +88,7 @@ def build_worker_configurations(
             documents,
             weights,
             revocations.compute_checksum(),
+            revocations.compute_rank(),
         )
 
     return [select_sectors(Replica(node.id, worker)) for worker in range(node.workers)]
