@@ -224,6 +224,8 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [start-of-a-car-taken-for-an-outlier](bug-start-of-a-car-taken-for-an-outlier.md),
 [complete-results-flagged-with-a-dozen-tokens](bug-complete-results-flagged-with-a-dozen-tokens.md),
 [one-camera-label-overrules-radars](bug-one-camera-label-overrules-radars.md),
+[camera-label-burst-erases-radar-votes](bug-camera-label-burst-erases-radar-votes.md),
+[offset-radar-duplicates-cyclist](bug-offset-radar-duplicates-cyclist.md),
 [radio-gap-reverses-stopping-vehicles](bug-radio-gap-reverses-stopping-vehicles.md),
 [two-cameras-duplicate-near-road-users](bug-two-cameras-duplicate-near-road-users.md),
 [no-alarm-for-standing-user-of-one-pole](bug-no-alarm-for-standing-user-of-one-pole.md),
