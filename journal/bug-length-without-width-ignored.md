@@ -8,10 +8,11 @@
 
 **Test.** `test_detection_with_one_dimension_gets_the_typical_other_one`.
 
-**A width without a length** was ignored too, since a typical length would dilute measured lengths by metres. A length of 0 cannot
-mark its absence: the code saturates at a third of the typical length, and at 3 bytes a car of 2.5 m has the same code. The pole
-now sends the typical length, and fusion takes a length within 4% of that for unmeasured. **Cost.** The 3-byte code moves it by 15%,
-so it counts there. **Test.** `test_width_without_a_length_is_published` and the next one in `tests/fusion/test_detection_sweep.py`.
+**A width without a length** is ignored too, since a typical length would dilute measured lengths by metres. A length of 0 cannot
+mark its absence: the code saturates at a third of the typical length, and at 3 bytes a car of 2.5 m has the same code. One attempt
+sent the typical length, and made fusion take a length within 4% of that for unmeasured. A tester model showed that this discards true measurements
+(typical-lengths-discarded): three clipped boxes of 160 turned a 12 m bus into one of 6.5 m. That is commoner, so we undid the attempt, and the bug is open under `oversize`.
+**Test.** `test_measurements_of_a_typical_length_outweigh_a_wrong_one`.
 
 **Still open** (`oversize`). Tokens carry a bus of up to 37 m, but `length_dm` is one byte in the stored outcome and in the binary
 stream, both released. Every value already has a meaning that rereads must keep, so no fix exists within those formats. A wider field

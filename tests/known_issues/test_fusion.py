@@ -151,6 +151,12 @@ def test_oversize_vehicle_has_its_reported_size():
     assert measure_bus_size({"length_m": 32}, {"length_m": 32})[0] == pytest.approx(32, rel=0.15)
 
 
+@mark_known_issue("a token has no width without a length")
+@pytest.mark.parametrize("first_fields", [{"width_m": 4}, {}])
+def test_oversize_width_without_a_length_is_published(first_fields):
+    assert measure_bus_size(first_fields, {"width_m": 4}) == pytest.approx([12, 4], rel=0.15)
+
+
 @mark_known_issue("a 2 Hz sensor with misses gives too few images of some road users")
 def test_slow_site_with_misses_and_clutter_publishes_its_traffic():
     check_site(DetectionSite(draw_case(71061, miss_probability=0.2, clutter_probability=0.3)))

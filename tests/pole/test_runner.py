@@ -134,15 +134,15 @@ def start_pole(tmp_path, replicas):
 def test_pole_uploads_to_announced_replica_and_saves_its_address(tmp_path, replicas, start_pole):
     start_pole(OneTokenEncoder())
     boot_id = replicas[0].answer_hello(load_bundle("compact").hash, replicas[1].address)
-    deadline_s = time.monotonic() + 30
     # An encoder thread that wakes over 25 ms late skips the frame, so a grant can precede any view.
-    while get_view_code(datagram := replicas[1].receive_upload()) == ViewState.OUTDATED:
-        assert time.monotonic() < deadline_s
+    uploads = (replicas[1].receive_upload() for _ in range(10))
+    datagram = next(item for item in uploads if get_view_code(item) != ViewState.OUTDATED)
     frame = resolve_frame(get_frame_residue(datagram), time.time_ns() // FRAME_PERIOD_NS)
     cipher = KEY.derive_upload_cipher(boot_id)
     body = open_upload(cipher, datagram, encode_nonce_prefix(frame), encode_destination(1))
     assert body[0] == 1
     assert body[2:].startswith(np.full(127, 0.5, np.float16).tobytes())
+    deadline_s = time.monotonic() + 30
     while load_pole_file(tmp_path / "pole.toml").replicas != (replicas[1].address,):
         assert time.monotonic() < deadline_s
         time.sleep(0.01)

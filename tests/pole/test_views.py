@@ -153,17 +153,17 @@ def test_view_that_repeats_for_long_is_frozen_and_no_evidence():
 
 
 @pytest.mark.parametrize(
-    ("bundle", "budget_mbit_s", "frame_count"), [("compact", 1.6, 3), ("dense", 0.3, 8)]
+    ("bundle", "budget_mbit_s", "frame_count"), [("compact", 1.6, 3), ("dense", 0.3, 4)]
 )
 def test_frozen_view_is_fused_once_and_is_reported(bundle, budget_mbit_s, frame_count):
-    """The dense view needs several grants, and may use them until it is 600 ms old."""
+    """The dense view needs two grants, which can take three frames."""
     cluster, images = start_cluster(bundle=bundle, budget_mbit_s=budget_mbit_s), {}
     cluster.filter_view = lambda pole, view: view if pole else images.setdefault(pole, view)
     outcomes = cluster.run_frames(10)  # The first was captured before the freeze.
     tables = [outcome.tokens for outcome in outcomes[1:]]
     indices = np.concatenate([table.indices[table.pole_ids == 0] for table in tables])
     assert 0 < len(indices) == len(set(indices))
-    assert list_fused_poles(outcomes[3:]) >= set(range(1, 8))
+    assert list_fused_poles(outcomes[3:]) - {0} == set(range(1, 8))
     assert 0 not in list_fused_poles(outcomes[frame_count:])
     assert cluster.get_status().frozen_poles == (0,)
     cluster.filter_view = lambda pole, view: view

@@ -61,7 +61,8 @@ def test_node_that_cannot_poll_enforces_revocations_and_catches_up(tmp_path):
 
         (tmp_path / "refuse").touch()
         cluster.run_command("keys", "revoke-token", "leaked")
-        wait_until(lambda: get_http_status(token) == 503, 15)
+        wait_until(lambda: cluster.fetch(url, "/v1/site")[0] == 503, 15)
+        assert get_http_status(token) in (401, 503)  # 401 once n0 has merged the revocation
         wait_until(lambda: 0 not in list_owners(), 15)
         assert cluster.fetch(url, "/readyz")[0] == 503
 

@@ -80,11 +80,11 @@ def build_detection_tokens(detections: Detections, object_log_odds: float) -> ND
     values[:, [RADIAL_NOISE_SCORE, TANGENTIAL_NOISE_SCORE]] = np.log(noise_factors)
     values[:, OBJECTNESS_SCORE] = detections["log_odds"] - object_log_odds
     values[:, FIRST_CLASS_SCORE:LENGTH_SCORE] = detections["class_log_likelihood"]
-    # A token has both dimensions or neither, so the typical value replaces a single absent one.
-    sizes_m = np.column_stack([detections["length_m"], detections["width_m"]])
-    is_replaced = np.isnan(sizes_m) & ~np.isnan(sizes_m[:, ::-1])
-    typical_m = CLASS_SIZES_M.T[detections["class_index"]]
-    values[:, [LENGTH_SCORE, WIDTH_SCORE]] = np.log(np.where(is_replaced, typical_m, sizes_m))
+    values[:, LENGTH_SCORE] = np.log(detections["length_m"])
+    # A token has both dimensions or neither. Unlike lengths, widths vary little within a class.
+    widths_m, typical_m = detections["width_m"], CLASS_SIZES_M[1, detections["class_index"]]
+    values[:, WIDTH_SCORE] = np.log(np.where(np.isnan(widths_m), typical_m, widths_m))
+    values[np.isnan(detections["length_m"]), WIDTH_SCORE] = np.nan
     is_present = np.isfinite(values)
     modality_indices = is_present[:, SPEED_SCORE] * (1 + detections["is_radar"])
     has_size = is_present[:, LENGTH_SCORE] & is_present[:, WIDTH_SCORE]

@@ -29,7 +29,6 @@ from polefuse.fusion.publication import (
     list_token_slots,
     select_objects,
 )
-from polefuse.fusion.sizes import discard_placeholder_length
 from polefuse.fusion.slots import RecordArray
 from polefuse.fusion.step_confirmation import defer_confirmations
 from polefuse.fusion.third_steps import correct_steps, record_steps
@@ -50,7 +49,6 @@ def _associate_detections(workspace: Workspace, pole_row: int) -> None:
     tokens = workspace.tokens[pole.token_start : pole.token_end if pole.weight > 0 else 0]
     for token in tokens:
         apply_noise_floor(pole, token)
-        discard_placeholder_length(token)
     correct_steps(workspace.step_histories[pole_row], table, workspace.grid, tokens)
     associate_pole(workspace, pole)
     defer_confirmations(table, tokens)

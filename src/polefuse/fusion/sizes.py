@@ -13,7 +13,6 @@ from polefuse.constants import CLASS_COUNT
 from polefuse.fusion.geometry import clip_magnitude
 from polefuse.fusion.slots import Record
 from polefuse.fusion.tokens import MAX_VARIANCE
-from polefuse.fusion.unanimity import find_label
 from polefuse.jit import internal_kernel
 from polefuse.simd.arrays import gather_vector
 from polefuse.simd.blocks import Block
@@ -33,19 +32,6 @@ _MAX_WIDTH_SHIFT: Final = 0.08
 # A published size within this ratio of the typical size was not measured.
 _UNMEASURED_LOG_RATIO: Final = 0.005
 _SEEDED_PRECISION: Final = 1 / 0.06**2
-_PLACEHOLDER_LOG_RATIO: Final = 0.04  # covers the quantization of a typical length
-
-
-@internal_kernel
-def discard_placeholder_length(token: Record) -> None:
-    """Mark a detection's length as unmeasured if it is the typical one of its class.
-
-    A pole sends that value if its detector reports only a width. It adds nothing to the prior, and
-    would dilute the length that another sensor measures.
-    """
-    typical = _LOG_CLASS_SIZES[0, find_label(token.class_evidence)]
-    if abs(token.log_sizes[0] - typical) < _PLACEHOLDER_LOG_RATIO:
-        token.log_sizes[0], token.log_size_variances[0] = 0.0, MAX_VARIANCE
 
 
 @internal_kernel

@@ -131,7 +131,7 @@ def _reports_other_label(slot: Record, token: Record, parameters: Record) -> boo
 
 
 @internal_kernel
-def find_label(evidence: NDArray[np.float32]) -> int:
+def _find_label(evidence: NDArray[np.float32]) -> int:
     """Return the class with the most evidence."""
     label_index = 0
     for index in range(CLASS_COUNT):
@@ -170,7 +170,7 @@ def record_votes(table: SlotTable, slot_index: int, link: Record, token: Record)
     link.mean_log_odds += gain * (log_odds - link.mean_log_odds)
     if is_positive and parameters.reads_detections:
         _prefer_camera_labels(slot, table.sums[slot_index], token, link.frame)
-        record_label(link, slot, token, find_label(token.class_evidence))
+        record_label(link, slot, token, _find_label(token.class_evidence))
         check_lane(table, slot_index, link)
     if not _reports_other_label(slot, token, parameters):
         link.label_frame = link.frame
@@ -194,7 +194,7 @@ def contradicts_label(table: SlotTable, slot_index: int, token: Record) -> bool:
     """
     slot, parameters = table.slots[slot_index], table.parameters[0]
     if not _reports_other_label(slot, token, parameters):
-        is_vehicle = parameters.reads_detections > 0 and find_label(token.class_evidence) <= BUS
+        is_vehicle = parameters.reads_detections > 0 and _find_label(token.class_evidence) <= BUS
         return bool(is_vehicle) and is_split_off(table, slot_index, token.pole_row)
     if is_split_off(table, slot_index, token.pole_row):
         return True
@@ -215,7 +215,7 @@ def _confirm_agreement(table: SlotTable, slot_index: int) -> None:
         slot.existence_votes = max(slot.existence_votes, table.parameters[0].confirmation_votes + 2)
         sums.negative_votes = 0.0
         if not _has_class_vote(slot):
-            slot.label_index, slot.label_votes = find_label(slot.evidence.classes), 1.0
+            slot.label_index, slot.label_votes = _find_label(slot.evidence.classes), 1.0
 
 
 @internal_kernel

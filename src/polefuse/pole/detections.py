@@ -158,8 +158,11 @@ def _is_image(fields: Mapping[str, Any]) -> bool:
         return isinstance(fields.get("detections"), list)
     if "detections" in fields:
         return True
-    is_blind = "time_s" in fields and None in fields.values()
-    return "sensor" in fields and (is_blind or _has_objects(fields))
+    if "sensor" not in fields:
+        return False
+    if "time_s" in fields:
+        return None in fields.values() or _has_objects(fields)
+    return any(isinstance(value, list) and _has_objects(value) for value in fields.values())
 
 
 class DetectionEncoder:
