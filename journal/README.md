@@ -324,6 +324,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [overtaken-command-reports-success](bug-overtaken-command-reports-success.md),
 [pull-erases-newer-site](bug-pull-erases-newer-site.md),
 [repeated-remove-node-refused](bug-repeated-remove-node-refused.md),
+[repeated-rebalance-moves-replicas](bug-repeated-rebalance-moves-replicas.md),
 [restore-of-emptied-sector-crashes-replicas](bug-restore-of-emptied-sector-crashes-replicas.md),
 [restore-awaits-deleted-copy](bug-restore-awaits-deleted-copy.md),
 [restore-lower-revision-strands-poles](bug-restore-lower-revision-strands-poles.md),
