@@ -130,6 +130,8 @@ def test_sensor_whose_lines_are_all_invalid_is_blind(line):
         {"level": "info", "sensor": "imx490", "fps": 10},
         {"sensor": "imx490", "resolution": [1920, 1080]},
         {"msg": "done", "sensor": "imx490", "time_s": 1.8e9, "detections": 3},
+        {"sensor": "imx490", "roi": {"x": 0, "y": 200, "w": 1920, "h": 880}},
+        {"sensor": "imx490", "statistics": {"fps": 10, "dropped_frames": []}},
         {"sensor": "imx490", "time_s": 1.8e9, "fps": 10},
         {"sensor": "imx490", "time_s": 1.8e9, "statistics": {"resolution": [1920, 1080]}},
     ],
