@@ -5,7 +5,7 @@
 
 **Cause.** The fix for [invalid lines](bug-invalid-lines-hide-second-sensor.md) took any object with a `sensor` key for an image.
 
-**Fix.** An invalid line is an image if it has `detections`, or `sensor` with a list of records, or with `time_s` and either a `null` or objects at any depth. With a key of a log record,
+**Fix.** An invalid line is an image if it has `detections`, or `sensor` with a list of records or a nested `detections` or `objects` key, or with `time_s` and either a `null` or objects at any depth. With a key of a log record,
 such as `level` or `message`, it is one only if `detections` is a list.
 
 **Cost.** The rule is a heuristic. It first counted any line with `sensor` and `time_s`, and so also timed statistics. A line that omits its empty list

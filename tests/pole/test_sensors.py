@@ -281,7 +281,7 @@ def test_results_are_incomplete_while_the_bundle_excludes_a_sensor():
 
 @pytest.mark.parametrize("budget_mbit_s", [1.6, 0.14, 0.05])
 @pytest.mark.parametrize("range_m", [109, 125, 190])
-def test_road_users_far_from_the_only_pole_are_published_or_flagged(range_m, budget_mbit_s):
+def test_road_users_far_from_the_only_pole_are_published(range_m, budget_mbit_s):
     world = SectorWorld(parse_scenario({"site": {"intersections": 2}}), 0)
     world.layout.pole_xy_m[:4] = world.layout.intersection_xy_m[0] + [0, range_m]
     users = [RoadUser("pedestrian", 0j), RoadUser("car", 9 + 2j)]

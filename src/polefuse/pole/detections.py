@@ -41,6 +41,7 @@ from polefuse.wire.long_range import MAX_LONG_RANGE_M
 _LOG_INTERVAL_S: Final = 10.0
 _LOG_RECORD_KEYS: Final = {"level", "levelname", "severity", "message", "msg"}
 _DETECTION_KEYS: Final = {"x_m", "y_m", "x", "y", "score", "class"}
+_OBJECT_LIST_KEYS: Final = {"detections", "objects"}
 _INVALID_SENSOR_FRAMES: Final = 10
 _MIN_BODY_RADII_M: Final = (0.8, 0.2)  # of a motor vehicle, and of any other road user
 
@@ -162,7 +163,10 @@ def _is_image(fields: Mapping[str, Any]) -> bool:
         return False
     if "time_s" in fields:
         return None in fields.values() or _has_objects(fields)
-    return any(isinstance(value, list) and _has_objects(value) for value in fields.values())
+    return any(
+        value.keys() & _OBJECT_LIST_KEYS if isinstance(value, dict) else _has_objects(value)
+        for value in fields.values()
+    )
 
 
 class DetectionEncoder:
