@@ -45,7 +45,7 @@ accuracy fell from 92.6 to 82.7. Partial uploads without contradictions are ther
 
 A move of 30 m is reported after a median of 3.2 s instead of 2.7 s. With 8 more seeds and no fault, mAP stayed at 97.0, and accuracy fell from 92.7 to 92.2.
 
-**Another open error.** In 1 of 3 runs of the script of [healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md) with this change, one of 16 correct poles was turned by 93.5°, without any shift.
-The same pole was turned in 1 of 5 runs without the change. Each cluster had about one core. The cause was not traced.
+**Another error.** In 1 of 3 runs of the script of [healthy-poles-recalibrated](bug-healthy-poles-recalibrated.md) with this change, one of 16 correct poles was turned by 93.5°, without any shift.
+The same pole was turned in 1 of 5 runs without the change. Each cluster had about one core. The cause was [a queue that matched moving traffic](bug-queue-turns-correct-pole.md).
 
 **Tests.** `tests/fusion/test_partial_uploads.py`.

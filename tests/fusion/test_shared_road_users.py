@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from polefuse.constants import CAR, PEDESTRIAN
+from tests.fusion import detection_site
 from tests.fusion.detection_site import Case, DetectionSite
 from tests.fusion.signal_traffic import STEP_S, RoadUser
 
@@ -171,3 +172,19 @@ def test_shift_that_equals_a_common_turn_of_two_poles_is_reported_as_ambiguous(s
     site.run_until(site.convert_time(40))
     assert site.get_fusion().pole_health.is_misaligned.any()
     assert site.get_fusion().calibration.find_ambiguous_poles().all()
+
+
+@pytest.mark.parametrize("shift_m", [26j, 38j])
+def test_survey_that_puts_a_view_beside_all_others_is_corrected(shift_m, monkeypatch):
+    place_sensor = detection_site._place_sensor
+
+    def misplace_sensor(random, case, index):
+        sensor = place_sensor(random, case, index)
+        return sensor._replace(position_m=sensor.position_m + shift_m * (index == 1))
+
+    monkeypatch.setattr(detection_site, "_place_sensor", misplace_sensor)
+    site = StreetSite(1, generate_street(1, 10, 6), lambda _, __, time_s: time_s > 0, (0,) * 4)
+    site.move_pole(1, -shift_m, 0)
+    site.run_until(site.convert_time(45))
+    assert site.measure_disagreement(1) < 0.6
+    assert site.get_fusion().pole_health.is_misaligned.tolist() == [False, True, False, False]

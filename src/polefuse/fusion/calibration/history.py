@@ -46,8 +46,12 @@ _AGREEMENT_MASK: Final = 1 << PEDESTRIAN_CATEGORY | 1 << VEHICLE_CATEGORY
 
 _PERIOD_FRAMES: Final = 9
 _MAX_UPLOAD_AGE_FRAMES: Final = 3
+_FAILED_SENSOR_FRAMES: Final = 15  # for which sightings from its last image may remain
 _MIN_VEHICLE_SPEED_M_S: Final = 0.8
 _MIN_PEDESTRIAN_SPEED_M_S: Final = 0.35
+# Of two slots of a road user that starts or stops, one may stand while the other has this speed.
+_MIN_PASSING_SPEED_M_S: Final = 3.0
+_MAX_STANDING_M2_S2: Final = 1.5  # the velocity variance of a slot that is known to stand
 # Of the moving sightings in other poles' views: the matches from which the views overlap.
 _MIN_OVERLAP_COUNT: Final = 6
 _MIN_OVERLAP_SHARE: Final = 0.6
@@ -157,13 +161,22 @@ def _write_sample(state: CalibrationState, group: Record, member: int) -> None:
         sample.ages_s[index] = scene.age_s[row] - errors[member, LATENCY]
         sample.variances_m2[index] = (scene.xx_m2[row] + scene.yy_m2[row]) / 2
         sample.categories[index] = get_category(scene, row)
-        sample.slot_indices[index] = get_sighting(scene, group, state.sightings, row).slot_index
+        sighting = get_sighting(scene, group, state.sightings, row)
+        sample.slot_indices[index] = sighting.slot_index
+        is_known = sighting.has_velocity and sighting.velocity_m2_s2 < _MAX_STANDING_M2_S2
+        sample.is_standing[index] = is_known and not _is_moving(scene, row)
 
 
 @internal_kernel
 def has_upload(sample: Record) -> bool:
     """Return False if the pole of sample was off, blind or frozen, so that it missed nothing."""
     return bool(sample.is_complete or sample.row_count > 0)
+
+
+@internal_kernel
+def is_passing(own: Record, index: int, other: Record, row: int) -> bool:
+    """Return whether other's row stands, and row index of own is too fast to be the same object."""
+    return bool(other.is_standing[row] and abs(own.velocities_m_s[index]) > _MIN_PASSING_SPEED_M_S)
 
 
 @kernel
@@ -847,6 +860,34 @@ def reset_overlap_counts(group: Record, member_mask: int) -> None:
                     overlap.shared_count = overlap.matched_count = 0.0
 
 
+@kernel
+def record_blindness(group: Record, monitor: Record, member: int, is_partly_blind: bool) -> None:
+    """Update monitor for its covered_frame. A sensor failure ends all agreements of member.
+
+    The failed sensor may be the only one that shared road users with another pole.
+    """
+    if is_partly_blind and not monitor.is_partly_blind:
+        monitor.sensor_failure_frame = monitor.covered_frame
+    elapsed_frames = monitor.covered_frame - monitor.sensor_failure_frame
+    if is_partly_blind and elapsed_frames <= _FAILED_SENSOR_FRAMES:
+        for other in range(group.member_count):
+            for category in range(CATEGORY_COUNT):
+                overlap = _get_pair_overlap(group, member, other, category)
+                overlap.is_proven = overlap.shared_count = overlap.matched_count = 0
+                overlap.verdict = _UNDECIDED
+    monitor.is_partly_blind = is_partly_blind
+    if is_partly_blind:
+        monitor.partly_blind_frame = monitor.covered_frame
+
+
+@internal_kernel
+def _has_blind_samples(state: CalibrationState, group: Record, member: int) -> bool:
+    """Return whether member has been partly blind since the oldest sample."""
+    position = max(group.sample_count - HISTORY_LENGTH, 0) % HISTORY_LENGTH
+    monitor = state.monitors[group.pole_rows[member]]
+    return bool(monitor.partly_blind_frame > group.sample_frames[position])
+
+
 @internal_kernel
 def postpone_retests(group: Record) -> None:
     """Wait until the samples from before a new fault are gone, since they refute its correction."""
@@ -865,7 +906,10 @@ def _find_refuted_component(state: CalibrationState, group: Record, member: int)
         backward = _replay_history(state, group, errors, (other, member), mask, _FIT_GATE_M)
         ratio = min(forward.contradiction_ratio, backward.contradiction_ratio)
         if ratio > _MIN_WITHDRAWAL_RATIO and _check_current_pair(forward, backward) == _REFUTED:
-            refuted_excess += not state.monitors[group.pole_rows[other]].is_excluded
+            # The known views include those of failed sensors, whose misses refute nothing.
+            is_blind = _has_blind_samples(state, group, member)
+            is_blind |= _has_blind_samples(state, group, other)
+            refuted_excess += not (is_blind or state.monitors[group.pole_rows[other]].is_excluded)
         elif forward.support + backward.support:
             component_mask, refuted_excess = component_mask | 1 << other, refuted_excess - 1
     return component_mask if refuted_excess >= 0 else 0

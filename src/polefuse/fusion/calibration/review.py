@@ -22,6 +22,7 @@ from polefuse.fusion.calibration.history import (
     has_distinct_support,
     has_upload,
     is_joint_candidate,
+    is_passing,
     needs_history,
 )
 from polefuse.fusion.calibration.priors import (
@@ -30,7 +31,7 @@ from polefuse.fusion.calibration.priors import (
     Errors,
     find_corrected_members,
 )
-from polefuse.fusion.calibration.search import copy_errors
+from polefuse.fusion.calibration.search import copy_errors, search_shift
 from polefuse.fusion.calibration.state import (
     HEADING,
     HISTORY_LENGTH,
@@ -78,6 +79,7 @@ class _Requirement(NamedTuple):
 
 _REPLACE_SURVEY: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, True)
 _REPLACE_CORRECTION: Final = _Requirement(3, _LONG_TRAVEL_M, 0.75, True)
+_JOIN_STREETS: Final = _Requirement(10, _LONG_TRAVEL_M, 0.75, True)
 _CONNECT_POLES: Final = _Requirement(1, _SHORT_TRAVEL_M, 0.3, False)
 _CONFIRM_REFLECTION: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, False)
 _COUNT_WITNESS: Final = _Requirement(2, _LONG_TRAVEL_M, 0.3, False)
@@ -165,6 +167,8 @@ def _match_sample(
                 interval_s = own.ages_s[index] - other.ages_s[row] + lag_s
                 residual_m = other.offsets_m[row] - offset_m - velocity_m_s * interval_s
                 if residual_m.real**2 + residual_m.imag**2 > _TOLERANCE_M**2:
+                    continue
+                if is_passing(own, index, other, row) or is_passing(other, row, own, index):
                     continue
                 max_difference_m_s = min(_MAX_VELOCITY_DIFFERENCE_M_S, 1.5 * abs(velocity_m_s))
                 if own_m_s == 0 or abs(own_m_s - velocity_m_s) < max_difference_m_s:
@@ -432,6 +436,22 @@ def review_member(state: CalibrationState, group: Record, member: int) -> bool:
                 current[other, LATENCY] -= least_s * (mask >> other & 1)
             return True
     return False
+
+
+@kernel
+def review_shift(state: CalibrationState, group: Record, member: int) -> bool:
+    """Give member the shift that the scene votes for, if it explains member's past sightings.
+
+    A survey that puts a view beside all others causes no contradiction, which a candidate needs.
+    The scene must hold the rows of group.current. Returns whether group.current has changed.
+    """
+    search, mask = state.search[0], 1 << member
+    if not search_shift(search, state.scene[0], group, member):
+        return False
+    if not _has_support(state, group, search.errors, member, ~mask, _JOIN_STREETS):
+        return False
+    copy_errors(group.current.errors, search.errors, mask)
+    return True
 
 
 @internal_kernel

@@ -22,14 +22,17 @@ from polefuse.fusion.calibration.health import (
     record_search,
 )
 from polefuse.fusion.calibration.history import (
+    ALL_CATEGORIES_MASK,
     check_candidate_history,
     check_lag_history,
     discard_refuted_pairs,
+    find_agreed_members,
     has_distinct_support,
     has_overlap_lead,
     has_shifted_member,
     needs_history,
     postpone_retests,
+    record_blindness,
     record_history,
     replace_shift_by_lag,
     reset_overlap_counts,
@@ -55,6 +58,7 @@ from polefuse.fusion.calibration.review import (
     check_delays,
     is_distorted,
     review_member,
+    review_shift,
 )
 from polefuse.fusion.calibration.search import copy_errors, search_errors, search_survey
 from polefuse.fusion.calibration.sightings import (
@@ -207,6 +211,16 @@ def _exclude_distorted_members(state: CalibrationState, group: Record) -> None:
             mark_inconsistent(monitor)
 
 
+@internal_kernel
+def _shift_separate_member(state: CalibrationState, group: Record) -> int:
+    """Test one member for each sample, unless it has agreed. Return its mask if it is shifted."""
+    member = group.sample_count % group.member_count
+    if find_agreed_members(group, ALL_CATEGORIES_MASK) >> member & 1:
+        return 0
+    _load_scene(state, group, group.sample_frame)
+    return int(review_shift(state, group, member) << member)
+
+
 @kernel
 def _review_history(state: CalibrationState, group: Record) -> None:
     """Replace or withdraw errors that past traffic contradicts. Call once for each sample."""
@@ -216,6 +230,7 @@ def _review_history(state: CalibrationState, group: Record) -> None:
             changed_mask, state.monitors[group.pole_rows[member]].retest_count = 1 << member, 0
             break
     changed_mask = changed_mask or withdraw_refuted_corrections(state, group)
+    changed_mask = changed_mask or _shift_separate_member(state, group)
     if not changed_mask:
         _exclude_distorted_members(state, group)
         return
@@ -422,6 +437,9 @@ def calibrate_frame(
             own_tokens = tokens[pole.token_start : pole.token_end]
             record_summary(monitor, coverage, row)
             is_complete = coverage.new_candidates[row] == 1
+            # covered_frame refers to the working sensors, and coverage to all sensors.
+            if monitor.covered_frame == frame:
+                record_blindness(group, monitor, member, coverage.new_candidates[row] == 0)
             # A large upload replaces most sightings, so only those that get compared are needed.
             is_needed = is_due or frame - monitor.upload_frame > period
             is_needed |= len(own_tokens) < _LARGE_UPLOAD_TOKENS and not is_complete

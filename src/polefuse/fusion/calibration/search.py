@@ -319,6 +319,17 @@ def search_survey(
 
 
 @kernel
+def search_shift(search: Record, scene: Record, group: Record, member: int) -> bool:
+    """Set search.errors to group.current with a voted shift of member. Return False without one.
+
+    The scene must hold the rows of group.current.
+    """
+    copy_errors(search.errors, group.current.errors, -1)
+    row_count = scene.starts[member + 1] - scene.starts[member]
+    return bool(row_count >= _MIN_VOTE_COUNT and _propose_voted_shift(search, scene, group, member))
+
+
+@kernel
 def search_errors(
     search: Record,
     scene: Record,
@@ -360,7 +371,7 @@ def search_errors(
                 if remaining <= 0:
                     break
     project_sightings(scene, group, sightings, group.current.errors, 1 << member)
-    if row_count >= _MIN_VOTE_COUNT and _propose_voted_shift(search, scene, group, member):
+    if search_shift(search, scene, group, member):
         _score_hypothesis(search, scene, group, sightings, member, 1 << member)
     # A rotation that fits most poles need not apply to the others.
     all_mask = (1 << group.member_count) - 1

@@ -54,6 +54,7 @@ def _describe_token(sighting: Record, token: Record, pole: Record, rotation: com
     category = CYCLIST_CATEGORY if is_cyclist else PEDESTRIAN_CATEGORY
     sighting.category = VEHICLE_CATEGORY if share > 0.5 else category
     sighting.velocity_m_s = token.radial_speed_m_s * sighting.direction
+    sighting.has_velocity = False
     sighting.velocity_m2_s2 = _UNKNOWN_PEDESTRIAN_M2_S2 + share * _UNKNOWN_VEHICLE_M2_S2
     sighting.surface_m = _NOMINAL_PEDESTRIAN_SURFACE_M + share * _NOMINAL_VEHICLE_SURFACE_M
 
@@ -63,7 +64,7 @@ def _describe_slot(sighting: Record, token: Record, estimate: Record, rotation: 
     variance = estimate.along_sigma_m_s**2 + _MIN_VELOCITY_M2_S2
     if estimate.existence > 0.3 and variance < sighting.velocity_m2_s2:
         sighting.velocity_m_s = complex(estimate.vx_m_s, estimate.vy_m_s) * rotation
-        sighting.velocity_m2_s2 = variance
+        sighting.velocity_m2_s2, sighting.has_velocity = variance, True
         sighting.surface_m = measure_surface_distance(estimate, token.unit_x, token.unit_y)
 
 

@@ -47,6 +47,7 @@ SIGHTING_DTYPE: Final = np.dtype(
         ("vehicle_probability", np.float32),
         ("existence", np.float32),  # of its slot, or 0
         ("category", np.int32),
+        ("has_velocity", np.bool_),  # velocity_m_s is that of its slot
     ],
     align=True,
 )
@@ -62,6 +63,7 @@ SAMPLE_DTYPE: Final = np.dtype(
         ("partner_slots", np.int32, HISTORY_SIGHTING_COUNT),
         *((name, np.int8, HISTORY_SIGHTING_COUNT) for name in ("miss_counts", "match_counts")),
         ("categories", np.int8, HISTORY_SIGHTING_COUNT),
+        ("is_standing", np.int8, HISTORY_SIGHTING_COUNT),  # 0 if its velocity is unknown
         ("row_count", np.int32),
         ("is_complete", np.bool_),
     ],
@@ -73,6 +75,9 @@ MONITOR_DTYPE: Final = np.dtype(
         *((name, np.int64) for name in ("sighting_count", "upload_frame")),
         ("is_complete", np.bool_),  # its newest upload held all of its candidates
         ("covered_frame", np.int64),  # the newest in which it would have sent any new candidate
+        ("is_partly_blind", np.bool_),  # in covered_frame, only some of its sensors worked
+        # The first and the last frame of the newest such period.
+        *((name, np.int64) for name in ("sensor_failure_frame", "partly_blind_frame")),
         # The logarithm of the pole's variance scale, minus that of the sector.
         *((name, np.float32) for name in ("log_variance", "variance_information")),
         # By bearing, in the axes that the survey implies. See field_of_view.py.
