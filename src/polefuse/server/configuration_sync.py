@@ -92,8 +92,9 @@ class ConfigurationSynchronizer:
 
     @property
     def has_serving_peer(self) -> bool:
-        """Whether a peer has this node's configuration, and awaits no restore."""
-        return self._served_tag == format_configuration_tag(self._get_configuration())
+        """Whether a peer has this node's revisions, and awaits no restore."""
+        own = _parse_tag(format_configuration_tag(self._get_configuration()))
+        return self._served_tag is not None and _parse_tag(self._served_tag) == own
 
     def record_decisions(self, decisions: Iterable[Decision]) -> None:
         """Remember decisions until this node has their revisions."""
