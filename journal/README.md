@@ -335,6 +335,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [restore-serves-replaced-survey](bug-restore-serves-replaced-survey.md),
 [restore-revives-lost-change](bug-restore-revives-lost-change.md),
 [given-up-line-wins-after-restore](bug-given-up-line-wins-after-restore.md),
+[restore-quarantines-returning-sector](bug-restore-quarantines-returning-sector.md),
+[second-restore-advice-is-circular](bug-second-restore-advice-is-circular.md),
+[forgotten-pole-id-stays-revoked](bug-forgotten-pole-id-stays-revoked.md),
 [revoked-pole-reported-as-silent](bug-revoked-pole-reported-as-silent.md),
 [revocation-lost-at-mount](bug-revocation-lost-at-mount.md),
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),

@@ -16,6 +16,7 @@ from polefuse.config.site_file import format_site, parse_site
 from polefuse.errors import InputError
 from polefuse.server.admin.lost_changes import choose_restore_revision
 from polefuse.server.configuration_store import ConfigurationStore
+from tests.config.sites import build_intersection
 from tests.server.cluster import Cluster, find_free_port, wait_until
 from tests.server.test_access_forks import change_access
 from tests.server.test_histories import NAMES
@@ -87,6 +88,38 @@ def test_cache_directory_keeps_the_restored_line_when_an_original_volume_returns
     store = start_store(tmp_path)
     store.recover_lost_revisions()
     assert store.configuration == restored
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+def test_cache_directory_alone_gives_up_no_sector_of_an_original_volume(
+    tmp_path, is_restored_again
+):
+    def open_store(installed):
+        return ConfigurationStore(tmp_path / "data", 0, installed, tmp_path / "cache")
+
+    site = INSTALLED.site
+    added = replace(site.sectors[0], id=9, name="Added", intersections=(build_intersection(9),))
+    sectors = (*site.sectors, added)
+    original = replace(INSTALLED, site=seal_revision(replace(site, sectors=sectors), site))
+    (sector_path := tmp_path / "data/sector-9").mkdir(parents=True)
+    open_store(original)
+    (tmp_path / "data").rename(tmp_path / "volume")
+    (tmp_path / "data").mkdir()
+    store, restored = open_store(INSTALLED), restore_configuration(INSTALLED, 0)
+    store.adopt_configuration(restored)
+    store.save_configuration()
+    shutil.rmtree(tmp_path / "data")
+    (tmp_path / "volume").rename(tmp_path / "data")
+    store = open_store(INSTALLED)
+    store.recover_lost_revisions()
+    store.save_configuration()
+    assert sector_path.exists()
+    assert (store.configuration, store.has_lost_revisions) == (original, True)
+    offered = restore_configuration(original, 100) if is_restored_again else restored
+    store.adopt_configuration(offered)
+    store.save_configuration()
+    assert (store.configuration, store.has_lost_revisions) == (offered, False)
+    assert sector_path.exists() == is_restored_again
 
 
 @pytest.mark.parametrize("is_installed", [False, True])

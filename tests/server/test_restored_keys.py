@@ -4,6 +4,7 @@ import contextlib
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from polefuse.config.pole_edits import record_removals, remove_poles
 from polefuse.config.revisions import seal_revision
@@ -47,3 +48,29 @@ def test_revocation_writes_no_pole_file_from_a_given_up_site_file(tmp_path):
         cluster.run_command("keys", "revoke-token", "cabinet")
         assert {path: path.read_bytes() for path in (tmp_path / "site/poles").iterdir()} == expected
         assert cluster.directory.load_access().revision == 3
+
+
+@pytest.mark.processes
+def test_second_restore_adopts_the_keys_beside_a_given_up_site_file(tmp_path):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        create_copies(cluster)
+        cluster.run_command("site", "set-budget", 0, 5)
+        cluster.run_command("keys", "rotate-poles")
+        expected = cluster.directory.load_access().key_generations
+        shutil.copytree(cluster.directory.path, tmp_path / "site-later")
+        install_copies(cluster, (*NAMES, "site"))
+        cluster.run_command("site", "restore", "--yes")
+        restored = cluster.site
+        replace_directory(cluster, "site", "site-later")
+        refusal = cluster.run_command("site", "restore", "--yes", expected_status=2).stderr
+        assert f"set revision = {restored.revision}" in refusal
+        given_up = cluster.directory.load_site()
+        cluster.directory.save_site(replace(given_up, revision=restored.revision))
+        refusal = cluster.run_command("site", "pull", expected_status=2).stderr
+        assert "run `polefuse site restore`" in refusal
+        cluster.run_command("site", "restore", "--yes")
+        access = cluster.directory.load_access()
+        assert cluster.fetch_status("n0")["access_revision"] == access.revision
+        assert (access.key_generations, cluster.site.sectors) == (expected, restored.sectors)

@@ -207,13 +207,16 @@ class ConfigurationStore:
         """Adopt the host's copy. Call this once the site is known to await no restore.
 
         Only voters learn that a restore has given up a revision, so other nodes discard the copy.
+        If the copy gives up the site in use, a peer or a restore must choose the line: a sector
+        that only this site has is confirmed even while all others await a restore.
         """
         if not self.has_lost_revisions:
             return
-        if self._is_voter:
-            self._use_configuration(self._recovered)
-        else:
+        site = self.configuration.site
+        if not self._is_voter:
             self._discard_host_copy()
+        elif not has_given_up(self._recovered.site, site.revision, site.lineage):
+            self._use_configuration(self._recovered)
 
     def save_configuration(self) -> None:
         """Make the configuration in use durable, if it is not yet."""

@@ -569,6 +569,9 @@ class Administrator:
         """Send the directory's decided revisions to nodes that were started from old copies."""
         self._require_retained_line(self._initial_header)
         site = seal_released_revision(self.local_site, self.site, self.site)
+        is_other_line = bool(set(site.lineage[-1:]) - set(self.site.lineage))
+        if is_other_line and site.revision == self.site.revision and not is_decided(site):
+            site = self.site  # The operator has discarded the file by setting its revision.
         local = Configuration(site, self.access)
         self._push_configuration(merge_configurations(Configuration(self.site, self.access), local))
 
