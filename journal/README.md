@@ -130,6 +130,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [outage-delays-expiry](bug-outage-delays-expiry.md),
 [clock-correction-deletes-history](bug-clock-correction-deletes-history.md),
 [slow-clock-serves-expired-frame](bug-slow-clock-serves-expired-frame.md),
+[lone-survivor-serves-no-history](bug-lone-survivor-serves-no-history.md),
+[forward-step-expires-results-early](bug-forward-step-expires-results-early.md),
+[frozen-cache-volume-blocks-worker](bug-frozen-cache-volume-blocks-worker.md),
 [expired-frame-served-again](bug-expired-frame-served-again.md),
 [full-backup-disk-never-frees](bug-full-backup-disk-never-frees.md),
 [future-host-expiry-deletes-history](bug-future-host-expiry-deletes-history.md),
@@ -138,6 +141,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [indistinguishable-disk-states](bug-indistinguishable-disk-states.md),
 [witnesses-ignore-evident-rollback](bug-witnesses-ignore-evident-rollback.md),
 [peers-forget-rolled-back-writes](bug-peers-forget-rolled-back-writes.md),
+[restart-hides-remembered-rollbacks](bug-restart-hides-remembered-rollbacks.md),
 [obsolete-heartbeat-stops-reads](bug-obsolete-heartbeat-stops-reads.md),
 [unused-founding-blocks-bootstrap](bug-unused-founding-blocks-bootstrap.md),
 [restore-loses-newest-results](bug-restore-loses-newest-results.md),

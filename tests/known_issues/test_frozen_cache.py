@@ -1,0 +1,36 @@
+"""Writes that block the event loop while their volume is frozen."""
+
+import asyncio
+import threading
+
+import pytest
+
+from polefuse.replication.storage import Storage
+from polefuse.replication.storage_requests import WriteVotes
+from tests.known_issues.marks import mark_known_issue
+from tests.server.test_disk_queue import RealDisk, build_vote
+
+
+@mark_known_issue("the event loop stores the host record after each direct write")
+def test_frozen_cache_volume_blocks_no_event_loop(tmp_path, monkeypatch):
+    threads = set()
+    monkeypatch.setattr(
+        Storage, "_update_host_record", lambda *_: threads.add(threading.get_ident())
+    )
+
+    async def write_votes():
+        async with RealDisk(tmp_path) as disk:
+            for frame in range(1, 20):
+                await disk.execute_requests(WriteVotes([build_vote(frame, 100)]))
+
+    complete_votes, direct_batches = Storage.complete_votes, []
+
+    def record_batch(storage, requests):
+        direct_batches.append(requests)
+        return complete_votes(storage, requests)
+
+    monkeypatch.setattr(Storage, "complete_votes", record_batch)
+    asyncio.run(write_votes())
+    if not direct_batches:
+        pytest.skip("the file system took no direct write")
+    assert threading.get_ident() not in threads
