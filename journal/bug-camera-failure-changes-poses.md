@@ -15,3 +15,6 @@ They now stay cleared for 1.5 s, until the sightings of the last image have expi
 A view that shrinks without a reported failure, and the failure of a second sensor, end no agreement. Neither was tested.
 
 **Tests.** `tests/fusion/test_sensor_failures.py`.
+
+**Still open** (`as_the_cameras_fail`). A pole that is knocked in the frame in which all cameras fail was still 11 m off after 20 s. The fix stays,
+since moving correct poles was worse.
