@@ -113,6 +113,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [ntcip-first-address-only](bug-ntcip-first-address-only.md),
 [ntcip-waiting-user-below-score-084](bug-ntcip-waiting-user-below-score-084.md),
 [ntcip-idle-standby-leaves-working-address](bug-ntcip-idle-standby-leaves-working-address.md),
+[ntcip-stays-with-refusing-address](bug-ntcip-stays-with-refusing-address.md),
 [numeric-name-reads-other-intersection](bug-numeric-name-reads-other-intersection.md),
 [removed-intersection-blocks-new-subscriptions](bug-removed-intersection-blocks-new-subscriptions.md),
 [replay-hangs-on-partitioned-replica](bug-replay-hangs-on-partitioned-replica.md),

@@ -25,7 +25,7 @@ _MAX_GROUPS_PER_REQUEST: Final = 16
 _REQUEST_ID_MODULUS: Final = 2**31
 _MAX_UNANSWERED_COUNT: Final = 128
 _LOOKUP_INTERVAL_S: Final = 0.5  # resolve_host caches the addresses for longer
-# After this time without an answer, writes go to all addresses of the host.
+# After this time without an accepted write, writes go to all addresses of the host.
 _ADDRESS_TIMEOUT_S: Final = 2.0
 
 
@@ -36,6 +36,8 @@ class Write:
     bits: GroupBits
     sent_s: float
     unanswered_ids: set[int] = field(default_factory=set)
+    request_count: int = 0
+    accepted_ids: dict[str, set[int]] = field(default_factory=dict)  # by address
     error: str = ""  # why the controller refused it
 
 
@@ -104,6 +106,7 @@ class ControllerLink(asyncio.DatagramProtocol):
             part = dict(groups[start : start + _MAX_GROUPS_PER_REQUEST])
             request_id = next(self._request_ids) % _REQUEST_ID_MODULUS
             write.unanswered_ids.add(request_id)
+            write.request_count += 1
             self._requests[request_id] = write, part
             if len(self._requests) > _MAX_UNANSWERED_COUNT:
                 del self._requests[next(iter(self._requests))]
@@ -123,12 +126,13 @@ class ControllerLink(asyncio.DatagramProtocol):
             return
         try:
             response = parse_response(data)
-            write, part = self._requests.pop(response.request_id)
+            write, part = self._requests[response.request_id]
         except (ValueError, KeyError):
             return
-        self._address_deadline_s = time.monotonic() + _ADDRESS_TIMEOUT_S
-        self._answering_address = address
-        error = response.error
+        if not (error := response.error):
+            self._record_acceptance(write, address, response.request_id)
+        if response.request_id not in write.unanswered_ids:
+            return
         if error and 0 < response.error_index <= len(part):
             # An agent that refuses one value applies none of the request's others.
             kind, group = list(part)[response.error_index - 1]
@@ -137,3 +141,13 @@ class ControllerLink(asyncio.DatagramProtocol):
         write.unanswered_ids.remove(response.request_id)
         if not write.unanswered_ids:
             self._report_answer(write)
+
+    def _record_acceptance(self, write: Write, address: str, request_id: int) -> None:
+        """Select address once it has accepted all of write. Until then, another one still can."""
+        accepted_ids = write.accepted_ids.setdefault(address, set())
+        accepted_ids.add(request_id)
+        if len(accepted_ids) == write.request_count:
+            self._address_deadline_s = time.monotonic() + _ADDRESS_TIMEOUT_S
+            self._answering_address = address
+            for accepted_id in accepted_ids:
+                self._requests.pop(accepted_id, None)
