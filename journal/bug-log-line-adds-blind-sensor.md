@@ -5,11 +5,14 @@
 
 **Cause.** The fix for [invalid lines](bug-invalid-lines-hide-second-sensor.md) took any object with a `sensor` key for an image.
 
-**Fix.** An invalid line is an image if it has `detections`, or `sensor` with a list of records or a nested `detections` or `objects` key, or with `time_s` and either a `null` or objects at any depth. With a key of a log record,
+**Fix.** An invalid line is an image if it has `detections`, or `sensor` with a list of records or a nested `detections` or `objects` key, or with `time_s` and objects at any depth, or with `time_s` and a `null` that is its `objects` or its only other field. With a key of a log record,
 such as `level` or `message`, it is one only if `detections` is a list.
 
 **Cost.** The rule is a heuristic. It first counted any line with `sensor` and `time_s`, and so also timed statistics. A line that omits its empty list
 no longer adds its sensor, but hides no object. A tester model found that searching untimed lines at any depth took a region of interest for a
-detection (nested-statistics-add-blind-sensor).
+detection (nested-statistics-add-blind-sensor). A model that read the code found that any `null` in a timed line counted, such as `"last_error": null`
+beside statistics. Timed statistics with an empty list still count, since that can be an empty road under a wrong key.
+Another tester model showed on real processes that a count under `detections` or `objects` added a blind sensor (statistics-add-blind-sensor).
+A number or a map of numbers under those keys is no longer an object list, at either depth.
 
 **Test.** `test_line_that_is_no_image_adds_no_sensor` in `tests/pole/test_sensor_pairs.py`.

@@ -113,8 +113,14 @@ def encode_beside_radar(line):
         {"detections": [], "time_s": float("nan")},
         {"sensor": "camera", "detections": [], "message": "image"},
         {"sensor": "camera", "time_s": 1.8e9, "objects": None},
+        {"sensor": "camera", "time_s": 1.8e9, "frame_id": 1, "objects": None},
+        {"sensor": "camera", "time_s": 1.8e9, "boxes": None},
         {"sensor": "camera", "time_s": 1.8e9, "x_m": 5, "y_m": 1},
         {"sensor": "camera", "data": {"objects": []}},
+        {"sensor": "camera", "data": {"detections": None}},
+        {"sensor": "camera", "detections": {}},
+        {"sensor": "camera", "detections": {"x_m": 5, "y_m": 1}},
+        {"detections": 1, "boxes": [{"x_m": 5, "y_m": 1}]},
     ],
 )
 def test_sensor_whose_lines_are_all_invalid_is_blind(line):
@@ -133,6 +139,11 @@ def test_sensor_whose_lines_are_all_invalid_is_blind(line):
         {"sensor": "imx490", "roi": {"x": 0, "y": 200, "w": 1920, "h": 880}},
         {"sensor": "imx490", "statistics": {"fps": 10, "dropped_frames": []}},
         {"sensor": "imx490", "time_s": 1.8e9, "fps": 10},
+        {"sensor": "imx490", "time_s": 1.8e9, "fps": 10, "last_error": None},
+        {"sensor": "imx490", "statistics": {"fps": 10, "detections": 1}},
+        {"sensor": "imx490", "statistics": {"objects": {"car": 2, "pedestrian": 0}}},
+        {"sensor": "imx490", "time_s": 1.8e9, "fps": 10, "detections": 0},
+        {"fps": 10, "detections": 3},
         {"sensor": "imx490", "time_s": 1.8e9, "statistics": {"resolution": [1920, 1080]}},
     ],
 )

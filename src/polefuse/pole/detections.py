@@ -153,18 +153,31 @@ def _has_objects(value: object) -> bool:
     return isinstance(value, list) and all(isinstance(item, dict | list) for item in value)
 
 
+def _has_object_list(fields: Mapping[str, Any], keys: Iterable[str]) -> bool:
+    """Return whether fields has one of keys, with a value other than a count or a map of counts."""
+    return any(
+        value in (None, {}) or isinstance(value, list | str) or _has_objects(value)
+        for value in (fields[key] for key in keys if key in fields)
+    )
+
+
 def _is_image(fields: Mapping[str, Any]) -> bool:
     """Return whether an invalid line is meant as an image, unlike a log record naming a sensor."""
     if fields.keys() & _LOG_RECORD_KEYS:
         return isinstance(fields.get("detections"), list)
-    if "detections" in fields:
+    if _has_object_list(fields, ["detections"]):
         return True
-    if "sensor" not in fields:
+    if not fields.keys() & {"sensor", "detections"}:
         return False
     if "time_s" in fields:
-        return None in fields.values() or _has_objects(fields)
+        # A null stands for the object list only under such a key, or as the only other field.
+        keys = fields.keys() - {"sensor", "time_s"}
+        list_keys = keys if len(keys) == 1 else keys & _OBJECT_LIST_KEYS
+        return any(fields[key] is None for key in list_keys) or _has_objects(fields)
     return any(
-        value.keys() & _OBJECT_LIST_KEYS if isinstance(value, dict) else _has_objects(value)
+        _has_object_list(value, _OBJECT_LIST_KEYS)
+        if isinstance(value, dict)
+        else _has_objects(value)
         for value in fields.values()
     )
 
