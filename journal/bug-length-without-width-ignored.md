@@ -17,3 +17,9 @@ sent the typical length, and made fusion take a length within 4% of that for unm
 **Still open** (`oversize`). Tokens carry a bus of up to 37 m, but `length_dm` is one byte in the stored outcome and in the binary
 stream, both released. Every value already has a meaning that rereads must keep, so no fix exists within those formats. A wider field
 needs a new version of both, and a conversion for released clients. That was not tried.
+It would change every stored outcome, and give released clients of the binary stream status 406, for a vehicle class that is rare at an intersection.
+
+**A second attempt at the width** marked an absent length by the shortest length code together with a width well above the typical one, a shape that no vehicle has.
+Such detections were transcoded at every rate, and the marker does not survive. At 3 bytes the width is not resolved, so the marker reads as a measured
+bus of 4.4 m. At 4 bytes a car's typical width decodes as 1.33 times that, exactly like the marker's. Nothing was changed. A sound fix needs six more token
+groups, of which three are free, and so a new bundle format.
