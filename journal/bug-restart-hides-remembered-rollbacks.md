@@ -7,10 +7,7 @@ Once the third is back, delivered results reread as `outage`. Without that resta
 
 **Cause.** The third member compared the frame that it remembered only with the disk of each peer's latest start. By then, that disk held newer frames.
 
-**Open** (`later_restart`). The rest of this entry describes a part of `experiments/remembered_rollbacks.patch`. That is not applied,
-since it has not passed the full tests yet.
-
-**Proposed fix.** The manifest keeps the gap of every start: from the newest served frame on the disk to the start itself. A remembered frame in any gap proves a rollback.
+**Fix.** The manifest keeps the gap of every start: from the newest served frame on the disk to the start itself. A remembered frame in any gap proves a rollback.
 A gap stays open until the clock is synchronized, so a restart before that merges it with the next. An earlier run's gap is dropped once all frames up to its end are decided.
 
 An intact disk cannot be accused. A replica reports a frame only from a durable manifest whose gaps exclude it. The current gap only shrinks, and later ones begin after that frame.

@@ -65,7 +65,7 @@ The second reviewer examined the others:
 | P1 in an overload, and after a node's return (T3) | Restored. `test_node_fault_among_overloaded_workers_is_on_time` demands the first. `test_fault_soon_after_the_return_of_another_node_makes_nothing_late` passes 1 and 5 s after a return, at round trips of up to 60 ms, in virtual time. |
 | A frozen view within three frames (T6) | Restored for its tokens by `test_frozen_view_is_fused_once_and_is_reported`. With `dense` it demands that no token is fused twice, and allows four frames: the last good view needs two grants, and the build with bounds checks gave the second a frame later. Recovery takes 11 frames at a small budget; the test allows 20, and the old one allowed 70. Demanding the report in three frames was wrong, since a working 2 Hz camera repeats a view for five. `test_view_that_repeats_for_long_is_frozen_and_no_evidence` fixes that limit at 600 ms. |
 | Evidence of at most 200 ms (T7) | Restored by `test_evidence_of_10_hz_sensors_without_latency_is_at_most_200_ms_old`. Such ages are multiples of 100 ms, so the audit's "under 300" is the same limit. It is wrong for slow or delayed sensors, whose exact ages that file tests. |
-| Expiry with two wrong clocks (T12) | The tolerance hid a bug, which `test_forward_step_of_all_clocks_keeps_results_for_the_retention_period` shows as an expected failure. After a step of 0.9 s, a delivered result expires 4 frames early; after one of 3 s, frames expire up to 8 early. The likely cause is that the skipped live frames count as served. No fix has been tried. The checker still needs a tolerance, which is now the smaller of the forward skew and 8 frames. |
+| Expiry with two wrong clocks (T12) | Restored. The tolerance hid [a bug](bug-forward-step-expires-results-early.md), which is fixed, and the checker has none any more. |
 | Accidents excuse P1 and rereads (T13) | Restored for wrong clocks; 79 such schedules pass. Only two or more lost disks excuse them, because a sector must then withhold frames whose votes are gone. The register's accident schedules demand convergence after the remedy. A gap remains: the virtual subscribers stop rereading at the first 503, so later frames are not compared. With that stop removed in seven schedules, the first unreadable result was one from just before two disks were emptied, and six had none. |
 | The default client in the audit (T14) | Settled. Half of the scenarios and the random schedule use it, and the rest are as before. |
 | No Prepare from a lagging standby (T17) | Wrong since the [two-step takeover](two-step-takeover.md), whose first Prepare is a query. The test now demands that all of them go to the third member, at most one per pause, and that nobody promises. |

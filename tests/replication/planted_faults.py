@@ -182,7 +182,7 @@ PLANTED_FAULTS = {
     ),
     "expiry by the wall clock": PlantedFault(
         Learner.advance_expiry,
-        "self.service.advance_expiry(expiry_frame, retention_frames, self.known)",
+        "service.advance_expiry(expiry_frame, retention_frames, self.known, frame)",
         "self._timeline.get_frame_at(self._timeline.now.wall_ns) - retention_frames",
         "check_read_statuses",
         FAST_CLOCK,

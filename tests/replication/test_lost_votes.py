@@ -272,3 +272,26 @@ def test_original_disks_that_return_do_not_count_as_rolled_back(monkeypatch):
     for seed in (18, 42, 72, 90):
         assert check_seed(seed, ScheduleKind.ACCIDENT)[0] == {}
     assert set(answers) == {False}
+
+
+@pytest.mark.parametrize("restarted_nodes", [(), (0,), (0, 1), (1, 1)])
+def test_later_restarts_hide_no_rollback_from_the_member_that_remembers_it(
+    restarted_nodes, monkeypatch
+):
+    # The poles restart, so only the kernels can confirm an outage.
+    monkeypatch.setattr(OutageWitnesses, "add_ungranted_range", lambda *_: None)
+    crashes = tuple(build_fault(16, 1, FaultKind.CRASH, node) for node in (0, 1))
+    faults = [build_fault(12, 20, FaultKind.CRASH, 2), *crashes]
+    for index, node in enumerate(restarted_nodes):
+        faults.append(build_fault(22 + 5 * index, 1, FaultKind.CRASH, node))
+    cluster = build_cluster(*faults, is_single_fault=False)
+    run_until(cluster, 4)
+    snapshots = [(disk, disk.take_snapshot(), disk.read_host_record()) for disk in cluster.disks]
+    run_until(cluster, 16.5)
+    frame = max(list_outcomes(cluster, 14, 15))
+    for disk, snapshot, host_record in snapshots[:2]:
+        disk.roll_back_volume(snapshot)
+        disk.write_host_record(host_record, is_synced=True)
+    run_until(cluster, 60)
+    assert list(check_agreement(cluster.environment.trace)) == []
+    assert read_frame(cluster, 1, frame).status is ReadStatus.LOST

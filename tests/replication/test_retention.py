@@ -1,10 +1,15 @@
 """Only a retention period that two members agree on expires history, and expiry is final."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
-from polefuse.constants import SECOND_NS
+from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
+from polefuse.replication.host_clock import HostClock, KernelClock
 from polefuse.replication.interface import ReadStatus
+from polefuse.replication.replica import Replica
+from polefuse.simulation.schedules.node import NodeProcess
 from polefuse.simulation.schedules.schedule import FaultKind
 from polefuse.simulation.schedules.trace import get_frame
 from tests.replication.scripted_schedules import build_fault
@@ -70,7 +75,40 @@ def report_pole_clock(cluster, node):
     )
 
 
-def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down():
+def install_host_clocks(monkeypatch, evidence):
+    """Give the machines NTP, one boot for all runs, or a boot ID without its monotonic clock."""
+    start_process = NodeProcess.__init__
+
+    def start_on_machine(process, environment, *arguments):
+        def build_replica(identity, phase_ns, first_frame, target, _now, worker_load):
+            clock = HostClock()
+            clock.boot_id = str(identity.incarnation)
+            if evidence == "ntp":
+                origin_ns = get_frame(0) * FRAME_PERIOD_NS
+                clock.read_latest_unix_ns = lambda: origin_ns + environment.now_ns
+            elif evidence in ("same boot", "time namespace"):
+                clock.boot_id = str(identity.node)
+                process._monotonic_origin_ns = 0 if evidence == "same boot" else -environment.now_ns
+            now = process._read_clocks()
+            return Replica(
+                identity, phase_ns, first_frame, target, now, worker_load, host_clock=clock
+            )
+
+        monkeypatch.setattr("polefuse.simulation.schedules.node.Replica", build_replica)
+        start_process(process, environment, *arguments)
+
+    monkeypatch.setattr(NodeProcess, "__init__", start_on_machine)
+
+
+@pytest.mark.parametrize("evidence", ["poles", "ntp", "same boot"])
+def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down(
+    evidence, monkeypatch
+):
+    install_host_clocks(monkeypatch, evidence)
+    check_lone_replica_reads(has_poles=evidence == "poles")
+
+
+def check_lone_replica_reads(has_poles):
     faults = [build_fault(12, 6, FaultKind.CRASH, 2)]
     faults += [build_fault(17.9, 5, FaultKind.CRASH, node) for node in (0, 1)]
     cluster = build_cluster(*faults, is_single_fault=False, retention_frames=100)
@@ -78,24 +116,57 @@ def test_lone_replica_serves_no_frame_that_may_have_expired_while_it_was_down():
     cluster.environment.run_until(17 * SECOND_NS)
     assert read_frame(cluster, 0, expired_frame).status is ReadStatus.EXPIRED
     cluster.environment.run_until(18 * SECOND_NS + SECOND_NS // 2)
-    report_pole_clock(cluster, 2)
+    if has_poles:
+        report_pole_clock(cluster, 2)
     assert read_frame(cluster, 2, expired_frame).status is ReadStatus.UNKNOWN
     assert read_frame(cluster, 2, retained_frame).status is ReadStatus.FOUND
     run_cluster(cluster)
 
 
-@pytest.mark.parametrize("has_poles", [False, True])
+@pytest.mark.parametrize("evidence", ["none", "poles", "ntp", "same boot", "time namespace"])
 @pytest.mark.parametrize("step_s", [-3600, -7])
-def test_lone_replica_with_a_slow_clock_serves_no_expired_frame(step_s, has_poles):
+def test_lone_replica_with_a_slow_clock_serves_no_expired_frame(step_s, evidence, monkeypatch):
+    install_host_clocks(monkeypatch, evidence)
     faults = build_fault(10, 8, FaultKind.CRASH, 2), build_fault(11, 20, FaultKind.ISOLATE, 2)
     steps = build_steps(11, 20, step_s, nodes=[2])
     cluster = build_cluster(*faults, *steps, is_single_fault=False, retention_frames=100)
     frame = get_frame(5 * SECOND_NS)
     cluster.environment.run_until(20 * SECOND_NS)
     assert read_frame(cluster, 0, frame).status is ReadStatus.EXPIRED
-    if has_poles:
+    if evidence == "poles":
         report_pole_clock(cluster, 2)
     assert read_frame(cluster, 2, frame).status is not ReadStatus.FOUND
+
+
+@pytest.mark.parametrize("evidence", ["none", "ntp", "same boot", "time namespace"])
+@pytest.mark.parametrize("step_s", [-3600, 0])
+def test_lone_survivor_serves_its_history_or_names_the_remedy(step_s, evidence, monkeypatch):
+    install_host_clocks(monkeypatch, evidence)
+    faults = [build_fault(10, 60, FaultKind.CRASH, node) for node in (0, 1)]
+    faults += [build_fault(at_s, 2, FaultKind.CRASH, 2) for at_s in (10, 15)]
+    steps = build_steps(11, 60, step_s, nodes=[2])
+    cluster = build_cluster(*faults, *steps, is_single_fault=False, retention_frames=1000)
+    cluster.environment.run_until(40 * SECOND_NS)
+    answer = read_frame(cluster, 2, get_frame(5 * SECOND_NS))
+    if evidence in ("ntp", "same boot"):
+        assert answer.status is ReadStatus.FOUND
+    else:
+        assert answer.status is ReadStatus.UNKNOWN and "NTP" in answer.reason
+
+
+@pytest.mark.parametrize(("state", "expected_s"), [(-1, None), (0, 103), (1, 103), (5, None)])
+def test_kernel_clock_bounds_the_time_only_while_synchronized(state, expected_s):
+    clock = KernelClock()
+    call_adjtimex = clock._adjtimex
+
+    def report_state(pointer):
+        if call_adjtimex(pointer) >= 0:
+            assert abs(pointer.contents.time_s - time.time()) < 60
+        pointer.contents.time_s, pointer.contents.max_error_us = 100, 2_000_000
+        return state
+
+    clock._adjtimex = report_state
+    assert clock.read_latest_unix_ns() == (expected_s and expected_s * SECOND_NS)
 
 
 @pytest.mark.parametrize("step_s", [0, 3 * DAY_S], ids=["right clocks", "clocks ahead"])

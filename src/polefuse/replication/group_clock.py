@@ -74,6 +74,7 @@ class GroupClock:
         self._anchored: _AnchoredClock | None = None
         self._pole_offsets_ns: dict[int, int] = {}  # by pole ID
         self._pole_count = 0
+        self._lowest_offset_ns: int | None = None  # since the latest forward step
 
     @property
     def is_confirmed(self) -> bool:
@@ -117,6 +118,16 @@ class GroupClock:
             if self._anchored is None or item.held_back_ns is not None
         ]
         self.offset_ns = self._find_median([own_offset_ns, *peer_offsets_ns])
+
+    def take_forward_step_ns(self) -> int:
+        """Return how far the synchronized clock has stepped ahead since the last nonzero result."""
+        if not self.is_synchronized:
+            return 0
+        step_ns = 0 if self._lowest_offset_ns is None else self.offset_ns - self._lowest_offset_ns
+        if 0 < step_ns <= _TOLERANCE_NS:
+            return 0
+        self._lowest_offset_ns = self.offset_ns
+        return max(step_ns, 0)
 
     def anchor_clock(self, now: Instant) -> None:
         """Anchor the clock if two wall clocks confirm it. Call this while frames are served."""

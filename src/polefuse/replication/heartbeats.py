@@ -84,6 +84,9 @@ class Heartbeats:
             self._learner.merge_stale_frames(summary.stale_bounds)
         if echo is not None and is_fresh:
             self._timeline.clock.add_sample(self._timeline.now, node, summary, echo)
+            step_ns = self._timeline.clock.take_forward_step_ns()
+            if step_ns and self._learner.record_clock_step(step_ns):
+                self.send_heartbeats()  # Reads of the oldest frames need the peers to know of it.
             if self._membership.epochs.items and self._timeline.clock.is_synchronized:
                 self._witnesses.detect_rollbacks()
                 if self._membership.is_current_member(node, summary):
@@ -132,4 +135,5 @@ class Heartbeats:
             stale_bounds=self._membership.epochs.stale_frames.bounds,
             restored_revision=restored.revision if restored else 0,
             withheld_bounds=self._losses.withheld.bounds,
+            skipped_bounds=self._learner.service.skipped.bounds,
         )

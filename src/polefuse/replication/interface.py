@@ -87,6 +87,7 @@ class ReadAnswer(NamedTuple):
     status: ReadStatus
     outcomes: list[bytes]
     stop_frame: int = 0  # with BEFORE_START or LOST, the frames up to it have that status too
+    reason: str = ""  # with UNKNOWN, the cause and its remedy if retrying alone may not help
 
 
 class Effects(msgspec.Struct, gc=False):

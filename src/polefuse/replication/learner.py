@@ -1,11 +1,14 @@
 """Tracks the decided frames of one replica, and moves them into the history files."""
 
+import math
 from collections.abc import Iterable
 
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.fence import Fence
 from polefuse.replication.frame_set import FrameSet
+from polefuse.replication.group_clock import MAX_STEP_NS
 from polefuse.replication.history_files import update_lost_frames
+from polefuse.replication.host_clock import HostClock
 from polefuse.replication.interface import Decision
 from polefuse.replication.invariants import fail_invariant
 from polefuse.replication.limits import (
@@ -56,6 +59,7 @@ class Learner:
         outbox: Outbox,
         fence: Fence,
         writer: VoteWriter,
+        host_clock: HostClock,
     ) -> None:
         self.known = FrameSet()
         self.stored = FrameSet()
@@ -67,13 +71,15 @@ class Learner:
         self.expiry_frame = 0
         self.joined_ns = -NEVER_NS  # when a replica with an empty disk learned its first epoch
         self.service = ServiceRecord()
-        self.rollbacks = RollbackRecord({}, {})
+        self.rollbacks = RollbackRecord()
         self.error: str | None = None
         self._timeline = timeline
         self._membership = membership
         self._outbox = outbox
         self._fence = fence
         self._writer = writer
+        self._host_clock = host_clock
+        self._boot_clock = "", 0  # ManifestRecord.boot_clock, if it is of this boot
         self.stream_frame = NO_FRAME
         # Since this frame, the stream has no gap and no value whose author lacked an epoch.
         self.verified_frame = NO_FRAME
@@ -150,9 +156,16 @@ class Learner:
         self.lost = FrameSet(manifest.lost_bounds)
         self.expiry_frame = manifest.expiry_frame
         served_bounds = manifest.served_bounds
-        self.service = ServiceRecord(self.stored.bounds if served_bounds is None else served_bounds)
+        self.service = ServiceRecord(
+            self.stored.bounds if served_bounds is None else served_bounds, manifest.skipped_bounds
+        )
         self.restored_stop_frame = self.service.stop_frame
-        self.rollbacks = RollbackRecord(manifest.peer_frames, manifest.rollback_frames)
+        self.rollbacks.restore_manifest(manifest, self.service.stop_frame)
+        boot_id, offset_ns = manifest.boot_clock
+        boot_frame = self._timeline.get_frame_at(self._timeline.now.monotonic_ns + offset_ns)
+        # A time namespace restarts the monotonic clock under the same boot ID.
+        if boot_id == self._host_clock.boot_id and self._follows_loaded_frames(boot_frame):
+            self._boot_clock = manifest.boot_clock
         self._raise_highest_frame()
 
     def restore_expiry(self, history_id: int, expiry_frame: int) -> None:
@@ -183,6 +196,8 @@ class Learner:
             frames.add_range(start, stop)
         served_bounds = self.service.frames.bounds.copy()
         self._saved_logged_bounds = logged_bounds = self.logged.bounds.copy()
+        if self._host_clock.boot_id and self._timeline.clock.is_confirmed:
+            self._boot_clock = self._host_clock.boot_id, self._timeline.clock.offset_ns
         return ManifestRecord(
             frames.bounds,
             self.expiry_frame,
@@ -191,6 +206,9 @@ class Learner:
             self.lost.bounds.copy(),
             self.rollbacks.peer_frames,
             self.rollbacks.stop_frames,
+            self.rollbacks.restart_gaps.bounds.copy(),
+            self._boot_clock,
+            self.service.skipped.bounds.copy(),
         )
 
     def learn_epochs(self, epochs: Iterable[Epoch]) -> None:
@@ -378,18 +396,28 @@ class Learner:
         self.damaged.add_range(start, stop)
         self._rebuild_known()
 
+    def record_clock_step(self, step_ns: int) -> bool:
+        """Exempt from retention the frames that step_ns has skipped; return whether any is new."""
+        stop = self._timeline.get_current_frame() + 1
+        # A step above MAX_STEP_NS follows a suspension, during which the peers may have served.
+        start = stop - math.ceil(min(step_ns, MAX_STEP_NS) / FRAME_PERIOD_NS)
+        is_new = not self.service.skipped.covers(start, stop)
+        self.service.skipped.add_range(start, stop)
+        return is_new
+
     def advance_expiry(self) -> None:
         """Expire the frames that a full retention period of served frames follows."""
         expiry_frame = max(self.expiry_frame, self._membership.epochs.expiry_frame)
         for node, summary in self._membership.get_current_summaries().items():
             expiry_frame = max(expiry_frame, summary.expiry_frame)
-            self.service.merge_bounds(summary.served_bounds)
+            self.service.merge_bounds(summary.served_bounds, summary.skipped_bounds)
             if summary.losses.is_confirmed:
                 self._reported_ns = max(self._reported_ns, self._membership.peers[node].alive_ns)
         expiry_frame = self._apply_host_expiry(expiry_frame)
         # Full disks cannot decide an epoch, so a lower retention applies without one.
         if retention_frames := self._find_retention(self._membership.is_target_shared):
-            expiry_frame = self.service.advance_expiry(expiry_frame, retention_frames, self.known)
+            service, frame = self.service, self._timeline.get_current_frame()
+            expiry_frame = service.advance_expiry(expiry_frame, retention_frames, self.known, frame)
         self.expiry_frame = expiry_frame
         self.stored.add_range(0, expiry_frame)
         self.lost.remove_range(0, expiry_frame)
@@ -398,44 +426,70 @@ class Learner:
 
     def may_have_expired(self, frame: int) -> bool:
         """Return whether frame has expired, or another member may have said so."""
-        if frame < self.host_expiry_frame or not self._can_bound_service():
+        if frame < self.host_expiry_frame or not self._has_group_time():
             self.advance_expiry()
-            if not self._can_bound_service():
-                return True
+        if (current_frame := self.find_latest_frame()) is None:
+            return True
         retention_frames = self._find_retention(trusts_target=True)
-        current_frame = self._timeline.get_current_frame()
         if retention_frames and frame < current_frame - retention_frames:
             self.advance_expiry()
-            unreported_ranges = self._list_unreported_ranges()
-            if frame < self.service.compute_expiry(retention_frames, *unreported_ranges):
+            ranges = self._list_unreported_ranges(current_frame) + self._list_unshared_skips()
+            if frame < self.service.compute_expiry(retention_frames, *ranges):
                 return True
         return frame < max(self.expiry_frame, self.host_expiry_frame)
 
-    def _can_bound_service(self) -> bool:
-        """Return whether a peer or the clock limits what was served while this replica was down.
+    def find_latest_frame(self) -> int | None:
+        """Return the newest frame that the peers can have served; None if nothing limits it.
 
-        The local wall clock alone does not, because it may be behind by any part of that time.
+        The local wall clock alone does not, because it may be behind by any part of the downtime.
         """
+        timeline = self._timeline
+        if self._has_group_time():
+            return timeline.get_current_frame()
+        boot_id, offset_ns = self._boot_clock
+        boot_ns = timeline.now.monotonic_ns + offset_ns if boot_id else None
+        times_ns = boot_ns, self._host_clock.read_latest_unix_ns()
+        frames = [timeline.get_frame_at(time_ns) for time_ns in times_ns if time_ns is not None]
+        if not any(map(self._follows_loaded_frames, frames)):
+            return None
+        # The monotonic clock omits a suspension, which the wall clock includes.
+        return max(*frames, timeline.get_frame_at(timeline.now.wall_ns))
+
+    def _has_group_time(self) -> bool:
+        """Return whether a confirmed peer has reported, or the group clock is confirmed."""
         return self._reported_ns > -NEVER_NS or self._timeline.clock.is_confirmed
 
-    def _list_unreported_ranges(self) -> list[tuple[int, int]]:
+    def _follows_loaded_frames(self, frame: int) -> bool:
+        """Return whether a clock at frame can be the one by which the vote log was written."""
+        return frame + LIVE_FRAMES >= self.restored_stop_frame
+
+    def _list_unshared_skips(self) -> list[tuple[int, int]]:
+        """Return the skipped ranges that a reachable peer may still count as served."""
+        ranges = []
+        for summary in self._membership.get_current_summaries().values():
+            ranges += self.service.skipped.subtract(FrameSet(summary.skipped_bounds)).list_ranges()
+        return ranges
+
+    def _list_unreported_ranges(self, current_frame: int) -> list[tuple[int, int]]:
         """Return the frame ranges that the peers may have served without this replica's knowledge.
 
         Each frame is served by two members, so one of any two knows of it. A peer's summary thus
         completes the record up to the time of its production, which may long precede its arrival.
         """
         timeline, start = self._timeline, self.restored_stop_frame
-        current_frame, stop_frame = timeline.get_current_frame(), self.service.stop_frame
+        stop_frame = self.service.stop_frame
         undue_frame_count = DEADLINE_NS // FRAME_PERIOD_NS
         if self._reported_ns > -NEVER_NS:
             reported_frame = timeline.get_frame_at(self._reported_ns + timeline.clock.offset_ns)
             start = reported_frame - undue_frame_count
         due_stop = max(stop_frame, current_frame - undue_frame_count)
         has_gap = self.service.frames.find_absent(start) < due_stop
-        if stop_frame > timeline.get_first_live_frame() and not has_gap:
+        if stop_frame > current_frame - (LIVE_FRAMES - 1) and not has_gap:
             return []
         unsaved_stop = min(current_frame, stop_frame + MAX_UNSAVED_FRAMES)
-        return [(stop_frame, unsaved_stop), (start, current_frame + 1)]
+        # Those peers may not know of the skipped frames either.
+        skipped_ranges = self.service.skipped.list_ranges()
+        return [(stop_frame, unsaved_stop), (start, current_frame + 1), *skipped_ranges]
 
     def delete_expired_history(self) -> None:
         """Delete the segments below the watermark that is already in the vote log."""

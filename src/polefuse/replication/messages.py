@@ -152,8 +152,7 @@ class WitnessReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     boot_frame: int  # its machine has not been rolled back since this frame
     # By a pole's newest granted frame, the latest frame at which it had received no other grant.
     ungranted_ranges: dict[int, int]
-    # The newest served frame in the manifest with which it started; NO_FRAME while unconfirmed.
-    loaded_frame: int = NO_FRAME
+    restart_bounds: list[int] = []  # of RollbackRecord.restart_gaps; empty while unconfirmed
     durable_frame: int = NO_FRAME  # the newest served frame in its durable manifest
     peer_frames: dict[int, int] = {}  # of its RollbackRecord
     rollback_frames: dict[int, int] = {}  # RollbackRecord.stop_frames
@@ -189,6 +188,7 @@ class Summary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stale_bounds: list[int] = []  # of EpochList.stale_frames
     restored_revision: int = 0  # of EpochList.restored_target, while it is pending
     withheld_bounds: list[int] = []  # of DiskLosses.withheld
+    skipped_bounds: list[int] = []  # of its ServiceRecord
 
 
 class Heartbeat(_Message, frozen=True, tag=19):

@@ -3,6 +3,7 @@
 import functools
 import itertools
 from dataclasses import dataclass, field
+from typing import Final
 
 from polefuse.replication.disk_losses import DiskLosses
 from polefuse.replication.fence import Fence
@@ -21,6 +22,11 @@ from polefuse.replication.membership import Membership
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import LOST_OUTCOME, HistoryEntry
+
+_UNCONFIRMED_CLOCK_REASON: Final = (
+    "it may have expired, because no peer, pole or NTP daemon confirms this node's clock; "
+    "synchronize the clock with NTP, or start both other nodes, even with empty directories"
+)
 
 
 @dataclass(slots=True, eq=False)
@@ -77,10 +83,13 @@ class Reader:
                 self._continue_read(read)
         self.deadline_ns = min((read.deadline_ns for read in self._reads), default=NEVER_NS)
 
+    def _has_confirmed_history(self) -> bool:
+        # A copy's access list may predate a revocation, so it serves nothing until it is confirmed.
+        return bool(self._membership.epochs.items) and self._losses.is_confirmed
+
     def _classify_frame(self, frame: int) -> ReadStatus | None:
         """Return the answer for frame if it needs no look-up."""
-        # A copy's access list may predate a revocation, so it serves nothing until it is confirmed.
-        if not (self._membership.epochs.items and self._losses.is_confirmed):
+        if not self._has_confirmed_history():
             return ReadStatus.UNKNOWN
         if frame < self._membership.epochs.items[0].first_frame:
             return ReadStatus.BEFORE_START
@@ -159,5 +168,11 @@ class Reader:
             self.deadline_ns = NEVER_NS
         if status is ReadStatus.BEFORE_START:
             stop_frame = self._membership.epochs.items[0].first_frame
-        answer = ReadAnswer(read.request_id, read.start, status, outcomes, stop_frame)
+        awaits_clock = (
+            status is ReadStatus.UNKNOWN
+            and self._has_confirmed_history()
+            and self._learner.find_latest_frame() is None
+        )
+        reason = _UNCONFIRMED_CLOCK_REASON if awaits_clock else ""
+        answer = ReadAnswer(read.request_id, read.start, status, outcomes, stop_frame, reason)
         self._outbox.effects.read_answers.append(answer)

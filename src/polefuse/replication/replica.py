@@ -16,6 +16,7 @@ from polefuse.replication.fence import Fence
 from polefuse.replication.heartbeats import Heartbeats
 from polefuse.replication.history_repair import HistoryCopier, Scrubber
 from polefuse.replication.history_sources import HistorySources
+from polefuse.replication.host_clock import HostClock
 from polefuse.replication.interface import Effects, Instant, Permit, ReplicaStatus
 from polefuse.replication.learner import Learner
 from polefuse.replication.limits import (
@@ -85,6 +86,7 @@ class Replica:
         pole_timeout_ns: int = 0,
         convert_outage: Callable[[bytes], bytes] = bytes,
         build_outage: Callable[[Configuration], bytes] = get_stored_outage,
+        host_clock: HostClock | None = None,
     ) -> None:
         self.identity = identity
         self._timeline = timeline = Timeline(phase_ns, now)
@@ -97,7 +99,9 @@ class Replica:
         worker_load = worker_load or WorkerLoad()
         self._fence = fence = Fence(timeline, membership)
         self._writer = writer = VoteWriter(timeline, outbox)
-        self._learner = learner = Learner(timeline, membership, outbox, fence, writer)
+        self._learner = learner = Learner(
+            timeline, membership, outbox, fence, writer, host_clock or HostClock()
+        )
         self._losses = losses = DiskLosses(timeline, membership, writer, learner.damaged)
         self._overloads = OverloadRecord(timeline, membership, worker_load, convert_outage)
         self._acceptor = acceptor = Acceptor(

@@ -69,6 +69,10 @@ class ManifestRecord(_Record, frozen=True, tag=5):
     lost_bounds: list[int] = []  # the stored frames that are known to have LOST_OUTCOME
     peer_frames: dict[int, int] = {}  # of the RollbackRecord
     rollback_frames: dict[int, int] = {}  # RollbackRecord.stop_frames
+    restart_bounds: list[int] = []  # of RollbackRecord.restart_gaps
+    # A HostClock.boot_id, and the confirmed group clock minus the monotonic clock of that boot.
+    boot_clock: tuple[str, int] = ("", 0)
+    skipped_bounds: list[int] = []  # of ServiceRecord.skipped
 
 
 class LossRecord(_Record, frozen=True, tag=6):

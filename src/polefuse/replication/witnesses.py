@@ -21,6 +21,7 @@ from polefuse.replication.limits import MAX_FRAME, NEVER_NS
 from polefuse.replication.membership import Membership
 from polefuse.replication.messages import Summary, WitnessReport
 from polefuse.replication.overloads import OverloadRecord
+from polefuse.replication.rollbacks import find_durable_frame
 from polefuse.replication.storage_requests import AcceptRecord, SealRecord
 from polefuse.replication.timeline import Timeline
 from polefuse.replication.values import LOST_OUTCOME, NO_FRAME, Epoch, Span, Value
@@ -91,13 +92,14 @@ class OutageWitnesses:
         # The monotonic clock starts at the boot.
         boot_frame = max(timeline.get_frame_at(self._offset_ns), self.host_first_frame)
         learner = self._learner
-        loaded_frame = learner.restored_stop_frame - 1 if self._losses.is_confirmed else NO_FRAME
+        learner.rollbacks.close_gap(start_frame)
+        restart_bounds = learner.rollbacks.restart_gaps.bounds if self._losses.is_confirmed else []
         return WitnessReport(
             start_frame,
             min(boot_frame, start_frame),
             self._ungranted_ranges,
-            loaded_frame=loaded_frame,
-            durable_frame=max(learner.durable_manifest.served_bounds or [0]) - 1,
+            restart_bounds=restart_bounds,
+            durable_frame=find_durable_frame(learner.durable_manifest),
             peer_frames=learner.rollbacks.peer_frames,
             rollback_frames=learner.rollbacks.stop_frames,
         )

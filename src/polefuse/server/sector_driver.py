@@ -14,6 +14,7 @@ from polefuse.config.pole_edits import fill_empty_sector
 from polefuse.config.site import Replica, Sector, Site
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
 from polefuse.replication.file_system import LocalFileSystem
+from polefuse.replication.host_clock import KernelClock
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -118,6 +119,7 @@ class SectorDriver:
             self._read_clocks(),
             worker_load,
             context.bundles.loaded,
+            KernelClock(),
         )
         self._trace = TraceRing(context.node.id, sector.phase_ns)
         self._replica.outcomes.observe_abstains = self._trace.record_abstains

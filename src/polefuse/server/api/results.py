@@ -57,12 +57,14 @@ def _parse_integer(name: str, text: str | None) -> int:
     return max(-1, min(int(text), MAX_FRAME - 1))
 
 
-def _build_read_error(status: ReadStatus, frame: int, stop_frame: int = 0) -> ApiError:
+def _build_read_error(
+    status: ReadStatus, frame: int, stop_frame: int = 0, reason: str = ""
+) -> ApiError:
     http_status, description = READ_ERRORS[status]
     if stop_frame and status is ReadStatus.LOST:
         message = f"frame {frame} {description}; the loss ends before frame {stop_frame}"
         return ApiError(http_status, message, next_frame=stop_frame)
-    return ApiError(http_status, f"frame {frame} {description}")
+    return ApiError(http_status, f"frame {frame} {description}" + (reason and f": {reason}"))
 
 
 def _select_binary_type(request: web.Request, offered: list[str]) -> str | None:
@@ -166,7 +168,7 @@ class ResultEndpoints:
         if (outcome := driver.feed.get_recent_outcome(frame)) is None:
             answer = await self._read_outcomes(driver, frame, frame)
             if answer.status != ReadStatus.FOUND:
-                raise _build_read_error(answer.status, frame, answer.stop_frame)
+                raise _build_read_error(answer.status, frame, answer.stop_frame, answer.reason)
             outcome = answer.outcomes[0]
             await self.throttle.acquire_slice()
         if (result := render_result(outcome, frame, intersection)) is None:
@@ -249,7 +251,7 @@ class ResultEndpoints:
             answer = await self._read_outcomes(driver, frame, last_frame)
             if answer.status != ReadStatus.FOUND:
                 if not response.prepared:
-                    raise _build_read_error(answer.status, frame, answer.stop_frame)
+                    raise _build_read_error(answer.status, frame, answer.stop_frame, answer.reason)
                 break
             if not response.prepared:
                 await _start_response(request, response)

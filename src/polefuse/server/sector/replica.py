@@ -13,6 +13,7 @@ from polefuse.constants import (
     PLAN_LEAD_FRAMES,
     SECOND_NS,
 )
+from polefuse.replication.host_clock import HostClock
 from polefuse.replication.interface import (
     Decision,
     Effects,
@@ -76,6 +77,7 @@ class SectorReplica:
         now: Instant,
         worker_load: WorkerLoad | None = None,
         bundles: Mapping[str, ModelBundle] = {},
+        host_clock: HostClock | None = None,
     ) -> None:
         self.identity = identity
         self._bundles, self._settings = SectorBundles(bundle, bundles), settings
@@ -92,6 +94,7 @@ class SectorReplica:
             _POLE_TIMEOUT_NS,
             convert_outage,
             build_outage,
+            host_clock,
         )
         self._counters = counters = SectorCounters()
         self._sessions = sessions = SessionTable()

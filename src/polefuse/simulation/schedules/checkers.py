@@ -5,7 +5,6 @@ from typing import Final
 
 from polefuse.constants import DEADLINE_NS, FRAME_PERIOD_NS, MILLISECOND_NS, PLAN_HORIZON_FRAMES
 from polefuse.replication.interface import ReadStatus
-from polefuse.replication.limits import LIVE_FRAMES
 from polefuse.simulation.schedules.schedule import WARM_UP_NS, FaultKind
 from polefuse.simulation.schedules.trace import (
     FIRST_FRAME,
@@ -83,12 +82,7 @@ def check_stream_order(trace: Trace) -> Iterator[str]:
 def check_read_statuses(trace: Trace) -> Iterator[str]:
     """No read calls a saved frame missing or expires it early, and every final read succeeds."""
     first_deliveries = index_first_deliveries(trace)
-    skews = [fault for fault in trace.schedule.faults if fault.kind is FaultKind.SKEW_CLOCK]
-    # Known issue: a group that follows fast clocks counts the live frames that it skips as served.
-    lead_frames = max([0, *(-(-fault.amount // FRAME_PERIOD_NS) for fault in skews)])
-    has_wrong_majority = len({fault.node for fault in skews}) > 1
-    skipped_frames = min(lead_frames, LIVE_FRAMES) if has_wrong_majority else 0
-    retention_frames = trace.schedule.retention_frames - skipped_frames
+    retention_frames = trace.schedule.retention_frames
     for reread in trace.rereads:
         frame, status = reread.answer.first_frame, reread.answer.status
         delivery = first_deliveries.get(frame)
