@@ -28,8 +28,23 @@ Rejected:
 **Cost.** Every restore is a site change with a new epoch, and rewrites the site directory. Revisions have seven or more digits afterwards.
 Each revocation stays in the nodes' files. A second restore no longer takes over a given-up `site.toml`; its changes must be repeated.
 
-**Limits.** Returning nodes that reach no restored node, and have their old site files, cannot know of the restore: all their inputs equal those after a power failure.
-If they are a sector's quorum, they answer `outage` for the restored frames until they reach one (`tests/known_issues/test_given_up_members.py`).
-If the administrator's clock is earlier at a second restore than at a first of which nothing restored has a record, the first has the higher revision.
+**Limits.** If the administrator's clock is earlier at a second restore than at a first of which nothing restored has a record, the first has the higher revision.
 
-**Tests.** `tests/server/test_given_up_lines.py`.
+**Still open: `given_up_members`.** A sector's quorum returns with its old site files and reaches no restored node. It answers `outage` for the restored frames until it reaches one.
+
+No rule in those nodes can fix that. A model ran two histories on real processes. Both move the sector from n0-n2 to n3-n5, stop those three, and later start only them.
+
+| Between the stop and the start | Files of n3-n5, with caches and change times | Nodes that answer them | Right answer for a frame in between | Answer |
+|---|---|---|---|---|
+| Nothing | Unchanged | None | `outage` | `outage` |
+| n0-n2 are restored, serve, and stop | Unchanged | None | What n0-n2 delivered | `outage` |
+
+The inputs are equal, so the answers are. No running node holds the delivered bytes either. Rules that would at least withhold `outage` fail too:
+
+- Wait for a quorum of the configuration's voters. Those are the nodes with replicas: n3-n5 on the given-up line and n0-n2 on the restored one. The quorums are disjoint.
+- Wait for every listed node. One spare that is down would then block every sector's restart, and a given-up `remove-node` of n0-n2 defeats the rule.
+- Make the restore wait for all nodes. Its site file need not list the later members, and a restore must work after they are destroyed.
+
+The restored `site.toml` carries the missing fact, so the operator's guide says to install it before such a node starts.
+
+**Tests.** `tests/server/test_given_up_lines.py`. `tests/known_issues/test_given_up_members.py` is expected to fail.

@@ -13,7 +13,7 @@ A reviewer model that wrote none of the fixes read the changed lines of existing
 | The tests of nonces and tags demand different keystreams and a forgery probability, not different headers and a rate limit. | The same properties. With two tag lengths, the bound assumes at most 400 restarts of a replica, as the manual says. |
 | The ten-year test took the tag lengths from constants. | Weaker, and restored: it measures both in sent datagrams. |
 | Copied datagrams start 6 s later, and their address may get grants besides the pole's. | Looser there, but outcomes must equal a reference run. Copies from the start have their own tests. |
-| Two planted faults are found with the witnesses off, and those of a foreign history with the epochs' checksum off. | Kept: a second safeguard hides them. With witnesses, 40 and 60 schedules showed no violation. |
+| Two planted faults are found with the witnesses off, and those of a foreign history with the epochs' checksum off. | Kept: a second safeguard hides them. With witnesses, 40 and 60 schedules showed no violation. The peers' memory of later writes is off only for `copies are not recognized`, which it hides in 200 schedules. |
 | The runner's test encoder has salience 0.4, not 1. | Kept. With 1, the agent reports its constant tokens as unreadable, which they are. |
 | The size of an outage's files omits the padding of votes. | A cost of aligned votes; kept. |
 | `clocks.pml` takes the poles to be right; joint rounds in `epochs.pml` are searched only until one fails. | New assumptions, which the models state. |

@@ -154,8 +154,8 @@ def test_planted_fault_is_found(name, monkeypatch):
     fault.apply(monkeypatch)
     if kind is AccidentKind.FOREIGN_HISTORY:  # The epochs' checksum would hide the fault.
         monkeypatch.setattr(EpochList, "includes_epochs", lambda *_: True)
-    # A peer that remembers a later write would hide a failure to recognize an old disk.
-    if kind is AccidentKind.SNAPSHOT or name == "copies are not recognized":
+    # A peer that remembers a later write would hide this fault in all 200 schedules.
+    if name == "copies are not recognized":
         monkeypatch.setattr(OutageWitnesses, "has_majority_rollback", lambda *_: False)
     results = (check_seed(seed, ScheduleKind.ACCIDENT)[0] for seed in list_seeds(kind, 200))
     assert any(fault.checker in violations for violations in results)

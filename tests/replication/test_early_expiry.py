@@ -3,7 +3,9 @@
 import pytest
 
 from polefuse.constants import FRAME_PERIOD_NS, SECOND_NS
+from polefuse.replication.frame_set import FrameSet
 from polefuse.replication.interface import ReadStatus
+from polefuse.replication.retention import ServiceRecord
 from polefuse.simulation.schedules.checkers import check_read_statuses, index_first_deliveries
 from polefuse.simulation.schedules.trace import get_frame
 from tests.replication.test_clock_steps import build_steps
@@ -43,3 +45,8 @@ def test_read_before_the_replica_follows_a_step_expires_no_frame_early(step_s):
             process.read_frames(get_frame(time_ns) - RETENTION_FRAMES, 1)
     cluster.environment.run_until(24 * SECOND_NS)
     assert list(check_read_statuses(cluster.environment.trace)) == []
+
+
+def test_frames_after_the_local_clock_do_not_count_towards_retention():
+    record = ServiceRecord([0, 108])
+    assert record.advance_expiry(0, RETENTION_FRAMES, FrameSet(), current_frame=99) == 49
