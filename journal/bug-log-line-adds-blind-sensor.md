@@ -14,5 +14,7 @@ detection (nested-statistics-add-blind-sensor). A model that read the code found
 beside statistics. Timed statistics with an empty list still count, since that can be an empty road under a wrong key.
 Another tester model showed on real processes that a count under `detections` or `objects` added a blind sensor (statistics-add-blind-sensor).
 A number or a map of numbers under those keys is no longer an object list, at either depth.
+A tester model also showed that untimed lines with detections under other keys added no sensor, so that a car was an empty road (nested-image-adds-no-sensor).
+A record with a position and a score or class now counts at any depth (`test_sensor_whose_lines_are_all_invalid_is_blind`).
 
 **Test.** `test_line_that_is_no_image_adds_no_sensor` in `tests/pole/test_sensor_pairs.py`.

@@ -117,6 +117,9 @@ def encode_beside_radar(line):
         {"sensor": "camera", "time_s": 1.8e9, "boxes": None},
         {"sensor": "camera", "time_s": 1.8e9, "x_m": 5, "y_m": 1},
         {"sensor": "camera", "data": {"objects": []}},
+        {"sensor": "camera", "data": {"targets": [{"x_m": 5, "y_m": 1, "score": 0.9}]}},
+        {"sensor": "camera", "objects": {"17": {"x": 5, "y": 1, "class": "car"}}},
+        {"sensor": "camera", "x_m": 5, "y_m": 1, "score": 0.9, "class": "car"},
         {"sensor": "camera", "data": {"detections": None}},
         {"sensor": "camera", "detections": {}},
         {"sensor": "camera", "detections": {"x_m": 5, "y_m": 1}},
@@ -144,6 +147,7 @@ def test_sensor_whose_lines_are_all_invalid_is_blind(line):
         {"sensor": "imx490", "statistics": {"objects": {"car": 2, "pedestrian": 0}}},
         {"sensor": "imx490", "time_s": 1.8e9, "fps": 10, "detections": 0},
         {"fps": 10, "detections": 3},
+        {"sensor": "imx490", "mount": {"x_m": 0, "y_m": 1}, "thresholds": {"score": 0.5}},
         {"sensor": "imx490", "time_s": 1.8e9, "statistics": {"resolution": [1920, 1080]}},
     ],
 )

@@ -40,7 +40,9 @@ from polefuse.wire.long_range import MAX_LONG_RANGE_M
 
 _LOG_INTERVAL_S: Final = 10.0
 _LOG_RECORD_KEYS: Final = {"level", "levelname", "severity", "message", "msg"}
-_DETECTION_KEYS: Final = {"x_m", "y_m", "x", "y", "score", "class"}
+_POSITION_KEYS: Final = {"x_m", "y_m", "x", "y"}
+_LABEL_KEYS: Final = {"score", "class"}
+_DETECTION_KEYS: Final = _POSITION_KEYS | _LABEL_KEYS
 _OBJECT_LIST_KEYS: Final = {"detections", "objects"}
 _INVALID_SENSOR_FRAMES: Final = 10
 _MIN_BODY_RADII_M: Final = (0.8, 0.2)  # of a motor vehicle, and of any other road user
@@ -153,6 +155,14 @@ def _has_objects(value: object) -> bool:
     return isinstance(value, list) and all(isinstance(item, dict | list) for item in value)
 
 
+def _has_labelled_position(value: object) -> bool:
+    """Return whether a JSON value holds a record with a position and a score or class."""
+    if not isinstance(value, dict):
+        return isinstance(value, list) and any(map(_has_labelled_position, value))
+    is_detection = value.keys() & _POSITION_KEYS and value.keys() & _LABEL_KEYS
+    return bool(is_detection) or any(map(_has_labelled_position, value.values()))
+
+
 def _has_object_list(fields: Mapping[str, Any], keys: Iterable[str]) -> bool:
     """Return whether fields has one of keys, with a value other than a count or a map of counts."""
     return any(
@@ -174,7 +184,7 @@ def _is_image(fields: Mapping[str, Any]) -> bool:
         keys = fields.keys() - {"sensor", "time_s"}
         list_keys = keys if len(keys) == 1 else keys & _OBJECT_LIST_KEYS
         return any(fields[key] is None for key in list_keys) or _has_objects(fields)
-    return any(
+    return _has_labelled_position(fields) or any(
         _has_object_list(value, _OBJECT_LIST_KEYS)
         if isinstance(value, dict)
         else _has_objects(value)
