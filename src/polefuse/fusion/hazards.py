@@ -60,6 +60,8 @@ _PROXIMITY_SCALE_M: Final = 0.7
 _MAX_FORECAST_GAP: Final = 0.4
 # In log-odds. The network cannot dismiss a clear collision course because it is an unusual one.
 _MIN_CORRECTION: Final = -3.0
+# With detections, it cannot lower a baseline that is at least this in two consecutive frames.
+_MIN_CERTAIN_BASELINE: Final = 0.85
 # That a possible delayed copy is a second vehicle. Such a score holds an alarm but starts none.
 _DISTINCT_PROBABILITY: Final = 0.3
 _OBSTACLE_EXISTENCE: Final = 0.98
@@ -223,6 +225,19 @@ def _limit_score_without_heading(slots: RecordArray, pair: Block, other: Block) 
     pair.score = select_lanes(is_limited, min(pair.score, pair.baseline), pair.score)
 
 
+@internal_kernel
+def _enforce_collision_course(pair: Record) -> None:
+    """Raise the probabilities to the baseline if the boxes are apart and will clearly collide.
+
+    The pair network would dismiss the collision if only one or two poles detect the members.
+    """
+    is_certain = min(pair.baseline, pair.history[0]) >= _MIN_CERTAIN_BASELINE
+    if is_certain and pair.time_to_collision_s > 0:
+        pair.score = max(pair.score, pair.baseline)
+        pair.imminence = max(pair.imminence, pair.baseline)
+        pair.conflict = max(pair.conflict, pair.baseline)
+
+
 @kernel
 def score_pairs(
     table: SlotTable,
@@ -257,6 +272,8 @@ def score_pairs(
         if len(recorded_features):
             store_block(recorded_features, rows, features)
     for pair in pairs:
+        if table.parameters[0].reads_detections:
+            _enforce_collision_course(pair)
         members = pair.vehicle_index, pair.other_index
         if pair.score >= MIN_HAZARD_SCORE and may_be_delayed_copy(table, *members):
             pair.score *= _DISTINCT_PROBABILITY
