@@ -41,6 +41,23 @@ def test_vehicle_that_starts_as_it_leaves_the_last_view_does_not_stay_published(
     check_site(DetectionSite(case))
 
 
+@pytest.mark.parametrize("class_index", [CAR, PEDESTRIAN])
+@pytest.mark.parametrize("pole_count", [1, 4])
+def test_returning_primary_publishes_no_road_user_that_left_meanwhile(pole_count, class_index):
+    user = RoadUser(class_index, 1, 0, [-9 - 9j] * round(5 / STEP_S))
+    site = DetectionSite(Case(pole_count=pole_count), [[user]])
+    assert list_likely_ids(site.run_frames(45))[-1]
+    primary = site.owner_node
+    site.cut_links = {(primary, node) for node in site.replicas}
+    site.cut_links |= {link[::-1] for link in site.cut_links}
+    site.run_frames(3)
+    site.cut_links = set()
+    site.run_frames(35)
+    assert site.owner_node != primary
+    assert not any(list_likely_ids(site.run_frames(50)))
+    assert site.owner_node == primary
+
+
 def test_failover_does_not_prolong_a_brief_false_object():
     users = [RoadUser(PEDESTRIAN, 1, round(5 / STEP_S), [8 - 2j] * round(0.6 / STEP_S))]
     site = DisagreeingSite(Case(), users, lambda is_first, items: items if is_first else [])

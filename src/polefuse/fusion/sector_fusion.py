@@ -33,6 +33,9 @@ from polefuse.simd.reference import create_reference
 _IDS_PER_INTERSECTION_FRAME: Final = 8
 _CERTAIN_SCORE: Final = 0.8  # it stays over 0.5 when it is discounted for publication
 _ID_MODULUS: Final = 2**32
+# An ID that leads the counter by more is from another intersection_count. A counter that followed
+# it would no longer advance with the frame, so the next owner would repeat its IDs.
+_MAX_ID_LEAD: Final = 2**24
 # seed_slots keeps a slot's own state if it is at most this many frames older than the outcome.
 _MAX_RETAINED_AGE_FRAMES: Final = 3
 
@@ -166,8 +169,8 @@ class SectorFusion:
     ) -> None:
         """Continue from the objects that another replica published for frame, with their IDs.
 
-        The alarms among hazards continue too. An outcome without objects, such as an abstain,
-        changes nothing.
+        The alarms among hazards continue too. An outcome without objects removes all slots,
+        unless they are at most _MAX_RETAINED_AGE_FRAMES older than frame.
         """
         if frame < self.newest_frame:
             raise ValueError(f"frame {frame} is before newest_frame {self.newest_frame}")
@@ -176,13 +179,15 @@ class SectorFusion:
                 f"objects has {len(objects.offsets) - 1} intersections, "
                 f"expected {self._intersection_count}"
             )
+        slots = self.table.slots
+        used_slots = slots[: self._counters["slot_limit"]]
         if not len(objects.object_ids):
+            used_slots["is_active"] &= frame - self.newest_frame <= _MAX_RETAINED_AGE_FRAMES
+            self._is_view_current = False
             return
         if hazards is not None:
             self.pairs, self._pair_frame = convert_to_pairs(hazards), frame
-        slots = self.table.slots
         is_recent = 0 < frame - self.newest_frame <= _MAX_RETAINED_AGE_FRAMES
-        used_slots = slots[: self._counters["slot_limit"]]
         used_slots["is_active"] &= is_recent & np.isin(used_slots["object_id"], objects.object_ids)
         frame_count = advance_slots(self._reference, frame, frame - self.newest_frame)
         self.newest_frame, self._is_view_current = frame, False
@@ -198,4 +203,4 @@ class SectorFusion:
         next_id = int(self._counters["next_object_id"])
         seed_objects(self.table, self._workspace.grid.centres_xy_m, objects, is_selected)
         leads = (objects.object_ids.astype(np.int64) + 1 - next_id) % _ID_MODULUS
-        self._counters["next_object_id"] = next_id + leads[leads < _ID_MODULUS // 2].max(initial=0)
+        self._counters["next_object_id"] = next_id + leads[leads < _MAX_ID_LEAD].max(initial=0)
