@@ -10,4 +10,7 @@ It was a regression of the [agreement rule](bug-low-score-reflection-published-a
 **Cost.** A pole sends such standing candidates about every third frame, and rarely both in one. So an object that only one pole's camera and radar
 report, both steadily with 0.4, stays below 0.5, as it did before the agreement rule: known issue `both_sensors`. Confirming it needs misses per sensor.
 
+**A failed attempt** also counted an upload as joint if the previous one had the other sensor's token. The steady pedestrian then alternated between published and absent,
+and so did a candidate in only every third radar image, which is this bug again. It was not kept.
+
 **Test.** `test_sparse_radar_returns_confirm_no_low_score`.
