@@ -16,5 +16,16 @@ A view that shrinks without a reported failure, and the failure of a second sens
 
 **Tests.** `tests/fusion/test_sensor_failures.py`.
 
-**Still open** (`as_the_cameras_fail`). A pole that is knocked in the frame in which all cameras fail was still 11 m off after 20 s. The fix stays,
-since moving correct poles was worse.
+## A pole that was knocked as the cameras failed stayed uncorrected
+
+**Found by** a developer model, as a regression of the fix above. A pole that was shifted by 3 m and turned by 20° in the frame of the failure was excluded, and 11 m off for up to 32 s.
+
+**Cause** (traced). The search found the right correction. With the agreements ended, it had to match all kept samples, and those from before the knock contradicted it.
+A plain shift or turn was not affected, because the pole's own view corrects those.
+
+**Fix.** If the pole's own view has shown a move, the newest samples suffice: five road users over 12 m each, and 75% of the moving sightings. The retest waits until the older samples are gone.
+Of 24 knocks, the slowest now takes 5 s, and no other pole is moved.
+
+**Cost.** Such a correction cannot be withdrawn by the retest for 64 samples. A knock that the pole's own view does not show still waits for the older samples.
+
+**Test.** `test_pole_that_is_knocked_at_or_after_a_camera_failure_is_corrected`.

@@ -5,7 +5,7 @@
 **Cause** (read, not traced). The survey put the pole's street outside the known views of the others. Nothing contradicted it, and a candidate must resolve a contradiction.
 
 **Fix.** A pole that has never agreed is tried at the shift for which ten of its sightings vote. The shift is adopted if past traffic has ten more road users that match over 12 m each,
-and 75% of the moving sightings match.
+and 75% of the moving sightings match. [Matches in a crowd do not count](bug-parallel-crosswalks-joined.md).
 
 **Cost.** At most one vote per intersection and sample, while a pole has not agreed. Its CPU time was not measured. With fewer than ten shared objects in view, such a survey stays uncorrected.
 

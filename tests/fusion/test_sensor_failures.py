@@ -47,13 +47,10 @@ def test_camera_failure_withdraws_no_correction(seed):
         assert StreetSite.measure_disagreement(site, 1) < 0.6, f"at {time_s} s"
 
 
-def check_knock_after_camera_failure(delay_s):
+@pytest.mark.parametrize("delay_s", [0, 10])
+def test_pole_that_is_knocked_at_or_after_a_camera_failure_is_corrected(delay_s):
     site = CameraFailureSite(0, generate_vehicles(0), has_narrow_radars=False)
     site.run_until(site.convert_time(FAILURE_S + delay_s))
     StreetSite.move_pole(site, 1, 3 + 1j, 20)
     site.run_until(site.convert_time(FAILURE_S + delay_s + 20))
     assert StreetSite.measure_disagreement(site, 1) < 0.6
-
-
-def test_pole_that_is_knocked_after_a_camera_failure_is_corrected():
-    check_knock_after_camera_failure(10)

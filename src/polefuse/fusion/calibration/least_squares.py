@@ -23,6 +23,7 @@ from polefuse.fusion.calibration.priors import (
     USUAL_SIGMAS,
     evaluate_prior,
     get_movement_log_odds,
+    lacks_common_turn,
     measure_deviation,
 )
 from polefuse.fusion.calibration.state import (
@@ -36,7 +37,7 @@ from polefuse.fusion.calibration.state import (
     X,
     Y,
 )
-from polefuse.fusion.geometry import clip_magnitude, invert_covariance
+from polefuse.fusion.geometry import clip_magnitude, invert_covariance, wrap_angle
 from polefuse.fusion.slots import Record, RecordArray
 from polefuse.jit import internal_kernel, kernel
 
@@ -134,6 +135,10 @@ def _add_prior(system: Record, group: Record, estimate: Record, column: int) -> 
     moment = -total * deviation
     for member in range(group.member_count):
         deviation = measure_deviation(group, errors, member, column)
+        # Relative to the COMMON row its error is gross, so the prior would not resist false pairs.
+        is_independent = column == HEADING and lacks_common_turn(group, errors, member)
+        if is_independent:
+            deviation = wrap_angle(errors[member, column] - group.priors[member, column])
         # A pole that has only turned keeps the prior of its position.
         log_odds = get_movement_log_odds(group, member, column) * (column == HEADING)
         precision = evaluate_prior(deviation, member, column, log_odds)[1]
@@ -147,10 +152,11 @@ def _add_prior(system: Record, group: Record, estimate: Record, column: int) -> 
         unknown = member * ERROR_COUNT + column
         # A pole without pairs must not drift towards the heading error of the others.
         precision *= column != HEADING or estimate.information[unknown * size + unknown] > 0
-        total, moment = total + precision, moment + precision * deviation
+        coupling = 0.0 if is_independent else precision
+        total, moment = total + coupling, moment + coupling * deviation
         system[unknown, unknown] += precision + damping
         system[unknown, size] -= precision * deviation
-        system[size, member] = precision
+        system[size, member] = coupling
     errors[COMMON, column] += moment / total
     for member in range(group.member_count):
         unknown, share = member * ERROR_COUNT + column, system[size, member] / total

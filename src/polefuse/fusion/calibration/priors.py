@@ -93,6 +93,14 @@ def find_corrected_members(group: Record, errors: Errors) -> int:
 
 
 @internal_kernel
+def lacks_common_turn(group: Record, errors: Errors, member: int) -> bool:
+    """Return whether member's HEADING is near its prior, and far from that of the COMMON row."""
+    own_rad = abs(wrap_angle(errors[member, HEADING] - group.priors[member, HEADING]))
+    deviation_rad = abs(measure_deviation(group, errors, member, HEADING))
+    return bool(own_rad < _CORRECTED_FACTOR * USUAL_SIGMAS[HEADING] < deviation_rad)
+
+
+@internal_kernel
 def get_movement_log_odds(group: Record, member: int, column: int) -> float:
     """Return how much more probable a gross error is because the views were seen to move."""
     if member == COMMON:

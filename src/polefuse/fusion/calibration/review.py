@@ -10,6 +10,7 @@ import math
 from typing import Final, NamedTuple
 
 from polefuse.constants import FRAME_PERIOD_S
+from polefuse.fusion.calibration.continuity import MOVED_EVIDENCE
 from polefuse.fusion.calibration.field_of_view import is_in_view
 from polefuse.fusion.calibration.history import (
     ALL_CATEGORIES_MASK,
@@ -50,6 +51,9 @@ from polefuse.jit import internal_kernel, kernel
 
 _LAG_AT_SURVEY, _LAG, _SHIFT, _TURN = range(4)
 _TOLERANCE_M: Final = 1.5
+# A match is unique if the other pole has no second sighting within this radius. At any density of
+# randomly placed road users, under 27% of the sightings that are unique or unmatched are matched.
+_UNIQUE_RADIUS_M: Final = 2 * _TOLERANCE_M
 _MAX_INTERVAL_S: Final = 1.5  # over which a sighting is extrapolated
 _MAX_VELOCITY_DIFFERENCE_M_S: Final = 4.0
 # Matches are of one road user if they are this close in time, and its velocity connects them.
@@ -75,11 +79,13 @@ class _Requirement(NamedTuple):
     travel_m: float  # over which each of those road users is matched
     share: float  # of the moving sightings in the other poles' views that are matched
     is_gain_required: bool  # only the travel that the current errors leave unmatched counts
+    is_unique_required: bool = False  # other matches are ignored, since a crowd matches any shift
 
 
 _REPLACE_SURVEY: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, True)
 _REPLACE_CORRECTION: Final = _Requirement(3, _LONG_TRAVEL_M, 0.75, True)
-_JOIN_STREETS: Final = _Requirement(10, _LONG_TRAVEL_M, 0.75, True)
+_JOIN_STREETS: Final = _Requirement(10, _LONG_TRAVEL_M, 0.75, True, True)
+_CONFIRM_MOTION: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, True, True)
 _CONNECT_POLES: Final = _Requirement(1, _SHORT_TRAVEL_M, 0.3, False)
 _CONFIRM_REFLECTION: Final = _Requirement(5, _LONG_TRAVEL_M, 0.75, False)
 _COUNT_WITNESS: Final = _Requirement(2, _LONG_TRAVEL_M, 0.3, False)
@@ -159,14 +165,18 @@ def _match_sample(
             match, offset_m = matches[index], shift_m + rotation * own.offsets_m[index]
             if has_upload(other):
                 match.is_in_view |= is_in_view(monitor, offset_m, own.categories[index])
-            own_m_s = rotation * own.velocities_m_s[index]
-            for row in range(other.row_count * (not match.is_matched)):
+            if match.is_matched:
+                continue
+            own_m_s, nearby_count = rotation * own.velocities_m_s[index], 0
+            for row in range(other.row_count):
                 # The tokens of an excluded pole have no slots, and therefore no velocities.
                 other_m_s = complex(other.velocities_m_s[row])
                 velocity_m_s = other_m_s if other_m_s != 0 else own_m_s
                 interval_s = own.ages_s[index] - other.ages_s[row] + lag_s
                 residual_m = other.offsets_m[row] - offset_m - velocity_m_s * interval_s
-                if residual_m.real**2 + residual_m.imag**2 > _TOLERANCE_M**2:
+                distance_m2 = residual_m.real**2 + residual_m.imag**2
+                nearby_count += distance_m2 <= _UNIQUE_RADIUS_M**2
+                if distance_m2 > _TOLERANCE_M**2:
                     continue
                 if is_passing(own, index, other, row) or is_passing(other, row, own, index):
                     continue
@@ -174,6 +184,7 @@ def _match_sample(
                 if own_m_s == 0 or abs(own_m_s - velocity_m_s) < max_difference_m_s:
                     match.is_matched = True
                     match.velocity_m_s = velocity_m_s * rotation.conjugate() / scale**2
+            match.is_unique = nearby_count == 1
 
 
 @internal_kernel
@@ -222,7 +233,7 @@ def _has_support(
             if not new.is_matched:
                 unmatched_count += new.is_in_view and _may_move(sample, index)
                 lost_count += old.is_matched
-            elif new.velocity_m_s != 0:
+            elif new.velocity_m_s != 0 and (new.is_unique or not requirement.is_unique_required):
                 matched_count += 1
                 if not old.is_matched:
                     user = _follow_user(review, new, age_s + sample.ages_s[index], step)
@@ -594,6 +605,19 @@ def check_delays(state: CalibrationState, group: Record, errors: Errors) -> bool
         if is_reference and _may_be_late(state, group, member, delayed_mask):
             return False
     return True
+
+
+@kernel
+def is_motion_confirmed(state: CalibrationState, group: Record) -> bool:
+    """Return whether the candidate corrects one member that was seen to move, on newer samples.
+
+    The samples from before the motion contradict its correction, so not all samples can match.
+    """
+    errors, mask = group.candidate.errors, group.candidate_mask
+    for member in range(group.member_count):
+        if mask == 1 << member and group.movement_log_odds[member] > MOVED_EVIDENCE:
+            return _has_support(state, group, errors, member, ~mask, _CONFIRM_MOTION)
+    return False
 
 
 @kernel

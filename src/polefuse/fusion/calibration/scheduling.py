@@ -57,6 +57,7 @@ from polefuse.fusion.calibration.review import (
     check_candidate_users,
     check_delays,
     is_distorted,
+    is_motion_confirmed,
     review_member,
     review_shift,
 )
@@ -178,7 +179,9 @@ def _score_scene(scene: Record, group: Record) -> None:
 @internal_kernel
 def _check_candidate(state: CalibrationState, group: Record) -> bool:
     """Return whether past traffic allows the group's candidate."""
-    if not check_candidate_history(state, group):
+    if needs_history(group) and is_motion_confirmed(state, group):
+        postpone_retests(group)
+    elif not check_candidate_history(state, group):
         return False
     if check_delays(state, group, group.candidate.errors) and check_candidate_users(state, group):
         return True

@@ -220,6 +220,7 @@ _MATCH_DTYPE: Final = np.dtype(
         ("offset_m", np.complex64),
         ("velocity_m_s", np.complex64),  # if is_matched
         *((name, np.bool_) for name in ("is_matched", "is_in_view")),
+        ("is_unique", np.bool_),  # if is_matched: the other pole has no second sighting nearby
     ],
     align=True,
 )
