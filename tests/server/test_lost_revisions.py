@@ -48,7 +48,9 @@ def test_revocation_outlives_a_data_directory(tmp_path, has_later_change):
             return statuses == fetch_token_statuses(cluster, "n2", token) == {401}
 
         wait_until(is_revoked)
-        assert cluster.fetch_status("n2")["site_revision"] == cluster.site.revision
+        # n2 ends its open requests between hearing of the newer access list and adopting it.
+        site_revision = wait_until(lambda: cluster.fetch_status("n2").get("site_revision"), 15)
+        assert site_revision == cluster.site.revision
 
 
 # A node recovers its lost revisions only once the file NODE.recover exists, and a newer list is
