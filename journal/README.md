@@ -347,6 +347,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [restore-quarantines-returning-sector](bug-restore-quarantines-returning-sector.md),
 [second-restore-advice-is-circular](bug-second-restore-advice-is-circular.md),
 [forgotten-pole-id-stays-revoked](bug-forgotten-pole-id-stays-revoked.md),
+[stalled-spare-serves-revoked-token](bug-stalled-spare-serves-revoked-token.md),
 [revoked-pole-reported-as-silent](bug-revoked-pole-reported-as-silent.md),
 [revocation-lost-at-mount](bug-revocation-lost-at-mount.md),
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),
