@@ -1,6 +1,6 @@
 # A second `site rebalance` moves replicas again
 
-**Open.** It is a regression of "Spread the replicas of a site evenly over its workers".
+It is a regression of "Spread the replicas of a site evenly over its workers".
 
 **Found by** a tester model, in plain use on real processes.
 
@@ -15,4 +15,10 @@ need not be stable for the other, and the selection ignores the number of moves.
 
 **Severity.** Low. Nothing is lost, but each further move copies a sector's history, which can take hours.
 
-**Test.** `test_second_rebalance_moves_no_replica` in `tests/known_issues/test_repeated_rebalance.py` is expected to fail.
+**Fix.** `rebalance_sectors` repeats `place_sectors` until a placement recurs, and chooses a fixed member of the cycle. Its result is therefore
+its own result. Replicas move only once, to the final placement.
+
+**Cost.** 150 random sites needed at most five searches, and 3% more moves than one search. With 540 sectors of random loads, five searches
+took 23 s and moved 317 replicas instead of 267; with `zone_links`, three took 121 s on a busy machine. A first `rebalance` can still improve on the placement of `init`.
+
+**Tests.** `test_second_rebalance_moves_no_replica` and `test_rebalance_is_idempotent_if_the_searches_alternate` in `tests/config/test_placement.py`.

@@ -89,6 +89,24 @@ def test_rebalance_fills_a_new_node_with_few_moves():
     assert len(moved) <= 24
 
 
+@pytest.mark.parametrize(("sector_count", "node_count", "workers"), [(8, 4, 1), (9, 3, 2)])
+def test_second_rebalance_moves_no_replica(sector_count, node_count, workers):
+    site = build_test_site(sector_count, 1, build_nodes(node_count, workers))
+    site = site_edits.add_node(site, "new", "127.0.0.1", 1000, workers)
+    first = site_edits.rebalance_sectors(site, {})
+    assert site_edits.rebalance_sectors(first, {}) == first
+
+
+def test_rebalance_is_idempotent_if_the_searches_alternate(monkeypatch):
+    def rotate_priorities(sectors, *_, **__):
+        return tuple(replace(s, replicas=(*s.replicas[1:], s.replicas[0])) for s in sectors)
+
+    site = build_test_site()
+    monkeypatch.setattr(site_edits, "place_sectors", rotate_priorities)
+    first = site_edits.rebalance_sectors(site, {})
+    assert site_edits.rebalance_sectors(first, {}) == first
+
+
 @pytest.mark.parametrize("drained", ["n0", "n1", "n2", "new"])
 def test_drain_evens_out_priorities_and_moves_only_the_drained_replicas(drained):
     site = site_edits.add_node(build_test_site(8, 1, build_nodes(3)), "new", "127.0.0.1", 1000, 2)

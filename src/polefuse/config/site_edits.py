@@ -130,8 +130,18 @@ def _set_bundle_hashes(site: Site, hashes: Mapping[int, tuple[str, ...]]) -> Sit
 
 
 def rebalance_sectors(site: Site, load_factors: Mapping[int, float]) -> Site:
-    """Return site with even worker loads, after applying load_factors, which is by sector ID."""
-    sectors = [replace(s, load_factor=load_factors.get(s.id, s.load_factor)) for s in site.sectors]
-    return replace(
-        site, sectors=place_sectors(sectors, site.nodes, site.zone_links, rebalance=True)
+    """Return site with even worker loads, after applying load_factors, which is by sector ID.
+
+    One search of place_sectors can change the result of another, so they are repeated until a
+    placement recurs. Of a cycle, the same member is always chosen, which makes this idempotent.
+    """
+    sectors = tuple(
+        replace(item, load_factor=load_factors.get(item.id, item.load_factor))
+        for item in site.sectors
     )
+    visited = []
+    while sectors not in visited:
+        visited.append(sectors)
+        sectors = place_sectors(sectors, site.nodes, site.zone_links, rebalance=True)
+    cycle = visited[visited.index(sectors) :]
+    return replace(site, sectors=min(cycle, key=lambda items: [item.replicas for item in items]))
