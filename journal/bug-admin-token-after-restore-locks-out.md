@@ -12,7 +12,15 @@ The change has applied, and every later command gets 401. The only valid admin t
 Enforcing the revocation is right, but the message is false and the site directory is left without a valid token.
 This is a regression: such a restore used to forget the revocation.
 
-**Fix.** Open; none has been attempted. The restore could replace a revoked admin token and save the new one in the site directory.
+**Fix.** A command that finds its own token revoked replaces it with a random one of the same name: `site restore` before it sends
+a permit, and `keys add-token --admin` in its own revision. The new token is saved as `admin/admin.token.new` before the round and renamed after it.
+A request that fails meanwhile is repeated with the new token, because a node aborts the request that delivers the revision.
+The next command finishes an interrupted replacement.
 
-**Test.** `test_adding_an_admin_token_after_a_restore_succeeds` in `tests/known_issues/test_restored_admin_token.py`.
-It is expected to fail with the replacement, and passes without it.
+Rejected: deriving the new token from the files in `admin/`, which needs no pending file. Whoever holds the revoked token may have those too.
+
+**Cost.** A restore and `keys add-token --admin` fetch the configuration of every node once. The replacement is one more access revision, which
+other copies of the site directory and the servers' `access.json` need. If the directory is read-only, the restore warns and the token stays valid.
+So does a token whose revocation only a stopped node knows, until one of the two commands runs after that node's return.
+
+**Tests.** `tests/server/test_restored_admin_token.py`.

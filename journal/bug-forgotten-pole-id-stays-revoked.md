@@ -7,7 +7,12 @@ The nodes refused the key file of the next pole with that ID. `status` names the
 
 **Cause.** Merged revocations are indexed by pole ID alone. A restore does not reserve those IDs, and a new pole starts at key generation 0.
 
-**Open.** No fix has been attempted. Dropping the revocation would make the revoked key valid if the same pole is added again.
-Candidates are to record the key salt in each revocation, or to reserve the revoked IDs in the restore.
+**Fix.** A change that adds a pole whose ID is revoked first decides a new key generation for that ID, as `keys add-pole` does.
+The new key file works, and the revoked one stays refused even if the same pole is added again.
 
-**Test.** `tests/known_issues/test_forgotten_poles.py`, an expected failure.
+Rejected: reserving the ID, which would shift the IDs of forgotten poles that are added again, and so invalidate their key files.
+
+**Cost.** One more access revision in that case, and `keys list` shows the pole as "key replaced". A revocation that only a stopped node knows
+when the pole is added still applies after that node's return; `status` then names the pole and `keys add-pole`.
+
+**Test.** `tests/server/test_forgotten_poles.py`.

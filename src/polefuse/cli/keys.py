@@ -7,7 +7,7 @@ import typer
 from msgspec.structs import replace
 
 from polefuse.cli.admin_options import SiteOption, connect_administrator, report_progress
-from polefuse.config.access import create_key_generation, create_token, hash_token
+from polefuse.config.access import create_token, hash_token
 from polefuse.config.site import MAX_NAME_LENGTH, Node
 from polefuse.errors import InputError
 from polefuse.server.admin import rotation
@@ -42,19 +42,7 @@ def add_pole(pole: PoleArgument, site: SiteOption = Path()) -> None:
         administrator.directory.load_pole_keys(
             [pole_id], access, administrator.site
         )  # fails before the old key stops working
-        oldest = administrator.revocations.oldest_generations.get(pole_id, 0)
-        generation = create_key_generation(max(access.key_generations.get(pole_id, 0), oldest))
-        generations = access.key_generations | {pole_id: generation}
-        revoked_poles = access.revoked_poles - {pole_id}
-        previous = {key: n for key, n in access.previous_key_generations.items() if key != pole_id}
-        administrator.change_access(
-            replace(
-                access,
-                key_generations=generations,
-                previous_key_generations=previous,
-                revoked_poles=revoked_poles,
-            )
-        )
+        administrator.change_access(administrator.revocations.reissue_pole_keys(access, [pole_id]))
         typer.echo(administrator.directory.get_pole_path(pole_id))
 
 

@@ -1,5 +1,7 @@
 """Revocations that hold on every line of access lists, and so need no revision number."""
 
+from collections.abc import Collection
+
 import msgspec
 from msgspec.structs import replace
 
@@ -53,6 +55,25 @@ class Revocations(Record, frozen=True):
                 pole: generation
                 for pole, generation in access.previous_key_generations.items()
                 if generation >= self.oldest_generations.get(pole, 0)
+            },
+        )
+
+    def reissue_pole_keys(self, access: AccessList, poles: Collection[int]) -> AccessList:
+        """Return access in which each of poles has only a new key, which no revocation covers."""
+        generations = {
+            pole: create_key_generation(
+                max(access.key_generations.get(pole, 0), self.oldest_generations.get(pole, 0))
+            )
+            for pole in poles
+        }
+        return replace(
+            access,
+            key_generations=access.key_generations | generations,
+            revoked_poles=access.revoked_poles.difference(poles),
+            previous_key_generations={
+                pole: generation
+                for pole, generation in access.previous_key_generations.items()
+                if pole not in poles
             },
         )
 

@@ -6,6 +6,7 @@ bundles/HASH.zip                  models from `polefuse site set-bundle`, for th
 poles/ID.toml                     secret of that pole
 subscriber.token                  for subscribers, with ca.pem
 admin/                            secrets that stay with the administrator
+admin/admin.token.new             exists while a revoked admin.token is being replaced
 admin/bootstrap/sector-ID         exists until that sector's history is started
 admin/bootstrap/sector-ID.sent    exists from then until its replicas are ready
 admin/new-nodes/ID-NAME           exists from before a node is added until it has its secrets
@@ -71,6 +72,7 @@ class SiteDirectory:
         self.site_path = path / "site.toml"
         self.access_path = path / "access.json"
         self.ca_path = path / "ca.pem"
+        self.pending_token_path = path / "admin" / "admin.token.new"
         self._ca_key_path = path / "admin" / "ca.key"
         self._revocations_path = path / "admin" / "revocations.json"
 
@@ -144,6 +146,13 @@ class SiteDirectory:
     def load_token(self, role: Role) -> str:
         """Read the initial bearer token of role."""
         return read_file(self.get_token_path(role), parse_token)
+
+    def load_pending_token(self) -> str | None:
+        """Read the token that is to replace the admin token, if there is one."""
+        try:
+            return read_file(self.pending_token_path, parse_token)
+        except InputError:
+            return None
 
     def load_root_keys(self, node: Node | None = None) -> tuple[bytes, ...]:
         """Read node's or the administrator's copy of the keys from which pole keys are derived."""

@@ -58,6 +58,11 @@ from polefuse.server.admin.lost_changes import (
 from polefuse.server.admin.progress import wait_for_sectors
 from polefuse.server.admin.proposer import ConfigurationProposer, UnknownVotesError
 from polefuse.server.admin.rebase import rebase_target
+from polefuse.server.admin.token_replacement import (
+    has_revoked_token,
+    install_pending_token,
+    prepare_token_replacement,
+)
 from polefuse.server.bundle_store import read_bundle_archive
 from polefuse.server.sector.status import SectorStatus
 from polefuse.server.status import NodeStatus
@@ -135,6 +140,7 @@ class Administrator:
         self._adopt_local_access(local_access)
         if not is_restore:
             self._require_known_keys(view)
+        self._install_pending_token()
 
     def _is_access_given_up(self, local: AccessList) -> bool:
         return is_decided(local) and has_given_up(self.access, local.revision, local.lineage)
@@ -321,11 +327,12 @@ class Administrator:
     ) -> None:
         """Make access the next revision. report_decision is called as soon as it is decided."""
         changes_keys, view = _changes_keys(self.access, access), self.fetch_view()
-        tokens = self.revocations.restrict_access(access).tokens  # This frees their names.
-        successor = seal_revision(replace(access, tokens=tokens), self.access)
         self._require_data_volume(view)
         if changes_keys:  # Keys are issued by the lists of poles and nodes.
             self._require_known_revision(self._initial_header)
+        # A new admin token ends the exemption of the revoked ones, which may include the command's.
+        adds_admin = any(item.role == "admin" for item in {*access.tokens} - {*self.access.tokens})
+        successor = self._seal_access(self._prepare_token(access, view) if adds_admin else access)
         try:
             self._commit_configuration(Configuration(self.site, successor), view, report_decision)
         except UnknownVotesError:
@@ -333,6 +340,7 @@ class Administrator:
             if changes_keys or set(access.tokens) - set(self.access.tokens) or not revocations:
                 raise
             self._distribute_revocations(revocations, view)
+        self._install_pending_token()
         running, has_later_file = self.site, self._is_later_revision(self._initial_header)
         with _report_as_applied(), self._lock_directory():
             saved = self._load_local_access()
@@ -342,6 +350,33 @@ class Administrator:
                 save_credentials(
                     self.directory, running if has_later_file else self.site, self.access
                 )
+
+    def _seal_access(self, access: AccessList) -> AccessList:
+        """Return access as the next revision. Omitting the revoked tokens frees their names."""
+        tokens = self.revocations.restrict_access(access).tokens
+        return seal_revision(replace(access, tokens=tokens), self.access)
+
+    def _fetch_revocations(self, view: ClusterView) -> None:
+        """Merge the revocations of all nodes in view, which may not have exchanged them yet."""
+        for node in view.statuses:
+            with contextlib.suppress(ClusterError):
+                self._client.fetch_configuration(node)
+
+    def _prepare_token(self, access: AccessList, view: ClusterView) -> AccessList:
+        """Return access with a replacement for the directory's admin token, if that is revoked."""
+        self._fetch_revocations(view)
+        if not has_revoked_token(self.directory, self.revocations):
+            return access
+        with self.directory.get_token_path("admin").open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)  # Concurrent commands must use one pending token.
+            return prepare_token_replacement(self.directory, access, self.revocations)
+
+    def _install_pending_token(self) -> None:
+        if install_pending_token(self.directory, self.access, self.revocations):
+            self._report(
+                f"The token in {self.directory.get_token_path('admin')} was revoked, so that file "
+                "now has a new one. Back up admin/ again, and copy access.json to the servers"
+            )
 
     def _distribute_revocations(self, revocations: Revocations, view: ClusterView) -> None:
         """Save revocations on a quorum without a revision, whose number may already be taken."""
@@ -370,6 +405,7 @@ class Administrator:
         self._require_stopped(set(target.destroyed_node_ids) - set(self.site.destroyed_node_ids))
         initial_revision = self.site.revision
         prepare_key_files(self.directory, self.site, target, self.access)
+        self._reissue_inherited_keys(target.key_salts.keys() - self.site.key_salts.keys())
         try:
             self._apply_steps(target, {*vacated_ids, *target.removed_node_ids})
         except ClusterError as error:
@@ -383,6 +419,12 @@ class Administrator:
             self._require_current_site()
         with _report_as_applied(), self._lock_directory():
             self._save_directory()
+
+    def _reissue_inherited_keys(self, added_pole_ids: set[int]) -> None:
+        """Issue new keys for the poles whose IDs were revoked before a restore freed them."""
+        if pole_ids := added_pole_ids & self.enforced_access.revoked_poles:
+            access = self._seal_access(self.revocations.reissue_pole_keys(self.access, pole_ids))
+            self._commit_configuration(Configuration(self.site, access), self.fetch_view())
 
     def _lacks_data_volume(self, view: ClusterView) -> bool:
         statuses = view.statuses.values()
@@ -611,6 +653,7 @@ class Administrator:
                 self._save_directory()
         operator.validate_copies(allows_empty)
         self._record_restore()
+        self._replace_revoked_token()
         HistoryOperator(self.directory, self.site, self.site.sectors).restore_sectors(allows_empty)
         # A sector resumes in the epoch of its copies, which may still have removed poles.
         sector_ids = [sector.id for sector in self.site.sectors if not sector.retiring]
@@ -628,6 +671,22 @@ class Administrator:
             if error.decided != base.seal_restore(error.decided.site.revision):
                 raise
             self._adopt_configuration(error.decided)  # A concurrent restore has decided it.
+        self._save_restored_directory()
+
+    def _replace_revoked_token(self) -> None:
+        """End the exemption of revoked admin tokens, before the restored site accepts any token."""
+        view = self.fetch_view()
+        try:
+            access = self._prepare_token(self.access, view)
+        except InputError as error:
+            self._report(f"Warning: {error}. It stays valid; correct that and repeat the restore")
+            return
+        if access != self.access:
+            self._commit_configuration(Configuration(self.site, self._seal_access(access)), view)
+            self._save_restored_directory()
+        self._install_pending_token()
+
+    def _save_restored_directory(self) -> None:
         try:
             with _report_as_applied(), self._lock_directory():
                 self._save_directory()

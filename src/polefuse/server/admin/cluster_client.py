@@ -1,9 +1,11 @@
 """Concurrent requests to all nodes of a site."""
 
+import contextlib
 import urllib.error
 import urllib.request
 from collections.abc import Container, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from http import HTTPStatus
 from http.client import HTTPException
 from typing import Final, NamedTuple, TypeVar, cast
 
@@ -53,6 +55,7 @@ class Failure(NamedTuple):
     """Why a node gave no result."""
 
     message: str
+    status: int | None = None  # of the HTTP response, if it was an error
 
 
 def build_proof_header(directory: SiteDirectory) -> dict[str, str]:
@@ -75,11 +78,8 @@ class ClusterClient:
     def __init__(self, directory: SiteDirectory, role: Role) -> None:
         self.destroyed_ids: Container[int] = directory.load_header().destroyed_node_ids
         self.revocations = directory.load_revocations() if role == "admin" else Revocations()
-        self._headers = {
-            "Authorization": f"Bearer {directory.load_token(role)}",
-            "Content-Type": "application/json",
-            **build_proof_header(directory),
-        }
+        self._directory, self._role, self._token = directory, role, directory.load_token(role)
+        self._headers = {"Content-Type": "application/json", **build_proof_header(directory)}
         tls = load_client_tls(directory.ca_path)
         # Nodes are addressed directly, so that the token never passes through a proxy.
         self._opener = urllib.request.build_opener(
@@ -189,8 +189,34 @@ class ClusterClient:
         if node.id in self.destroyed_ids:
             return Failure("it was declared destroyed")
         url = node.get_api_url(worker)
+        answer = self._send_with_token(self._token, url, path, body_type, timeout_s, content)
+        # A node that adopts the replacement also aborts the request that delivers it.
+        if isinstance(answer, Failure) and (token := self._load_replacement_token()):
+            retried = self._send_with_token(token, url, path, body_type, timeout_s, content)
+            if not (isinstance(retried, Failure) and retried.status == HTTPStatus.UNAUTHORIZED):
+                return retried
+        return answer
+
+    def _load_replacement_token(self) -> str | None:
+        """Return the admin token that replaces the one that this client started with, if any."""
+        if self._role == "admin":
+            with contextlib.suppress(InputError):
+                token = self._directory.load_pending_token() or self._directory.load_token("admin")
+                return token if token != self._token else None
+        return None
+
+    def _send_with_token(
+        self,
+        token: str,
+        url: str,
+        path: str,
+        body_type: type[Body],
+        timeout_s: float,
+        content: bytes | None,
+    ) -> Body | Failure:
+        headers = {"Authorization": f"Bearer {token}", **self._headers}
         request = urllib.request.Request(
-            url + path, content, self._headers, method="PUT" if content else "GET"
+            url + path, content, headers, method="PUT" if content else "GET"
         )
         try:
             try:
@@ -202,7 +228,7 @@ class ClusterClient:
                     return cast(Body, body) if is_raw else msgspec.json.decode(body, type=body_type)
             except urllib.error.HTTPError as error:
                 text = " ".join(error.read(500).decode(errors="replace").split())
-                return Failure(f"HTTP {error.code} {text}")
+                return Failure(f"HTTP {error.code} {text}", error.code)
         except (OSError, HTTPException) as error:
             return Failure(f"{url}: {getattr(error, 'reason', error)}")
         except (msgspec.DecodeError, UnicodeError) as error:

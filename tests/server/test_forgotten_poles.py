@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.known_issues.marks import check_precondition, mark_known_issue
+from polefuse.config.access import derive_valid_keys
+from polefuse.config.pole_file import load_pole_file
+from polefuse.server.admin.administrator import Administrator
 from tests.server.cluster import Cluster
 from tests.server.test_histories import NAMES
 from tests.server.test_lost_changes import create_copies, install_copies
@@ -20,14 +22,19 @@ def add_pole(cluster, name):
 
 
 @pytest.mark.processes
-@mark_known_issue("a merged revocation names only the pole ID, not the key salt")
-def test_new_pole_inherits_no_revocation_of_a_forgotten_pole(tmp_path):
+@pytest.mark.parametrize("name", ["added", "forgotten"])
+def test_new_pole_inherits_no_revocation_of_a_forgotten_pole(tmp_path, name):
     with Cluster(tmp_path, 1, 1) as cluster:
         create_copies(cluster)
-        cluster.run_command("keys", "revoke-pole", f"id:{add_pole(cluster, 'forgotten')}")
-        listing = cluster.run_command("keys", "list").stdout
-        check_precondition(": revoked" in listing, "`keys list` shows the revocation")
+        pole_id = add_pole(cluster, "forgotten")
+        revoked_key = load_pole_file(cluster.directory.get_pole_path(pole_id)).key
+        cluster.run_command("keys", "revoke-pole", f"id:{pole_id}")
+        assert ": revoked" in cluster.run_command("keys", "list").stdout
         install_copies(cluster, (*NAMES, "site"))
         cluster.run_command("site", "restore", "--yes")
-        pole_id = add_pole(cluster, "added")
+        assert add_pole(cluster, name) == pole_id
         assert f"pole {pole_id}: revoked" not in cluster.run_command("keys", "list").stdout
+        key = load_pole_file(cluster.directory.get_pole_path(pole_id)).key
+        access = Administrator(cluster.directory, print).enforced_access
+        root_keys, salts = cluster.directory.load_root_keys(), cluster.site.key_salts
+        assert derive_valid_keys(root_keys, access, salts)[pole_id] == [key] != [revoked_key]
