@@ -348,6 +348,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [second-restore-advice-is-circular](bug-second-restore-advice-is-circular.md),
 [forgotten-pole-id-stays-revoked](bug-forgotten-pole-id-stays-revoked.md),
 [stalled-spare-serves-revoked-token](bug-stalled-spare-serves-revoked-token.md),
+[limited-token-reads-reused-intersection-id](bug-limited-token-reads-reused-intersection-id.md),
+[replaced-pole-key-valid-after-restore](bug-replaced-pole-key-valid-after-restore.md),
+[reused-intersection-id-reads-forgotten-results](bug-reused-intersection-id-reads-forgotten-results.md),
 [revoked-pole-reported-as-silent](bug-revoked-pole-reported-as-silent.md),
 [revocation-lost-at-mount](bug-revocation-lost-at-mount.md),
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),

@@ -68,13 +68,30 @@ def test_restore_record_carries_no_other_change():
 def test_revocations_of_a_given_up_line_stay_in_force(tmp_path):
     store = start_store(tmp_path)
     change_access(store, tokens=TOKENS[:1], revoked_poles=frozenset({1}))
-    change_access(store, revoked_poles=frozenset(), key_generations={1: 7, 2: 1})
+    change_access(store, revoked_poles=frozenset(), key_generations={1: 7})
+    change_access(store, key_generations={1: 7, 2: 1}, previous_key_generations={2: 0})
     restored = restore_configuration(INSTALLED, 0)
     store.adopt_shared_configuration(SharedConfiguration(restored.site, restored.access))
     store.save_configuration()
     store = start_store(tmp_path)
     assert store.configuration == restored
     assert (store.enforced_access.tokens, store.enforced_access.revoked_poles) == (TOKENS[:1], {1})
+
+
+@pytest.mark.parametrize("is_rotation", [False, True])
+def test_pole_key_that_a_given_up_line_ended_stays_invalid(tmp_path, is_rotation):
+    store = start_store(tmp_path)
+    if is_rotation:
+        change_access(store, key_generations={2: 1}, previous_key_generations={2: 0})
+    change_access(store, key_generations={2: 1}, previous_key_generations={})
+    later = store.configuration.access
+    assert store.enforced_access == later
+    restored = restore_configuration(INSTALLED, 0)
+    store.adopt_shared_configuration(SharedConfiguration(restored.site, restored.access))
+    store.save_configuration()
+    store = start_store(tmp_path)
+    assert store.enforced_access.revoked_poles == {2}
+    assert store.revocations.restrict_access(later) == later
 
 
 def test_cache_directory_keeps_the_restored_line_when_an_original_volume_returns(tmp_path):

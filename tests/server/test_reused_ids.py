@@ -1,14 +1,17 @@
 """IDs of which neither a backup nor the restored site directory has a record."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
+from polefuse.config.access import AccessList, ApiToken, exclude_intersections
 from polefuse.config.pole_edits import assign_key_salts, remove_poles, replace_poles
 from polefuse.config.pole_file import load_pole_file
 from polefuse.config.site_directory import write_site_directory
 from polefuse.server.admin.directory_updates import save_configuration
 from tests.config.sites import build_nodes, build_test_site
-from tests.server.cluster import Cluster
+from tests.server.cluster import Cluster, wait_until
 from tests.server.test_given_up_epochs import write_intersection_table
 from tests.server.test_histories import NAMES
 from tests.server.test_lost_changes import create_copies, install_copies
@@ -34,6 +37,52 @@ def test_pole_added_after_a_restore_gets_no_lost_pole_s_key(tmp_path, monkeypatc
         cluster.run_command("site", "restore", "--yes")
         assert add_intersection("Oak", 0.02) != lost_keys
         assert replace_key() != lost_replacement_key
+
+
+def test_token_that_loses_its_last_intersection_is_removed():
+    scopes = [(), (1,), (1, 2), (2,)]
+    tokens = tuple(ApiToken(str(scope), "subscriber", str(scope), scope) for scope in scopes)
+    remaining = exclude_intersections(AccessList(tokens), {2}).tokens
+    assert remaining == (*tokens[:2], replace(tokens[2], intersections=(1,)))
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("is_second_restore", [False, True])
+def test_limited_token_reads_no_intersection_that_reuses_its_id(tmp_path, is_second_restore):
+    def add_intersection(name, offset_deg):
+        table = write_intersection_table(cluster, name, offset_deg)
+        message = cluster.run_command("site", "add-intersections", table).stderr
+        return cluster.site.get_intersection(name).id, message
+
+    def add_token(name, intersection_id):
+        arguments = ("keys", "add-token", name, "--intersection", f"id:{intersection_id}")
+        return cluster.run_command(*arguments).stdout.strip()
+
+    def fetch_status(token, intersection_id):
+        path = f"/v1/intersections/{intersection_id}/results"
+        headers = {"Authorization": f"Bearer {token}"}
+        with cluster.open_request(cluster.get_urls()[0], path, headers) as response:
+            return response.status
+
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        create_copies(cluster)
+        reused_id, _ = add_intersection("Elm", 0.01)
+        lost_token, kept_token = add_token("elm", reused_id), add_token("first", 0)
+        later_access = cluster.directory.load_access()
+        install_copies(cluster, (*NAMES, "site"))
+        if not is_second_restore:
+            cluster.directory.save_access(later_access)
+        cluster.run_command("site", "restore", "--yes")
+        added_id, message = add_intersection("Oak", 0.02)
+        assert added_id == reused_id
+        if is_second_restore:
+            cluster.directory.save_access(later_access)
+            message = cluster.run_command("site", "restore", "--yes").stderr
+        wait_until(lambda: fetch_status(kept_token, 0) == 200)
+        wait_until(lambda: fetch_status(lost_token, reused_id) == 401)
+        assert "Token 'elm'" in message and "Token 'first'" not in message
 
 
 def test_key_file_follows_the_added_pole_and_not_its_id_or_later_surveys(tmp_path):

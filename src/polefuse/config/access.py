@@ -4,10 +4,11 @@ import hashlib
 import hmac
 import secrets
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import Final, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from polefuse.config.site import Id, Name, Record
 from polefuse.errors import InputError
@@ -57,6 +58,16 @@ def create_token(name: str, role: Role) -> tuple[str, ApiToken]:
     """Return a random bearer token and its entry for the access list."""
     token = TOKEN_PREFIX + secrets.token_urlsafe(32)
     return token, ApiToken(name, role, hash_token(token))
+
+
+def exclude_intersections(access: AccessList, intersection_ids: Container[int]) -> AccessList:
+    """Return access in which no limited token names intersection_ids, or is left without any."""
+    tokens = []
+    for token in access.tokens:
+        scope = tuple(key for key in token.intersections if key not in intersection_ids)
+        if scope or not token.intersections:  # An empty scope would be the whole site.
+            tokens.append(replace(token, intersections=scope))
+    return replace(access, tokens=tuple(tokens))
 
 
 def compute_key_id(root_key: bytes) -> str:

@@ -83,12 +83,15 @@ def extract_decided_revocations(previous: AccessList, access: AccessList) -> Rev
     if not (is_decided(previous) and is_decided(access)) or previous == access:
         return Revocations()
     if not descends_from(access, previous):
-        access = previous  # Its revoked poles are all that a list shows without its predecessor.
+        access = previous  # Its pole keys are all that a list shows without its predecessor.
+    oldest_generations = access.key_generations | access.previous_key_generations
+    for pole in access.revoked_poles:
+        oldest_generations[pole] = access.key_generations.get(pole, 0) + 1
     return Revocations(
         frozenset(item.sha256 for item in previous.tokens).difference(
             item.sha256 for item in access.tokens
         ),
-        {pole: access.key_generations.get(pole, 0) + 1 for pole in access.revoked_poles},
+        {pole: oldest for pole, oldest in oldest_generations.items() if oldest},
     )
 
 

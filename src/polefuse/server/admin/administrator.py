@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 
 from msgspec.structs import replace
 
-from polefuse.config.access import AccessList
+from polefuse.config.access import AccessList, exclude_intersections
 from polefuse.config.configuration import Configuration, merge_configurations, validate_change
 from polefuse.config.migration import plan_next_step
 from polefuse.config.pole_edits import assign_key_salts, record_removals
@@ -137,10 +137,27 @@ class Administrator:
         self.down_ids = {node.id for node in view.failures}
         if is_restore and local_access and self._is_access_given_up(local_access):
             self.access = _repeat_access_changes(self.access, local_access)
+            self._revoke_ambiguous_tokens()
         self._adopt_local_access(local_access)
         if not is_restore:
             self._require_known_keys(view)
         self._install_pending_token()
+
+    def _revoke_ambiguous_tokens(self) -> None:
+        """Revoke the given-up limited tokens whose IDs the running site may assign differently.
+
+        Only the intersections of `polefuse init`, whose poles have no key_salt, are on every line.
+        """
+        items = self.site.iterate_intersections()
+        initial_ids = {item.id for item in items if not any(pole.key_salt for pole in item.poles)}
+        running_tokens = set(self._initial_access.tokens)
+        for token in self.access.tokens:
+            if token not in running_tokens and not initial_ids.issuperset(token.intersections):
+                self._client.revocations |= Revocations(frozenset({token.sha256}))
+                self._report(
+                    f"Token {token.name!r} is not restored, because its intersection IDs "
+                    f"{list(token.intersections)} may have been assigned again; create a new one"
+                )
 
     def _is_access_given_up(self, local: AccessList) -> bool:
         return is_decided(local) and has_given_up(self.access, local.revision, local.lineage)
@@ -405,7 +422,7 @@ class Administrator:
         self._require_stopped(set(target.destroyed_node_ids) - set(self.site.destroyed_node_ids))
         initial_revision = self.site.revision
         prepare_key_files(self.directory, self.site, target, self.access)
-        self._reissue_inherited_keys(target.key_salts.keys() - self.site.key_salts.keys())
+        self._reset_inherited_credentials(target)
         try:
             self._apply_steps(target, {*vacated_ids, *target.removed_node_ids})
         except ClusterError as error:
@@ -420,11 +437,27 @@ class Administrator:
         with _report_as_applied(), self._lock_directory():
             self._save_directory()
 
-    def _reissue_inherited_keys(self, added_pole_ids: set[int]) -> None:
-        """Issue new keys for the poles whose IDs were revoked before a restore freed them."""
-        if pole_ids := added_pole_ids & self.enforced_access.revoked_poles:
-            access = self._seal_access(self.revocations.reissue_pole_keys(self.access, pole_ids))
-            self._commit_configuration(Configuration(self.site, access), self.fetch_view())
+    def _reset_inherited_credentials(self, target: Site) -> None:
+        """Keep what target adds from inheriting the credentials of IDs that a restore has freed."""
+        pole_ids = target.key_salts.keys() - self.site.key_salts.keys()
+        intersection_ids = {item.id for item in target.iterate_intersections()}.difference(
+            item.id for item in self.site.iterate_intersections()
+        )
+        previous = self.access
+        access = self.revocations.reissue_pole_keys(
+            exclude_intersections(previous, intersection_ids),
+            pole_ids & self.enforced_access.revoked_poles,
+        )
+        if access == previous:
+            return
+        successor = Configuration(self.site, self._seal_access(access))
+        self._commit_configuration(successor, self.fetch_view())
+        for token in previous.tokens:
+            if lost_ids := sorted(intersection_ids.intersection(token.intersections)):
+                self._report(
+                    f"Token {token.name!r} loses intersection IDs {lost_ids}, which a restore has "
+                    "freed; create a new token if it is to read the added intersections"
+                )
 
     def _lacks_data_volume(self, view: ClusterView) -> bool:
         statuses = view.statuses.values()

@@ -1,0 +1,18 @@
+"""A root key that was retired after the backups and the site directory of a restore."""
+
+from polefuse.config.configuration import SharedConfiguration
+from tests.known_issues.marks import mark_known_issue
+from tests.server.test_access_forks import change_access
+from tests.server.test_given_up_lines import restore_configuration
+from tests.server.test_merged_revocations import start_store
+
+
+@mark_known_issue("merged revocations name tokens and key generations, but no root keys")
+def test_retired_root_key_stays_invalid_after_a_restore(tmp_path):
+    store = start_store(tmp_path)
+    change_access(store, root_key_ids=("old",))
+    restored = restore_configuration(store.configuration, 0)
+    change_access(store, root_key_ids=("new", "old"))
+    change_access(store, root_key_ids=("new",))
+    store.adopt_shared_configuration(SharedConfiguration(restored.site, restored.access))
+    assert "old" not in store.enforced_access.root_key_ids

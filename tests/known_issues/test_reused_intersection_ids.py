@@ -1,0 +1,41 @@
+"""Results of an intersection that a restore has forgotten, and whose ID is assigned again."""
+
+import shutil
+
+import pytest
+
+from tests.known_issues.marks import check_precondition, mark_known_issue
+from tests.server.cluster import Cluster, wait_until
+from tests.server.test_given_up_epochs import write_intersection_table
+from tests.server.test_histories import NAMES, restart_nodes
+from tests.server.test_lost_changes import create_copies
+
+
+def add_intersection(cluster, name, offset_deg):
+    table = write_intersection_table(cluster, name, offset_deg)
+    cluster.run_command("site", "add-intersections", table)
+    return cluster.site.get_intersection(name).id
+
+
+@pytest.mark.processes
+@mark_known_issue("a read selects the row of an outcome by ID alone", is_deterministic=False)
+def test_new_intersection_has_no_results_of_a_forgotten_intersection(tmp_path):
+    cluster = Cluster(tmp_path, 1, 1)
+    cluster.installed_path = shutil.copytree(cluster.directory.path, tmp_path / "installed")
+    with cluster:
+        create_copies(cluster)
+        reused_id = add_intersection(cluster, "Elm", 0.01)
+        cluster.run_command("site", "set-budget", 0, 15)
+        url = cluster.site.get_node("n0").get_api_url()
+        frame = min(cluster.receive_results(url, reused_id, 40))
+        with restart_nodes(cluster):
+            for name in (*NAMES, "site"):
+                (tmp_path / name).rename(tmp_path / f"{name}-volume")
+                shutil.copytree(tmp_path / f"{name}-copy", tmp_path / name)
+        cluster.run_command("site", "restore", "--yes")
+        check_precondition(add_intersection(cluster, "Oak", 0.02) == reused_id, "the ID is reused")
+        with restart_nodes(cluster, ["n0"]):
+            shutil.rmtree(tmp_path / "n0")
+            (tmp_path / "n0-volume").rename(tmp_path / "n0")
+        wait_until(lambda: cluster.fetch(url, f"/v1/intersections/0/results/{frame}")[0] == 200)
+        assert cluster.fetch(url, f"/v1/intersections/{reused_id}/results/{frame}")[0] != 200
