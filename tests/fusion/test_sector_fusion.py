@@ -129,8 +129,7 @@ def test_new_owner_keeps_ids_and_accuracy(sector, own_frame_count):
     assert score_frames(continued, frames[60:70]).mean_ap > uninterrupted_ap - 2
 
 
-@pytest.mark.parametrize("id_shift", [2**25, 2**30, 2**31 + 2**30])
-def test_takeover_after_another_intersection_count_reuses_no_object_id(sector, id_shift):
+def check_object_ids_after_takeovers(sector, id_shift):
     layout, batches, _ = sector
     objects = fuse_batches(SectorFusion(layout, BUNDLE), batches[:20])[-1].objects
     # One object remains from a layout whose IDs differed by id_shift. All others are new.
@@ -144,6 +143,11 @@ def test_takeover_after_another_intersection_count_reuses_no_object_id(sector, i
         results = fuse_batches(fusion, batches[start : start + 20])
         owner_ids.append({key for item in results for key in item.objects.object_ids.tolist()})
     assert owner_ids[0] & owner_ids[1] <= set(remaining.object_ids.tolist())
+
+
+@pytest.mark.parametrize("id_shift", [2**25, 2**30, 2**31 + 2**30])
+def test_takeover_after_another_intersection_count_reuses_no_object_id(sector, id_shift):
+    check_object_ids_after_takeovers(sector, id_shift)
 
 
 def test_seeding_from_an_abstain_keeps_the_slots(sector):

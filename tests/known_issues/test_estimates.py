@@ -9,7 +9,7 @@ from tests.fusion.test_calibration import estimate_visibilities, measure_surface
 from tests.known_issues.marks import mark_known_issue
 
 
-@mark_known_issue("the variances of the lowest rates are wrong by up to a third")
+@mark_known_issue("the variances of the lowest rates are wrong by up to a factor of three")
 @pytest.mark.parametrize("bundle_name", ["compact", "dense"])
 def test_decoded_variances_are_within_15_percent_at_every_rate(bundle_name):
     bundle = load_bundle(bundle_name)
