@@ -32,3 +32,15 @@ def test_collision_that_few_poles_see_has_an_alarm_for_its_last_0_8_s(kind, pole
     site = DetectionSite(case, [create_colliding_cars(kind)])
     site.run_until(site.convert_time(CONTACT_S - 0.8))
     assert [item.hazards.is_alarm.sum() for item in site.run_frames(8)] == [1] * 8
+
+
+def has_alarm_for_noisy_head_on_collision(seed, noise_m):
+    case = Case(seed, pole_count=1, noise_m=noise_m, scores=(0.5, 0.55))
+    site = DetectionSite(case, [create_colliding_cars("head_on")])
+    site.run_until(site.convert_time(CONTACT_S - 2))
+    return any(item.hazards.is_alarm.any() for item in site.run_frames(20))
+
+
+def test_most_head_on_collisions_that_one_noisy_pole_sees_have_an_alarm():
+    cases = [(seed, noise_m) for seed in range(12) for noise_m in (0.4, 0.5)]
+    assert sum(has_alarm_for_noisy_head_on_collision(*case) for case in cases) >= 15

@@ -61,7 +61,7 @@ _MAX_FORECAST_GAP: Final = 0.4
 # In log-odds. The network cannot dismiss a clear collision course because it is an unusual one.
 _MIN_CORRECTION: Final = -3.0
 # With detections, it cannot lower a baseline that is at least this in two consecutive frames.
-_MIN_CERTAIN_BASELINE: Final = 0.85
+_MIN_CERTAIN_BASELINE: Final = 0.8
 # That a possible delayed copy is a second vehicle. Such a score holds an alarm but starts none.
 _DISTINCT_PROBABILITY: Final = 0.3
 _OBSTACLE_EXISTENCE: Final = 0.98
