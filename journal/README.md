@@ -133,6 +133,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [slow-clock-serves-expired-frame](bug-slow-clock-serves-expired-frame.md),
 [lone-survivor-serves-no-history](bug-lone-survivor-serves-no-history.md),
 [forward-step-expires-results-early](bug-forward-step-expires-results-early.md),
+[backward-step-revives-expired-frames](bug-backward-step-revives-expired-frames.md),
+[decision-in-flight-revives-expired-frame](bug-decision-in-flight-revives-expired-frame.md),
+[restarting-node-serves-expired-frames](bug-restarting-node-serves-expired-frames.md),
 [frozen-cache-volume-blocks-worker](bug-frozen-cache-volume-blocks-worker.md),
 [expired-frame-served-again](bug-expired-frame-served-again.md),
 [full-backup-disk-never-frees](bug-full-backup-disk-never-frees.md),

@@ -8,7 +8,7 @@
 
 **Fix.** All overdue frames count as served from the time at which a confirmed peer's newest summary was produced, which its echo proves. A frame that may have expired by that count reads 503.
 
-**Cost.** During an outage, and for about a second after it, up to 2 s more of the oldest frames read 503. Replicas can still disagree on the oldest frame while a decision is within its deadline of 250 ms.
+**Cost.** During an outage, and for about a second after it, up to 2 s more of the oldest frames read 503. A decision within its deadline of 250 ms is [a separate cause](bug-decision-in-flight-revives-expired-frame.md).
 
 **A second cause.** A model swept the duration of the fault, and 10 of 60 isolations of the owner still served an expired frame. The three newest frames were
 left out of the count even if earlier ones were missing, although the peers may have served them. They now count whenever an overdue or an earlier frame is missing.

@@ -21,12 +21,13 @@ from polefuse.replication.limits import (
     MAX_UNSTORED_SPANS,
     MIN_RETENTION_FRAMES,
     NEVER_NS,
+    PEER_CONTACT_TIMEOUT_NS,
     RECOVERY_FLUSH_INTERVAL_NS,
     SEGMENT_FRAMES,
     UNLOGGED_FLUSH_INTERVAL_NS,
 )
 from polefuse.replication.membership import Membership
-from polefuse.replication.messages import Decided, DecisionRequest
+from polefuse.replication.messages import Decided, DecisionRequest, Summary
 from polefuse.replication.outbox import Outbox
 from polefuse.replication.retention import ServiceRecord
 from polefuse.replication.rollbacks import RollbackRecord
@@ -91,6 +92,7 @@ class Learner:
         self.restored_stop_frame = 0  # of the service record of the vote log
         # The service record includes a confirmed peer's, as it was after this monotonic time.
         self._reported_ns = -NEVER_NS
+        self._loaded_ns = -NEVER_NS  # the monotonic time of restore_manifest
 
     @property
     def is_backlogged(self) -> bool:
@@ -111,6 +113,14 @@ class Learner:
     def host_expiry_frame(self) -> int:
         """The highest expiry of this history in the HostRecord of this replica or of a peer."""
         return self._host_expiry_frames.get(self._membership.epochs.history_id, 0)
+
+    @property
+    def is_peer_report_pending(self) -> bool:
+        """Whether a peer may yet report a retention period that was set during the downtime."""
+        if self._timeline.now.monotonic_ns >= self._loaded_ns + PEER_CONTACT_TIMEOUT_NS:
+            return False
+        summaries = self._membership.list_reachable_summaries()
+        return not any(summary.losses.is_confirmed for summary in summaries)
 
     def restore_epochs(self, record: EpochsRecord) -> None:
         """Adopt record, which lists all epochs. A merge would restore a dropped founding epoch."""
@@ -160,6 +170,7 @@ class Learner:
             self.stored.bounds if served_bounds is None else served_bounds, manifest.skipped_bounds
         )
         self.restored_stop_frame = self.service.stop_frame
+        self._loaded_ns = self._timeline.now.monotonic_ns
         self.rollbacks.restore_manifest(manifest, self.service.stop_frame)
         boot_id, offset_ns = manifest.boot_clock
         boot_frame = self._timeline.get_frame_at(self._timeline.now.monotonic_ns + offset_ns)
@@ -426,12 +437,20 @@ class Learner:
 
     def may_have_expired(self, frame: int) -> bool:
         """Return whether frame has expired, or another member may have said so."""
-        if frame < self.host_expiry_frame or not self._has_group_time():
+        summaries = self._membership.list_reachable_summaries()
+        peer_expiry_frames = [item.expiry_frame for item in summaries if frame < item.expiry_frame]
+        if peer_expiry_frames or frame < self.host_expiry_frame or not self._has_group_time():
             self.advance_expiry()
         if (current_frame := self.find_latest_frame()) is None:
             return True
-        retention_frames = self._find_retention(trusts_target=True)
-        if retention_frames and frame < current_frame - retention_frames:
+        # advance_expiry ignores a peer with other epochs. A future expiry stems from wrong clocks.
+        if any(expiry_frame <= current_frame for expiry_frame in peer_expiry_frames):
+            return True
+        # After a backward step, the clock precedes frames that already count towards retention.
+        served_stops = [max(item.served_bounds, default=0) for item in summaries]
+        newest_frame = max(current_frame + 1, self.service.stop_frame, *served_stops) - 1
+        retention_frames = self._find_read_retention(summaries)
+        if retention_frames and frame < newest_frame - retention_frames:
             self.advance_expiry()
             ranges = self._list_unreported_ranges(current_frame) + self._list_unshared_skips()
             if frame < self.service.compute_expiry(retention_frames, *ranges):
@@ -525,6 +544,19 @@ class Learner:
         periods.append((target.revision, target.retention_frames))
         later = [frame_count for revision, frame_count in periods if revision > applied.revision]
         return max(applied.retention_frames, MIN_RETENTION_FRAMES, *later)
+
+    def _find_read_retention(self, summaries: list[Summary]) -> int | None:
+        """Return the retention period in frames, or the shorter one of a peer's later site file."""
+        if (retention_frames := self._find_retention(trusts_target=True)) is None:
+            return None
+        applied = self._membership.epochs.items[-1].configuration
+        lowest_revision = max(self._membership.target.revision + 1, applied.revision)
+        later = [
+            max(item.target_retention_frames, MIN_RETENTION_FRAMES)
+            for item in summaries
+            if item.target_revision >= lowest_revision
+        ]
+        return min([retention_frames, *later])
 
     def _is_recovering(self, unstored: FrameSet) -> bool:
         """Return whether a disk error, a restart, an outage or a new epoch affects unstored."""

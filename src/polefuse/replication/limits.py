@@ -71,6 +71,9 @@ COPY_WRITE_BYTES: Final = 512 * 1024
 # A read asks its next source after READ_HEDGE_NS, and fails after READ_TIMEOUT_NS.
 READ_HEDGE_NS: Final = 100 * MILLISECOND_NS
 READ_TIMEOUT_NS: Final = 2 * SECOND_NS
+# For this long after a start, a read waits for the first heartbeat of a confirmed peer.
+PEER_CONTACT_TIMEOUT_NS: Final = 1200 * MILLISECOND_NS
+assert PEER_CONTACT_TIMEOUT_NS + READ_HEDGE_NS < READ_TIMEOUT_NS
 # 64 frames a second, less the wait for periodic work, cover 30 days of history in about 5 days.
 SCRUB_PAUSE_PER_FRAME_NS: Final = SECOND_NS // 64
 # Each batch costs the worker several wake-ups, whatever its size.

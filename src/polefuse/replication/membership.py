@@ -124,6 +124,10 @@ class Membership:
         oldest_ns = self._timeline.now.monotonic_ns - PEER_TIMEOUT_NS
         return [node for node, peer in self.peers.items() if peer.received_ns > oldest_ns]
 
+    def list_reachable_summaries(self) -> list[Summary]:
+        """Return the summaries of the reachable peers, whichever epochs they know."""
+        return [self.peers[node].summary for node in self.list_reachable_peers()]
+
     def get_current_summaries(self) -> dict[int, Summary]:
         """Return the summaries of the reachable peers that know the same epochs."""
         oldest_ns = self._timeline.now.monotonic_ns - PEER_TIMEOUT_NS

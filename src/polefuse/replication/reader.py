@@ -71,17 +71,31 @@ class Reader:
         expiry_ns = self._timeline.now.monotonic_ns + READ_TIMEOUT_NS
         read = _Read(request_id, first_frame, stop, expiry_ns, [])
         self._reads[read] = None
-        if (status := self._classify_frame(first_frame)) is not None:
+        self._dispatch_read(read)
+
+    def poll_reads(self) -> None:
+        """Dispatch, hedge or fail the reads that are overdue."""
+        for read in list(self._reads):
+            if self._timeline.now.monotonic_ns < read.deadline_ns:
+                continue
+            if read.asked_nodes:
+                self._continue_read(read)
+            else:
+                self._dispatch_read(read)
+        self.deadline_ns = min((read.deadline_ns for read in self._reads), default=NEVER_NS)
+
+    def _dispatch_read(self, read: _Read) -> None:
+        """Answer read, defer it until a peer has reported its expiry, or ask the local disk."""
+        if (status := self._classify_frame(read.start)) is not None:
             self._answer_read(read, status, [])
+        elif self._learner.is_peer_report_pending:
+            self._schedule_poll(read)
         else:
             self._ask_node(read, self._membership.node)
 
-    def poll_reads(self) -> None:
-        """Hedge or fail the reads that are overdue."""
-        for read in list(self._reads):
-            if self._timeline.now.monotonic_ns >= read.deadline_ns:
-                self._continue_read(read)
-        self.deadline_ns = min((read.deadline_ns for read in self._reads), default=NEVER_NS)
+    def _schedule_poll(self, read: _Read) -> None:
+        read.deadline_ns = self._timeline.now.monotonic_ns + READ_HEDGE_NS
+        self.deadline_ns = min(self.deadline_ns, read.deadline_ns)
 
     def _has_confirmed_history(self) -> bool:
         # A copy's access list may predate a revocation, so it serves nothing until it is confirmed.
@@ -122,8 +136,7 @@ class Reader:
 
     def _ask_node(self, read: _Read, node: int) -> None:
         read.asked_nodes.append(node)
-        read.deadline_ns = self._timeline.now.monotonic_ns + READ_HEDGE_NS
-        self.deadline_ns = min(self.deadline_ns, read.deadline_ns)
+        self._schedule_poll(read)
         callback = functools.partial(self._receive_entries, read, node)
         stop = MAX_FRAME if read.seeks_loss_end else read.stop
         self._sources.fetch_entries(node, read.start, stop, callback)
