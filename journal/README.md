@@ -373,6 +373,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [restore-disables-announcements](bug-restore-disables-announcements.md),
 [survey-duplicates-shared-objects](bug-survey-duplicates-shared-objects.md),
 [survey-shifts-other-poles-objects](bug-survey-shifts-other-poles-objects.md),
+[failover-before-survey-false-objects](bug-failover-before-survey-false-objects.md),
+[alarm-ends-at-intersection-change](bug-alarm-ends-at-intersection-change.md),
+[restarted-owner-lacks-corrections](bug-restarted-owner-lacks-corrections.md),
 [test-workers-share-ports](bug-test-workers-share-ports.md),
 [third-bundle-check-skipped](bug-third-bundle-check-skipped.md),
 [recovered-configuration-lacks-bundle](bug-recovered-configuration-lacks-bundle.md),

@@ -211,6 +211,28 @@ def test_failover_at_a_survey_moves_the_objects_of_the_surveyed_pole(distance_m,
         assert outcome.is_incomplete[0] or object_count == len(list_waiting_users(0))
 
 
+@pytest.mark.parametrize("lead_frames", [1, 3])
+def test_failover_before_a_survey_leaves_no_false_object(lead_frames):
+    cluster = DetectorCluster([[Detector(list_nothing)], [Detector(list_waiting_users, rate_hz=2)]])
+    first, second = cluster.all_intersections
+    first = replace(first, poles=first.poles[:2])
+    wrong_poles = first.poles[0], shift_north(first.poles[1], 6)
+    cluster.change_sector(intersections=(replace(first, poles=wrong_poles), second))
+    cluster.run_frames(70)
+    cluster.change_sector(intersections=(first, second))
+    cluster.run_frames(15)
+    epoch = cluster.replicas[0].get_epoch(cluster.frame + 100)
+    assert epoch.configuration.revision == cluster.site.revision
+    while max(cluster.outcomes) < epoch.first_frame - 1 - lead_frames:
+        cluster.run_frames(0.5)
+    del cluster.replicas[cluster.owner_node]
+    while max(cluster.outcomes) < epoch.first_frame - 1:
+        cluster.run_frames(0.1)
+    counts = cluster.count_errors(list_waiting_users, 30)
+    assert counts["road_users"] > counts["missed"]
+    assert not counts["false"]
+
+
 def test_pole_that_leaves_its_intersection_while_a_node_is_down_is_no_evidence_for_it():
     cluster = DetectorCluster([[Detector(list_pedestrians)]])
     del cluster.replicas[cluster.settings.members[2]]

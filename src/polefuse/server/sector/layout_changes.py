@@ -243,10 +243,21 @@ def has_uneven_motion(old: Intersection, new: Intersection) -> bool:
     )
 
 
-def limit_scores(objects: ObjectTable, is_selected: NDArray[np.bool_]) -> ObjectTable:
-    """Return objects, in which those of the selected intersections need tokens to be confident."""
-    limits = np.where(is_selected, _UNCONFIRMED_SCORE, 1).repeat(np.diff(objects.offsets))
-    return objects._replace(scores=np.minimum(objects.scores, limits, dtype=objects.scores.dtype))
+def limit_scores(
+    objects: ObjectTable, is_selected: NDArray[np.bool_], motions: ObjectMotions
+) -> tuple[ObjectTable, NDArray[np.bool_]]:
+    """Limit the score of each object that has no motion, in the selected intersections.
+
+    Only tokens can show where such an object is. Return the objects, and by intersection whether
+    it has such an object.
+    """
+    rows = np.arange(len(is_selected)).repeat(np.diff(objects.offsets))
+    has_motion = np.isin(objects.object_ids, [key for key, items in motions.items() if items])
+    is_limited = is_selected[rows] & ~has_motion
+    limits = np.where(is_limited, _UNCONFIRMED_SCORE, 1)
+    scores = np.minimum(objects.scores, limits, dtype=objects.scores.dtype)
+    is_uncertain = np.bincount(rows[is_limited], minlength=len(is_selected)) > 0
+    return objects._replace(scores=scores), is_uncertain
 
 
 def _move_objects(

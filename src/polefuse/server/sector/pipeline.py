@@ -215,11 +215,8 @@ class SectorPipeline:
             self._resumptions.inherit_flags(was_incomplete, outcomes.resumed_frame)
             motions = self._compute_object_motions()
             objects = outcomes.extract_objects(frame, motions)
-            # Without motions, only tokens can show which objects a new survey has moved.
-            moved_ids = [] if motions else outcomes.find_uneven_motions(frame)
-            is_uncertain = np.isin(self.layout.intersection_ids, moved_ids)
-            is_uncertain &= np.diff(objects.offsets) > 0
-            objects = limit_scores(objects, is_uncertain)
+            is_uneven = np.isin(self.layout.intersection_ids, outcomes.find_uneven_motions(frame))
+            objects, is_uncertain = limit_scores(objects, is_uneven, motions)
             hazards = outcomes.extract_hazards(self.layout.intersection_ids)
             self.fusion.seed_slots(outcomes.result_frame, objects, hazards)
             has_result = outcomes.find_results(self.layout.intersection_ids)
