@@ -385,6 +385,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [old-directory-rejects-replaced-nodes](bug-old-directory-rejects-replaced-nodes.md),
 [rotation-ends-revocation-without-round](bug-rotation-ends-revocation-without-round.md),
 [stalled-node-serves-token-revoked-without-round](bug-stalled-node-serves-token-revoked-without-round.md),
+[stalled-disk-delays-revocations](bug-stalled-disk-delays-revocations.md),
 [revocation-sleeps-after-stalled-voter](bug-revocation-sleeps-after-stalled-voter.md),
 [unfinished-drain-exits-0](bug-unfinished-drain-exits-0.md),
 [vector-loads-unchecked](bug-vector-loads-unchecked.md),

@@ -14,3 +14,4 @@
 
 **A related regression** failed `test_revocation_outlives_a_data_directory[False]`. `has_serving_peer` compared tags that include the checksum of the merged
 revocations, so a node recovered its lost revision one poll later, after its peer had stopped serving. It now compares the revisions and their checksum only.
+Its test is `tests/server/test_configuration_sync.py`.

@@ -7,6 +7,9 @@ supervisor was stalled answered the token with HTTP 200 until the stall ended. I
 
 **Cause.** The rank of the revocations travels only over the peer links, which such a node lacks. Its polls compare only revisions.
 
-**Open.** No fix has been attempted. A candidate is to send the rank in a header of the answers to polls.
+**Fix.** Answers to polls carry the rank in a header. A higher rank in a document that the node has fetched, but not adopted, counts
+as a missing revision. That ends with the adoption, or 20 s after the last such poll.
 
-**Test.** `tests/known_issues/test_stalled_spare.py`, an expected failure.
+**Cost.** One more response header between nodes.
+
+**Test.** `test_stalled_spare_stops_serving_a_token_that_was_revoked_without_a_round`.

@@ -105,10 +105,10 @@ class LossyCluster:
                 return answer
         return Failure("reply lost")
 
-    def request_votes(self, nodes, proposal):
+    def request_votes(self, nodes, proposal, is_sufficient=None):
         return {node: self.call_node(node, "record_vote", proposal) for node in nodes}
 
-    def push_configuration(self, nodes, configuration):
+    def push_configuration(self, nodes, configuration, is_sufficient=None):
         answers = {n: self.call_node(n, "adopt_configuration", configuration) for n in nodes}
         return {node: item for node, item in answers.items() if isinstance(item, Failure)}
 

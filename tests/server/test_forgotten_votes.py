@@ -153,7 +153,7 @@ def test_slow_vote_does_not_multiply_the_pauses(cluster, monkeypatch, is_exclude
     replace_machine(cluster, MEMBERS[1])
     durations_s, request_votes = [], cluster.request_votes
 
-    def delay_first_request(nodes, proposal):
+    def delay_first_request(nodes, proposal, is_sufficient):
         if not durations_s:
             durations_s.append(20)
         stalled = {node: Failure("timed out") for node in nodes if node.id == MEMBERS[2]}

@@ -8,7 +8,7 @@ from polefuse.config.access import hash_token
 from polefuse.config.revocations import Revocations
 from polefuse.server.admin.cluster_client import ClusterClient
 from polefuse.server.admin.site_status import fetch_site_summary
-from tests.server.cluster import Cluster, wait_until
+from tests.server.cluster import Cluster, find_free_port, wait_until
 from tests.server.test_key_accidents import add_token, fetch_token_statuses
 
 
@@ -28,6 +28,25 @@ def test_stalled_node_stops_serving_a_token_that_was_revoked_without_a_round(tmp
         finally:
             cluster.processes["n2"].send_signal(signal.SIGCONT)
         wait_until(lambda: fetch_token_statuses(cluster, "n2", token) == {401})
+
+
+@pytest.mark.processes
+def test_stalled_spare_stops_serving_a_token_that_was_revoked_without_a_round(tmp_path):
+    with Cluster(tmp_path, 1, 1) as cluster:
+        token, voters = add_token(cluster, "cabinet"), cluster.site.nodes
+        address = f"127.0.0.1:{find_free_port()}"
+        cluster.run_command("site", "add-node", "n3", address, "--workers", 1)
+        cluster.start_node("n3")
+        wait_until(lambda: fetch_token_statuses(cluster, "n3", token) == {200})
+        client = ClusterClient(cluster.directory, "admin")
+        client.revocations |= Revocations(frozenset({hash_token(token)}))
+        cluster.processes["n3"].send_signal(signal.SIGSTOP)
+        try:
+            assert not client.push_configuration(voters, client.fetch_configuration(voters[0]))
+            wait_until(lambda: fetch_token_statuses(cluster, "n3", token) == {503}, 15)
+        finally:
+            cluster.processes["n3"].send_signal(signal.SIGCONT)
+        wait_until(lambda: fetch_token_statuses(cluster, "n3", token) == {401})
 
 
 def test_rank_grows_with_every_merge_that_adds_a_revocation():

@@ -151,7 +151,8 @@ class ConfigurationGossip:
             )
             for peer in connected_peers:
                 self._queue_message(peer, announcement)
-        revisions: dict[int, int] = {}  # by node ID
+        # By node ID. A node without peer links learns of a missing revocation only from its polls.
+        revisions = dict.fromkeys(self._synchronizer.list_revocation_sources(), access.revision + 1)
         sources: list[_Source] = [frozenset(missed_decisions)] if missed_decisions else []
         for peer, (item, received_s) in self._announcements.items():
             revisions[peer.node] = max(

@@ -22,6 +22,7 @@ from polefuse.server.api.node_endpoints import (
     CONFIGURATION_TAG_HEADER,
     CONFIRMED_HEADER,
     LOST_REVISION_HEADER,
+    REVOCATIONS_RANK_HEADER,
     SERVING_HEADER,
     format_configuration_tag,
 )
@@ -39,6 +40,8 @@ _NODES_PER_POLL: Final = 3
 _VOTE_POLL_INTERVAL_S: Final = 1.0
 # The supervisor does not answer while its disk stalls.
 _ADOPTION_TIMEOUT_S: Final = 5.0
+# Exceeds the time between two polls of a node while every adoption times out.
+_OFFER_LIFETIME_S: Final = 20.0
 # Requests share a check for this time, which is shorter than the lead of a new epoch.
 _SITE_CHECK_LEASE_S: Final = 0.5
 _SITE_CHECK_TIMEOUT_S: Final = 2.0
@@ -84,6 +87,9 @@ class ConfigurationSynchronizer:
         self._proofs: dict[int, tuple[Credentials, str]] = {}  # by recipient
         self._access_revisions: dict[int, int] = {}  # by node ID, as last reported
         self._lost_revisions: dict[int, int] = {}  # likewise
+        self._revocations_ranks: dict[int, int] = {}  # likewise
+        # By node ID, the monotonic time at which a poll last fetched an unadopted document.
+        self._offer_times_s: dict[int, float] = {}
         self._conflicting_ids: set[int] = set()  # of the nodes with another line of changes
         self._decisions: set[Decision] = set()
         self._served_tag: str | None = None  # of the latest peer that awaited no restore
@@ -95,6 +101,16 @@ class ConfigurationSynchronizer:
         """Whether a peer has this node's revisions, and awaits no restore."""
         own = _parse_tag(format_configuration_tag(self._get_configuration()))
         return self._served_tag is not None and _parse_tag(self._served_tag) == own
+
+    def list_revocation_sources(self) -> list[int]:
+        """Return the IDs of the nodes from which a recent poll fetched unadopted revocations."""
+        own_rank, now_s = self._get_configuration().revocations_rank, time.monotonic()
+        return [
+            node_id
+            for node_id, offer_s in self._offer_times_s.items()
+            if now_s - offer_s < _OFFER_LIFETIME_S
+            and self._revocations_ranks.get(node_id, 0) > own_rank
+        ]
 
     def record_decisions(self, decisions: Iterable[Decision]) -> None:
         """Remember decisions until this node has their revisions."""
@@ -276,6 +292,7 @@ class ConfigurationSynchronizer:
         if identity == str(self._get_configuration().site.compute_identity()):
             self._lost_revisions[node.id] = int(headers.get(LOST_REVISION_HEADER, 0))
             self._access_revisions[node.id] = max(int(revision), self._lost_revisions[node.id])
+            self._revocations_ranks[node.id] = int(headers.get(REVOCATIONS_RANK_HEADER, 0))
             if tag := headers.get(CONFIGURATION_TAG_HEADER):
                 self.record_decisions([_parse_tag(tag)])
             if SERVING_HEADER in headers:
@@ -302,7 +319,9 @@ class ConfigurationSynchronizer:
         )
         if status != HTTPStatus.OK:
             return status == HTTPStatus.NOT_MODIFIED and bool(self._get_configuration().checksum)
-        is_adopted = await self.adopt_configuration(node.id, content)
+        self._offer_times_s[node.id] = time.monotonic()
+        if is_adopted := await self.adopt_configuration(node.id, content):
+            self._offer_times_s.pop(node.id, None)
         self._publish_revision()
         return is_adopted
 

@@ -399,8 +399,9 @@ class Administrator:
         """Save revocations on a quorum without a revision, whose number may already be taken."""
         self._client.revocations |= revocations
         current = Configuration(self.site, self.access)
-        failures = self._client.push_configuration(list(view.statuses), current)
-        if not is_quorum(compute_vote_weights(self.site), view.statuses.keys() - failures.keys()):
+        has_quorum = functools.partial(is_quorum, compute_vote_weights(self.site))
+        failures = self._client.push_configuration(list(view.statuses), current, has_quorum)
+        if not has_quorum(view.statuses.keys() - failures.keys()):
             raise ClusterError(
                 f"too few nodes saved the revocation ({next(iter(failures.values())).message}); "
                 "repeat the command"
@@ -886,7 +887,9 @@ class Administrator:
             return False
         self._report_discarded_change(proposer)
         if decided != base:
-            failures = self._client.push_configuration(list(view.statuses), decided)
+            failures = self._client.push_configuration(
+                list(view.statuses), decided, proposer.can_skip_slow_nodes
+            )
             proposer.wait_for_adoption(decided, view.statuses.keys() - failures.keys())
             self.site, self.access = decided.site, decided.access
             self._report("The change of an interrupted or concurrent command has taken effect")
@@ -902,7 +905,9 @@ class Administrator:
         proposer = self._create_proposer(view, list_copy_ids(view))
         decided = proposer.decide_successor(proposed)
         self._report_discarded_change(proposer)
-        failures = self._client.push_configuration(list(view.statuses), decided)
+        failures = self._client.push_configuration(
+            list(view.statuses), decided, proposer.can_skip_slow_nodes
+        )
         if not proposer.was_applied(proposed, decided):
             raise _OvertakenError(decided)
         report_decision()

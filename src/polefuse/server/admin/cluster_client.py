@@ -1,10 +1,12 @@
 """Concurrent requests to all nodes of a site."""
 
 import contextlib
+import queue
+import threading
+import time
 import urllib.error
 import urllib.request
-from collections.abc import Container, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from http import HTTPStatus
 from http.client import HTTPException
 from typing import Final, NamedTuple, TypeVar, cast
@@ -37,6 +39,9 @@ Body = TypeVar("Body")
 
 _STATUS_TIMEOUT_S: Final = 2.0
 _DOCUMENT_TIMEOUT_S: Final = 20.0
+# The waits for the other nodes after a quorum has answered. Only the first one delays a decision.
+_VOTE_GRACE_PERIOD_S: Final = 1.0
+_PUSH_GRACE_PERIOD_S: Final = 5.0
 # A copy may predate some rotations of the root key. More proofs would exceed a header's size limit.
 _MAX_PROOF_COUNT: Final = 100
 _BUNDLES_PATH: Final = "/v1/admin/bundles"
@@ -56,6 +61,48 @@ class Failure(NamedTuple):
 
     message: str
     status: int | None = None  # of the HTTP response, if it was an error
+
+
+_OVERDUE: Final = Failure("it has not answered in time")
+
+
+def _collect_answers(
+    nodes: Sequence[Node],
+    send_request: Callable[[Node], Body | Failure],
+    is_sufficient: Callable[[dict[Node, Body]], bool],
+    grace_period_s: float,
+) -> dict[Node, Body | Failure]:
+    """Return the answers of nodes to concurrent requests.
+
+    Once the successful answers satisfy is_sufficient, the other nodes have grace_period_s, or the
+    elapsed time if that is longer. Their answer is then _OVERDUE, but their requests continue.
+    """
+    results: queue.SimpleQueue[tuple[Node, Body | Failure | BaseException]] = queue.SimpleQueue()
+
+    def enqueue_answer(node: Node) -> None:
+        try:
+            results.put((node, send_request(node)))
+        except BaseException as error:
+            results.put((node, error))
+
+    answers: dict[Node, Body | Failure] = dict.fromkeys(nodes, _OVERDUE)
+    bodies: dict[Node, Body] = {}
+    start_s, deadline_s = time.monotonic(), None
+    for node in nodes:  # An executor's threads would delay the exit of the process.
+        threading.Thread(target=enqueue_answer, args=(node,), daemon=True).start()
+    with contextlib.suppress(queue.Empty):
+        for _ in nodes:
+            timeout_s = None if deadline_s is None else max(0, deadline_s - time.monotonic())
+            node, answer = results.get(timeout=timeout_s)
+            if isinstance(answer, BaseException):
+                raise answer
+            answers[node] = answer
+            if deadline_s is None and not isinstance(answer, Failure):
+                bodies[node] = answer
+                if is_sufficient(bodies):
+                    now_s = time.monotonic()
+                    deadline_s = now_s + max(grace_period_s, now_s - start_s)
+    return answers
 
 
 def build_proof_header(directory: SiteDirectory) -> dict[str, str]:
@@ -126,12 +173,20 @@ class ClusterClient:
         return body if isinstance(body, Failure) else _decode_epoch(body)
 
     def push_configuration(
-        self, nodes: Sequence[Node], configuration: Configuration
+        self,
+        nodes: Sequence[Node],
+        configuration: Configuration,
+        is_sufficient: Callable[[Collection[Node]], bool] = lambda _: False,
     ) -> dict[Node, Failure]:
-        """Send the decided configuration to nodes, and return those that did not save it."""
+        """Send the decided configuration to nodes, and return those that did not confirm saving it.
+
+        Once the nodes that have saved it satisfy is_sufficient, the others have a grace period.
+        """
         site, access = configuration.site, configuration.access
         content = msgspec.json.encode(SharedConfiguration(site, access, self.revocations or None))
-        bodies = self._request_all(nodes, _CONFIGURATION_PATH, dict, _DOCUMENT_TIMEOUT_S, content)
+        bodies = self._request_all(
+            nodes, _CONFIGURATION_PATH, dict, _DOCUMENT_TIMEOUT_S, content, is_sufficient
+        )
         return {node: body for node, body in bodies.items() if isinstance(body, Failure)}
 
     def fetch_bundle(self, node: Node, bundle_hash: str) -> bytes:
@@ -145,18 +200,40 @@ class ClusterClient:
 
     def push_bundle(self, nodes: Sequence[Node], archive: bytes) -> str:
         """Send archive to nodes, and return its hash. One suffices, since others fetch from it."""
-        answers = self._request_all(nodes, _BUNDLES_PATH, str, _DOCUMENT_TIMEOUT_S, archive)
+        answers = self._request_all(
+            nodes,
+            _BUNDLES_PATH,
+            str,
+            _DOCUMENT_TIMEOUT_S,
+            archive,
+            lambda hashes: 2 * len(hashes) > len(nodes),
+        )
         for answer in answers.values():
             if isinstance(answer, str):
                 return answer
         raise ClusterError(f"no node accepted the bundle: {[*answers.values()][:1]}")
 
     def request_votes(
-        self, nodes: Sequence[Node], proposal: Proposal
+        self,
+        nodes: Sequence[Node],
+        proposal: Proposal,
+        is_sufficient: Callable[[dict[Node, Vote]], bool] = lambda _: False,
     ) -> dict[Node, Vote | Failure]:
-        """Return the answer of each of nodes to proposal."""
+        """Return the answer of each of nodes to proposal.
+
+        Once the votes satisfy is_sufficient, a node that exceeds a grace period is omitted.
+        """
         content = msgspec.json.encode(proposal)
-        return self._request_all(nodes, "/v1/admin/proposal", Vote, _DOCUMENT_TIMEOUT_S, content)
+        answers = self._request_all(
+            nodes,
+            "/v1/admin/proposal",
+            Vote,
+            _DOCUMENT_TIMEOUT_S,
+            content,
+            is_sufficient,
+            _VOTE_GRACE_PERIOD_S,
+        )
+        return {node: answer for node, answer in answers.items() if answer is not _OVERDUE}
 
     def send_permits(self, node: Node, worker: int, permits: Mapping[int, Permit]) -> None:
         """Send permits, by sector ID, to one worker. Only its status shows whether they arrived."""
@@ -170,12 +247,13 @@ class ClusterClient:
         body_type: type[Body],
         timeout_s: float,
         content: bytes | None = None,
+        is_sufficient: Callable[[dict[Node, Body]], bool] = lambda _: False,
+        grace_period_s: float = _PUSH_GRACE_PERIOD_S,
     ) -> dict[Node, Body | Failure]:
-        with ThreadPoolExecutor(max(1, len(nodes))) as executor:
-            bodies = executor.map(
-                lambda node: self._send_request(node, path, body_type, timeout_s, content), nodes
-            )
-            return dict(zip(nodes, bodies, strict=True))
+        def send_request(node: Node) -> Body | Failure:
+            return self._send_request(node, path, body_type, timeout_s, content)
+
+        return _collect_answers(nodes, send_request, is_sufficient, grace_period_s)
 
     def _send_request(
         self,

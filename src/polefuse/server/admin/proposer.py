@@ -4,7 +4,7 @@ import contextlib
 import random
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Final
 
 from polefuse.config.access import AccessList
@@ -132,6 +132,11 @@ class ConfigurationProposer:
             )
         return False
 
+    def can_skip_slow_nodes(self, responders: Iterable[Node]) -> bool:
+        """Return whether responders are a quorum. Before a restore, every node's answer matters."""
+        has_restored_voter = any(node.id in self._restored_ids for node in self._weights)
+        return self._is_quorum(responders) and not (self._awaits_restore or has_restored_voter)
+
     def wait_for_adoption(self, decided: Configuration, holders: Collection[Node]) -> set[Node]:
         """Return the nodes that use decided, once they are a quorum. holders have saved it.
 
@@ -150,7 +155,9 @@ class ConfigurationProposer:
             time.sleep(_ADOPTION_RETRY_INTERVAL_S)
             statuses = self._client.fetch_statuses(pending)
             running = [node for node in pending if not isinstance(statuses[node], Failure)]
-            failures = self._client.push_configuration(running, decided)
+            failures = self._client.push_configuration(
+                running, decided, lambda nodes: self.can_skip_slow_nodes(holders.union(nodes))
+            )
             holders.update(running - failures.keys())
             for node in failures:  # It may have fetched the change from a peer.
                 with contextlib.suppress(ClusterError):
@@ -160,6 +167,14 @@ class ConfigurationProposer:
 
     def _is_quorum(self, nodes: Iterable[Node]) -> bool:
         return is_quorum(self._weights, nodes)
+
+    def _has_sufficient_votes(self, votes: Mapping[Node, Vote]) -> bool:
+        """Return whether the voters with intact records allow skipping the slow ones."""
+        return self.can_skip_slow_nodes(
+            node
+            for node, vote in votes.items()
+            if not (vote.is_incomplete or vote.is_recovered or vote.lacks_earlier_votes)
+        )
 
     def _run_ballot(self, proposed: Configuration) -> None:
         ballot = (self._highest_number + 1, secrets.randbits(52))
@@ -223,9 +238,10 @@ class ConfigurationProposer:
         return "nothing was changed"
 
     def _collect_votes(self, proposal: Proposal) -> dict[Node, Vote]:
-        """Return the votes in favour of proposal."""
+        """Return the votes in favour of proposal. A voter that is only slow is not excluded."""
         votes = {}
-        for node, answer in self._client.request_votes(self._voters, proposal).items():
+        answers = self._client.request_votes(self._voters, proposal, self._has_sufficient_votes)
+        for node, answer in answers.items():
             if isinstance(answer, Failure):
                 self._exclude_voter(node, answer.message)
             elif answer.base_checksum != self._base_checksum:

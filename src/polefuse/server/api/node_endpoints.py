@@ -28,6 +28,8 @@ SERVING_HEADER: Final = "Polefuse-Serving"
 CONFIRMED_HEADER: Final = "Polefuse-Confirmed"
 # The access revision that only the node's cache directory has, or 0.
 LOST_REVISION_HEADER: Final = "Polefuse-Lost-Access-Revision"
+# The result of Revocations.compute_rank for the node's revocations.
+REVOCATIONS_RANK_HEADER: Final = "Polefuse-Revocations-Rank"
 _ADOPTION_POLL_INTERVAL_S: Final = 0.1
 _DOCUMENT_SLICE_BYTES: Final = 256 << 10
 _OPENAPI_JSON: Final = msgspec.json.encode(build_openapi())
@@ -99,6 +101,7 @@ class NodeEndpoints:
             tag = format_configuration_tag(self.configuration)
             response.headers[CONFIGURATION_TAG_HEADER] = tag
             response.headers[LOST_REVISION_HEADER] = str(self.configuration.lost_access_revision)
+            response.headers[REVOCATIONS_RANK_HEADER] = str(self.configuration.revocations_rank)
             with contextlib.suppress(ApiError):
                 await self._verify_confirmation()
                 response.headers[CONFIRMED_HEADER] = "1"
