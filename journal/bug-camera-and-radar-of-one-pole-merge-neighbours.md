@@ -8,7 +8,6 @@
 0.8 m apart. With 0.1 m of noise, all results have both from 0.9 m, instead of 1.9 m; with 0.3 m, 86 to 97% at 1.1 m.
 
 **Cost.** A radar that steadily confuses these two classes, and is biased by over 0.8 m against its camera, adds a false object.
-The limit is [now larger](bug-offset-radar-duplicates-cyclist.md) if the camera reports the cyclist.
 
 **Still open.** They merge below 0.8 m, as in `touching_a_cyclist`. A radar's `car` within about 1.3 m of a camera's pedestrian stays one
 object, because a radar without a classifier gives the same input.

@@ -4,20 +4,15 @@
 gives three `pedestrian` boxes with a score of 0.6. From 12 s, 702 of 1,058 positions were published as pedestrians, in complete results.
 It is a regression of [e8fc20c](bug-one-camera-label-overrules-radars.md): the tester counted 0 at 843596e, where only the first burst changes the class.
 
-**Cause.** `unanimity._prefer_camera_labels` reset all class votes whenever `camera_label_balance` became positive, which three images did at any rate,
-and a radar's votes accumulate slowly.
+**Cause,** from reading the code. `unanimity._prefer_camera_labels` resets all class votes whenever `camera_label_balance` becomes positive,
+instead of once per slot, and a radar's votes accumulate slowly.
 
-**Fix.** The balance counts the duration of the camera's labels, so a burst must last about 0.5 s. Until the balance is positive, they have no vote.
-After a burst that ended below the balance's upper limit, the next reset needs that limit, which takes about 2 s. In virtual time, bursts of 3 to 10 images
-after the first now change no class, instead of 20 to 100% of the results.
+**Failed attempt.** The balance counted the duration of the camera's labels, so that a burst had to last about 0.5 s, and 2 s after an earlier burst. Repeated bursts then changed no class.
+But another tester model found the opposite error in plain use (intermittent-camera-loses-pedestrian-class): a camera that sees a waiting pedestrian through gaps in the traffic
+lost against a radar that calls everything `car`, in 73 to 92% of the results. The two inputs differ only in the length of the run and the camera's score.
+A lost pedestrian is worse than a mislabelled car, so the change was undone. `test_intermittent_camera_overrules_a_radar_without_a_classifier` guards that case.
 
-**Cost.** A 10 Hz camera corrects a radar that has long been alone about 0.3 s later. A camera that labels a pedestrian once a second or less, at random, loses more
-often to a radar's `car`: 11 to 16% of the results, instead of 2 to 12%.
+**Test.** `test_camera_label_bursts_do_not_erase_radar_votes` is expected to fail: 190 of 1,032 positions have the wrong class, and none with two boxes per burst.
 
-**Test.** The first three tests of `tests/fusion/test_radar_labels.py`.
-
-**Still open** (`long_label_burst`). An object's first burst of about 0.5 s or more changes its class for up to 5 s. A radar below 10 Hz or several cameras need a shorter burst. Until it ends,
-it is the same input as a pedestrian that a radar calls a car and that enters the camera's view.
-
-**A lead,** `slow-camera-cannot-relabel-radar-object`, was a radar's wrong label that lasted 6 s beside a 2 Hz camera. In virtual time it lasted under 2 s on average with up to 20% misses,
-before and after this fix. A camera at 2 Hz with 50% misses is at the limit of one label a second, and then 4 to 14% of the results have the radar's label.
+**Unconfirmed lead.** The tester also reported `slow-camera-cannot-relabel-radar-object`: a 2 Hz camera may fail to correct the class of
+pedestrians that a radar has long called cars. It did not repeat: in virtual time, the wrong label lasted under 2 s on average with up to 20% misses.

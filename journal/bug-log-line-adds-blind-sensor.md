@@ -18,3 +18,6 @@ A tester model also showed that untimed lines with detections under other keys a
 A record with a position and a score or class now counts at any depth (`test_sensor_whose_lines_are_all_invalid_is_blind`).
 
 **Test.** `test_line_that_is_no_image_adds_no_sensor` in `tests/pole/test_sensor_pairs.py`.
+
+The first rule for counts excluded every map without a known field name, so a radar whose `detections` was a map by track ID or by column left an empty road
+(detection-map-adds-no-sensor, found by a third tester model). Now only a number or a map of numbers is excluded. The same test has both forms.

@@ -6,6 +6,6 @@
 
 **Fix.** A balance compares camera labels with the frames that have a radar's. Radars lose their vote only while cameras have more than one label in ten such frames.
 
-**Cost.** A camera needs [about 0.5 s](bug-camera-label-burst-erases-radar-votes.md) to overrule radars that have long been alone. One that labels a pedestrian less than once a second cannot.
+**Cost.** A camera needs three images to overrule radars that have long been alone. One that labels a pedestrian less than once a second cannot.
 
 **Test.** `test_sporadic_camera_labels_do_not_overrule_radars`.

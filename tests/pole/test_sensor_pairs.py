@@ -123,6 +123,8 @@ def encode_beside_radar(line):
         {"sensor": "camera", "data": {"detections": None}},
         {"sensor": "camera", "detections": {}},
         {"sensor": "camera", "detections": {"x_m": 5, "y_m": 1}},
+        {"sensor": "camera", "time_s": 1.8e9, "detections": {"17": {"position": [20, 3]}}},
+        {"sensor": "camera", "time_s": 1.8e9, "detections": {"range_m": [20], "labels": ["car"]}},
         {"detections": 1, "boxes": [{"x_m": 5, "y_m": 1}]},
     ],
 )

@@ -26,7 +26,6 @@ from polefuse.fusion.links import (
     record_sighting,
 )
 from polefuse.fusion.motion import MAX_USABLE_HEADING_VARIANCE
-from polefuse.fusion.separation import may_share_bicycle
 from polefuse.fusion.slots import (
     HEADING,
     NO_LINK,
@@ -48,7 +47,6 @@ from polefuse.simd.vectors import LANE_COUNT
 _SEARCH_MARGIN_M: Final = 1.0
 _SEARCH_SIGMAS: Final = 4.0
 _MAX_SEARCH_RADIUS_M: Final = 9.0
-_SHARED_BICYCLE_ODDS: Final = 2 * MIN_PAIR_ODDS  # above a birth, and below a slot at the token
 _RADAR_SHARE_GAIN: Final = 0.005  # per token
 # The votes for the direction of a seeded slot with a score of 1.
 _SEEDED_DIRECTION_EVIDENCE: Final = 3.0
@@ -88,8 +86,6 @@ def _score_pairs(table: SlotTable, pole: Record, tokens: RecordArray, pairs: Rec
         slot_index, token = np.int64(pair.slot_index).item(), tokens[pair.token_row]
         if lacks_velocity(table.slots[slot_index]):
             pair.odds = max(pair.odds, compute_step_odds(table, slot_index, token))
-        if table.parameters[0].reads_detections and may_share_bicycle(table, slot_index, token):
-            pair.odds = max(pair.odds, _SHARED_BICYCLE_ODDS)
         if has_unsent_sighting(table, pole, slot_index, token):
             pair.odds = 0.0
         if contradicts_label(table, slot_index, token):

@@ -7,7 +7,7 @@ with either label can: two bodies have a minimum spacing.
 import math
 from typing import Final
 
-from polefuse.constants import CLASS_COUNT, CYCLIST, PEDESTRIAN
+from polefuse.constants import CYCLIST, PEDESTRIAN
 from polefuse.fusion.innovations import predict_position
 from polefuse.fusion.links import MAX_LINK_AGE, find_link, get_link
 from polefuse.fusion.slots import ENTRY, NO_LINK, VX, VY, Record, SlotTable, X, Y, count_frames
@@ -18,10 +18,6 @@ _CYCLIST_SPACING_M: Final = 0.4
 VEHICLE_SPACING_M: Final = 1.0
 # Calibration does not align the sensors of one pole, so this much adds to their spacing.
 _SENSOR_BIAS_M: Final = 0.4
-# A radar's return can lie anywhere on a bicycle, so the spacing grows by this much along a known
-# axis, and by this much in all directions without one.
-_BICYCLE_MARGINS_M: Final = (0.5, 0.3)
-_BICYCLE_SCATTER_FACTOR: Final = 4.0  # of a token's scatter, in a squared distance
 LABEL_MEMORY_FRAMES: Final = 15
 _TIMING_ERROR_S: Final = 0.15  # between poles; the travel in this time adds to the spacing
 _STANDARD_ERROR_COUNT: Final = 3.0
@@ -127,42 +123,12 @@ def _has_disjoint_sensors(link: Record, slot: Record) -> bool:
     """
     labels, counts = link.sensor_labels, link.sensor_label_counts
     has_both = min(labels[0], labels[1]) == CYCLIST and max(labels[0], labels[1]) == PEDESTRIAN
-    spacing_m = _CYCLIST_SPACING_M + _SENSOR_BIAS_M
-    offset_m = link.sensor_residuals_m[0] - link.sensor_residuals_m[1]
-    offset_m2 = abs(offset_m) ** 2
-    if labels[0] == CYCLIST and slot.has_axis:
-        along_m = (offset_m * complex(slot.cosine, -slot.sine)).real
-        offset_m2 -= along_m**2 * (1 - (spacing_m / (spacing_m + _BICYCLE_MARGINS_M[0])) ** 2)
-    elif labels[0] == CYCLIST:
-        spacing_m += _BICYCLE_MARGINS_M[1]
-    limit_m2 = spacing_m**2 + _TIMING_ERROR_S**2 * (slot.state[VX] ** 2 + slot.state[VY] ** 2)
+    limit_m2 = (_CYCLIST_SPACING_M + _SENSOR_BIAS_M) ** 2
+    limit_m2 += _TIMING_ERROR_S**2 * (slot.state[VX] ** 2 + slot.state[VY] ** 2)
     variance_m2 = link.sensor_variances_m2[0] + link.sensor_variances_m2[1]
-    is_apart = offset_m2 > limit_m2 + _STANDARD_ERROR_COUNT**2 * variance_m2
+    offset_m = abs(link.sensor_residuals_m[0] - link.sensor_residuals_m[1])
+    is_apart = offset_m**2 > limit_m2 + _STANDARD_ERROR_COUNT**2 * variance_m2
     return bool(has_both and is_apart and min(counts[0], counts[1]) >= _MIN_TOKEN_COUNT)
-
-
-@internal_kernel
-def may_share_bicycle(table: SlotTable, slot_index: int, token: Record) -> bool:
-    """Return whether token and the slot may be a camera's cyclist and a radar's return from it.
-
-    That holds only for the first token of a pole's second sensor. check_split decides later.
-    """
-    label_index = PEDESTRIAN if token.sensor_index else CYCLIST
-    for index in range(CLASS_COUNT):
-        if token.class_evidence[index] > token.class_evidence[label_index]:
-            return False
-    slot, other_sensor_index = table.slots[slot_index], 1 - token.sensor_index
-    link_index = find_link(slot, token.pole_row)
-    if link_index == NO_LINK:
-        return False
-    link = get_link(table.links, slot_index, link_index)
-    has_label = link.sensor_labels[other_sensor_index] == CYCLIST + PEDESTRIAN - label_index
-    has_label &= link.sensor_label_counts[other_sensor_index] > 0
-    x_m, y_m = predict_position(slot, token)
-    limit_m2 = (_CYCLIST_SPACING_M + _SENSOR_BIAS_M + _BICYCLE_MARGINS_M[1]) ** 2
-    limit_m2 += _BICYCLE_SCATTER_FACTOR * token.scatter_m2
-    is_near = (token.x_m - x_m) ** 2 + (token.y_m - y_m) ** 2 < limit_m2
-    return bool(has_label and is_near and link.modality_mask & token.modality_mask == 0)
 
 
 @internal_kernel

@@ -260,9 +260,7 @@ SLOT_DTYPE: Final = np.dtype(
         *((name, np.int32) for name in ("distinct_frame", "is_second_slot")),
         ("is_new_seed", np.int32),  # seeded from an object that had just appeared
         # See unanimity._prefer_camera_labels.
-        ("camera_label_balance", np.int16),
-        *((name, np.uint16) for name in ("camera_label_frame", "radar_label_frame")),
-        *((name, np.bool_) for name in ("is_camera_steady", "had_camera_burst")),
+        *((name, np.int32) for name in ("camera_label_balance", "radar_label_frame")),
     ]
 )
 assert SLOT_DTYPE.itemsize == 7 * 64

@@ -71,14 +71,10 @@ _SEEDED_STANDING_FRAMES: Final = 20
 _MIN_LABEL_LEAD: Final = 0.5  # of a token's likeliest class over the next, as a log-likelihood
 # After a sensor's first detection of a slot, its class vote grows with its log-odds. A radar must
 # state a class even if it has no classifier, so its vote counts less than any camera's, and not at
-# all while camera_label_balance is positive, however many radars there are. A frame with a
-# radar's label subtracts 1 from that balance. A camera's label adds a weight per frame since the
-# previous one, so that the duration of a burst counts and not its rate, or after a gap a fixed one.
-_CAMERA_WEIGHT_PER_FRAME: Final = 3
-_MAX_CAMERA_INTERVAL_FRAMES: Final = 5
-_FIRST_CAMERA_LABEL_WEIGHT: Final = 10
+# all while camera_label_balance is positive, however many radars there are. A camera's label adds
+# _CAMERA_LABEL_WEIGHT to that balance, and a frame with a radar's label subtracts 1.
+_CAMERA_LABEL_WEIGHT: Final = 10
 _CAMERA_LABEL_BALANCE_RANGE: Final = (-20, 30)
-_LABEL_FRAME_MASK: Final = 0xFFFF  # camera_label_frame and radar_label_frame are uint16
 _FULL_LABEL_LOG_ODDS: Final = 2.0
 _MIN_LABEL_WEIGHT: Final = 0.5
 _RADAR_LABEL_WEIGHT: Final = 0.25
@@ -146,30 +142,18 @@ def _find_label(evidence: NDArray[np.float32]) -> int:
 
 @internal_kernel
 def _prefer_camera_labels(slot: Record, sums: Record, token: Record, frame: int) -> None:
-    """Discard the class votes of radars while cameras steadily label the slot, and vice versa.
-
-    Earlier votes are reset when the balance becomes positive. If its previous positive period
-    ended below its upper limit, that was a burst, and the next reset needs the upper limit.
-    """
-    balance = previous = slot.camera_label_balance
+    """Discard the class votes of radars while cameras steadily label the slot."""
+    balance = slot.camera_label_balance
     if token.sensor_index > 0:
-        balance -= (frame - slot.radar_label_frame) & _LABEL_FRAME_MASK != 0
+        balance -= slot.radar_label_frame != frame
         slot.radar_label_frame, token.is_label_ignored = frame, balance > 0
     else:
-        interval_frames = (frame - slot.camera_label_frame) & _LABEL_FRAME_MASK
-        if interval_frames > _MAX_CAMERA_INTERVAL_FRAMES:
-            balance += _FIRST_CAMERA_LABEL_WEIGHT
-        else:
-            balance += _CAMERA_WEIGHT_PER_FRAME * max(interval_frames, 1)
-        slot.camera_label_frame, token.is_label_ignored = frame, balance <= 0
-    lowest, highest = _CAMERA_LABEL_BALANCE_RANGE
-    if balance >= highest if slot.had_camera_burst else previous <= 0 < balance:
-        slot.label_votes, slot.had_camera_burst = 0.0, False
+        balance += _CAMERA_LABEL_WEIGHT
+    if slot.camera_label_balance <= 0 < balance:
+        slot.label_votes = 0.0
         for index in range(CLASS_COUNT):
             slot.class_votes[index] = sums.class_votes[index] = 0.0
-    slot.is_camera_steady |= max(previous, balance) >= highest
-    if balance <= 0 < previous:
-        slot.had_camera_burst, slot.is_camera_steady = not slot.is_camera_steady, False
+    lowest, highest = _CAMERA_LABEL_BALANCE_RANGE
     slot.camera_label_balance = min(max(balance, lowest), highest)
 
 

@@ -163,12 +163,16 @@ def _has_labelled_position(value: object) -> bool:
     return bool(is_detection) or any(map(_has_labelled_position, value.values()))
 
 
+def _is_count(value: object) -> bool:
+    """Return whether a JSON value is a number, or a map of numbers that is no detection."""
+    if isinstance(value, dict) and value and not _has_objects(value):
+        return all(isinstance(item, int | float) for item in value.values())
+    return isinstance(value, int | float)
+
+
 def _has_object_list(fields: Mapping[str, Any], keys: Iterable[str]) -> bool:
     """Return whether fields has one of keys, with a value other than a count or a map of counts."""
-    return any(
-        value in (None, {}) or isinstance(value, list | str) or _has_objects(value)
-        for value in (fields[key] for key in keys if key in fields)
-    )
+    return any(not _is_count(fields[key]) for key in keys if key in fields)
 
 
 def _is_image(fields: Mapping[str, Any]) -> bool:
