@@ -138,11 +138,12 @@ class DecidedOutcomes:
             if item != old.get(item.id, item) and has_uneven_motion(old[item.id], item)
         ]
 
-    def extract_hazards(self, intersection_ids: NDArray[np.int64]) -> HazardTable | None:
-        """Return the hazards of result_frame, if its intersections are intersection_ids."""
+    def extract_hazards(self, intersection_ids: NDArray[np.int64]) -> HazardTable:
+        """Return the hazards of result_frame for intersection_ids. A new intersection has none."""
         outcome = unpack_outcome(self._result_outcome)
-        is_same_layout = np.array_equal(outcome.intersection_ids, intersection_ids)
-        return outcome.hazards if is_same_layout else None
+        if not np.array_equal(outcome.intersection_ids, intersection_ids):
+            outcome = select_intersections(outcome, intersection_ids.tolist())
+        return outcome.hazards
 
     def find_incomplete_results(self, intersection_ids: NDArray[np.int64]) -> NDArray[np.bool_]:
         """Return, for each of intersection_ids, whether it has is_incomplete in result_frame."""

@@ -5,12 +5,10 @@ import math
 import pytest
 
 from polefuse.constants import SECOND_NS
-from tests.known_issues.marks import mark_known_issue
 from tests.pole.detectors import Detector, DetectorCluster, RoadUser
 from tests.sector.cluster import START_NS
 
 
-@mark_known_issue("extract_hazards discards the hazards of a result with other intersections")
 @pytest.mark.parametrize("is_added", [False, True])
 def test_alarm_continues_across_a_change_of_intersections(is_added):
     start_s = math.inf
