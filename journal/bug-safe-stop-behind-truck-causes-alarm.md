@@ -8,7 +8,7 @@ Their true time to collision stayed near 2 s. There were about 75 such alarms pe
 **Cause.** The geometry gave a probability of 0.06 to 0.2, and the pair network raised it to 0.5 or 0.7. The score thus contradicted the published objects, which makes it a defect and not a sensor's error.
 Three sites with 10 such alarms had none when their detections had headings (and their turning vehicles were removed at the turn). Which input misleads the network was not isolated.
 
-**Fix.** With detections, the score is at most the geometric probability if the slower member is a motor vehicle without a measured heading. Pairs with a pedestrian or a cyclist are unchanged.
+**Fix.** With detections, the score is at most the geometric probability if the slower member is a motor vehicle without a measured heading. Pairs with a pedestrian or a cyclist [followed later](bug-safe-stop-for-pedestrian-alarms.md).
 
 The table applies each limit to recorded pairs, on seeds that played no part in choosing the rule. The conflicts are scripted approaches, crossings, braking leaders and turns,
 seen by the sweep's random sensors without headings. In 120 of them, trucks and buses are 30% longer than their class's typical length.

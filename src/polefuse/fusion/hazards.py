@@ -215,14 +215,13 @@ def _apply_network(pair: Block, features: Block, networks: Networks) -> None:
 
 
 @internal_kernel
-def _limit_score_without_heading(slots: RecordArray, pair: Block, other: Block) -> None:
-    """Limit the score to the baseline if other is a motor vehicle without a measured heading.
+def _limit_score_without_heading(slots: RecordArray, pair: Block) -> None:
+    """Limit the score to the baseline if the member at other_index has no measured heading.
 
-    The pair network would score a safe stop behind such a truck or bus as a probable hazard.
+    The pair network would score a safe stop before such a road user as a probable hazard.
     """
     slot = load_fields(slots, pair.other_index, "has_heading", "has_heading")
-    is_limited = (slot.has_heading == 0) & (get_motor_probability(other) > 0.5)
-    pair.score = select_lanes(is_limited, min(pair.score, pair.baseline), pair.score)
+    pair.score = select_lanes(slot.has_heading == 0, min(pair.score, pair.baseline), pair.score)
 
 
 @internal_kernel
@@ -266,7 +265,7 @@ def score_pairs(
         block.is_kept = (block.baseline > _MIN_BASELINE) | _is_converging(features)
         _apply_network(block, features, networks)
         if table.parameters[0].reads_detections:
-            _limit_score_without_heading(slots, block, second.estimate)
+            _limit_score_without_heading(slots, block)
         block.time_to_collision_s = features.time_to_collision
         store_block(pairs, rows, block)
         if len(recorded_features):
