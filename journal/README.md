@@ -355,6 +355,11 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [limited-token-reads-reused-intersection-id](bug-limited-token-reads-reused-intersection-id.md),
 [replaced-pole-key-valid-after-restore](bug-replaced-pole-key-valid-after-restore.md),
 [reused-intersection-id-reads-forgotten-results](bug-reused-intersection-id-reads-forgotten-results.md),
+[token-replacement-blocks-second-restore](bug-token-replacement-blocks-second-restore.md),
+[rotation-cannot-be-repeated-after-restore](bug-rotation-cannot-be-repeated-after-restore.md),
+[returning-volume-revokes-rotated-key](bug-returning-volume-revokes-rotated-key.md),
+[added-pole-revokes-limited-token](bug-added-pole-revokes-limited-token.md),
+[upgrade-forgets-ended-keys](bug-upgrade-forgets-ended-keys.md),
 [revoked-pole-reported-as-silent](bug-revoked-pole-reported-as-silent.md),
 [revocation-lost-at-mount](bug-revocation-lost-at-mount.md),
 [retired-replica-blocks-destroyed-removal](bug-retired-replica-blocks-destroyed-removal.md),

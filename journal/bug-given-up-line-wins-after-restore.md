@@ -15,7 +15,7 @@
 The clock orders two restores from the same backups, of which neither has a record of the other.
 
 Each node also adds the revocations that it sees decided to its merged set, which is independent of lines and is copied to its cache directory.
-That includes the [keys that a rotation or `keys add-pole` has ended](bug-replaced-pole-key-valid-after-restore.md).
+That includes the [keys that `keys add-pole` has ended](bug-replaced-pole-key-valid-after-restore.md).
 
 That was not enough if the returning members started before the restored nodes. They decided the same frames again, and a later move to them
 brought those outcomes into the restored history. A node therefore renames the directories of the replicas that it had only on a given-up line.

@@ -13,4 +13,8 @@ Both commands name the tokens.
 
 **Cost.** Such a token must be created again even if its ID still means the same intersection, since nothing records which one it meant.
 
+**Open.** The second restore recognizes an added intersection by its poles. It misses one whose poles were all moved there from intersections of `init`
+(`test_limited_token_reads_no_new_intersection_with_only_moved_poles`, an expected failure, found by the fixing model),
+and [revokes too much](bug-added-pole-revokes-limited-token.md) where a pole was added.
+
 **Tests.** `test_limited_token_reads_no_intersection_that_reuses_its_id` in `tests/server/test_reused_ids.py`.

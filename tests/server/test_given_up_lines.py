@@ -83,7 +83,9 @@ def test_pole_key_that_a_given_up_line_ended_stays_invalid(tmp_path, is_rotation
     store = start_store(tmp_path)
     if is_rotation:
         change_access(store, key_generations={2: 1}, previous_key_generations={2: 0})
-    change_access(store, key_generations={2: 1}, previous_key_generations={})
+    generations = store.revocations.reissue_pole_keys(store.enforced_access, [2]).key_generations
+    change_access(store, key_generations=generations, previous_key_generations={})
+    assert store.revocations.oldest_generations == {2: 2 if is_rotation else 1}
     later = store.configuration.access
     assert store.enforced_access == later
     restored = restore_configuration(INSTALLED, 0)

@@ -16,6 +16,8 @@ from polefuse.errors import InputError
 POLE_KEY_BYTES: Final = 16
 ROOT_KEY_BYTES: Final = 32
 TOKEN_PREFIX: Final = "pf_"
+# `keys add-pole` raises a key generation by at least this, and a rotation by 1.
+MIN_REISSUE_STEP: Final = 1 << 16
 
 Role = Literal["subscriber", "admin"]
 
@@ -89,7 +91,7 @@ def select_root_keys(known_keys: Sequence[bytes], access: AccessList) -> tuple[b
 def create_key_generation(previous: int) -> int:
     """Return a generation above previous, and above those of earlier, given-up access lists."""
     # The random part separates two commands whose clocks are both behind previous.
-    return max(previous, time.time_ns() // 1000) + 1 + secrets.randbits(16)
+    return max(previous, time.time_ns() // 1000) + MIN_REISSUE_STEP + secrets.randbits(16)
 
 
 def derive_valid_keys(

@@ -5,7 +5,7 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
-from polefuse.config.access import AccessList, create_key_generation
+from polefuse.config.access import MIN_REISSUE_STEP, AccessList, create_key_generation
 from polefuse.config.revisions import descends_from, hash_content, is_decided
 from polefuse.config.site import Record
 
@@ -83,15 +83,20 @@ def extract_decided_revocations(previous: AccessList, access: AccessList) -> Rev
     if not (is_decided(previous) and is_decided(access)) or previous == access:
         return Revocations()
     if not descends_from(access, previous):
-        access = previous  # Its pole keys are all that a list shows without its predecessor.
-    oldest_generations = access.key_generations | access.previous_key_generations
+        access = previous  # Its revoked poles are all that a list shows without its predecessor.
+    # Retired keys are omitted: after a restore, a repeated rotation must readmit their poles.
+    oldest_generations = {
+        pole: previous.key_generations.get(pole, 0) + 1
+        for pole, generation in access.key_generations.items()
+        if generation - previous.key_generations.get(pole, 0) >= MIN_REISSUE_STEP
+    }
     for pole in access.revoked_poles:
         oldest_generations[pole] = access.key_generations.get(pole, 0) + 1
     return Revocations(
         frozenset(item.sha256 for item in previous.tokens).difference(
             item.sha256 for item in access.tokens
         ),
-        {pole: oldest for pole, oldest in oldest_generations.items() if oldest},
+        oldest_generations,
     )
 
 

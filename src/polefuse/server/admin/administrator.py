@@ -59,6 +59,7 @@ from polefuse.server.admin.progress import wait_for_sectors
 from polefuse.server.admin.proposer import ConfigurationProposer, UnknownVotesError
 from polefuse.server.admin.rebase import rebase_target
 from polefuse.server.admin.token_replacement import (
+    find_replacement_token,
     has_revoked_token,
     install_pending_token,
     prepare_token_replacement,
@@ -97,12 +98,21 @@ def _changes_keys(current: AccessList, target: AccessList) -> bool:
     return target != replace(expected, revision=target.revision, lineage=target.lineage)
 
 
-def _repeat_access_changes(running: AccessList, given_up: AccessList) -> AccessList:
-    """Return given_up as the successor of running if that undoes no change, or else running."""
+def _repeat_access_changes(
+    running: AccessList, given_up: AccessList, revocations: Revocations
+) -> AccessList:
+    """Return given_up as the successor of running if that undoes no change, or else running.
+
+    If running has only replaced a revoked admin token, the successor keeps the replacement.
+    """
     checksums = index_lineage(given_up)
     revision, checksum = max(checksums.items() & index_lineage(running).items(), default=(0, ""))
-    is_unchanged = compute_checksum(replace(running, revision=revision)) == checksum
-    return seal_revision(given_up, running) if is_unchanged else running
+    ancestor = replace(running, revision=revision)
+    if compute_checksum(ancestor) == checksum:
+        return seal_revision(given_up, running)
+    if token := find_replacement_token(ancestor, checksum, revocations):
+        return seal_revision(replace(given_up, tokens=(*given_up.tokens, token)), running)
+    return running
 
 
 def _omit_placement(site: Site) -> Site:
@@ -135,8 +145,11 @@ class Administrator:
         self._initial_access = running.access
         self._client.destroyed_ids = self.site.destroyed_node_ids
         self.down_ids = {node.id for node in view.failures}
+        self._repeated_access: AccessList | None = None
         if is_restore and local_access and self._is_access_given_up(local_access):
-            self.access = _repeat_access_changes(self.access, local_access)
+            self.access = _repeat_access_changes(self.access, local_access, self.revocations)
+            if self.access != running.access:
+                self._repeated_access = local_access
             self._revoke_ambiguous_tokens()
         self._adopt_local_access(local_access)
         if not is_restore:
@@ -206,12 +219,13 @@ class Administrator:
     def _require_repeated_access(self, given_up: AccessList) -> None:
         """Raise InputError unless the running access list has the content of given_up."""
         running = self.access
-        if replace(given_up, revision=running.revision, lineage=running.lineage) == running:
+        renumbered = replace(given_up, revision=running.revision, lineage=running.lineage)
+        if renumbered == running or given_up == self._repeated_access:
             return
         remedy = "; move"
         if (
             _changes_keys(running, given_up)
-            and _repeat_access_changes(running, given_up) != running
+            and _repeat_access_changes(running, given_up, self.revocations) != running
         ):
             remedy = (
                 ", with changes of keys. To use those keys, run `polefuse site restore`. "
@@ -716,7 +730,9 @@ class Administrator:
             self._report(f"Warning: {error}. It stays valid; correct that and repeat the restore")
             return
         if access != self.access:
-            self._commit_configuration(Configuration(self.site, self._seal_access(access)), view)
+            # Other revoked tokens stay listed, so that find_replacement_token recognizes this list.
+            successor = seal_revision(access, self.access)
+            self._commit_configuration(Configuration(self.site, successor), view)
             self._save_restored_directory()
         self._install_pending_token()
 

@@ -6,8 +6,9 @@ command can be interrupted at any step.
 
 from msgspec.structs import replace
 
-from polefuse.config.access import AccessList, create_token, hash_token
+from polefuse.config.access import AccessList, ApiToken, create_token, hash_token
 from polefuse.config.files import SECRET_MODE, replace_file
+from polefuse.config.revisions import compute_checksum
 from polefuse.config.revocations import Revocations
 from polefuse.config.site_directory import SiteDirectory
 from polefuse.durability import sync_directory
@@ -41,6 +42,19 @@ def prepare_token_replacement(
         for item in access.tokens
     )
     return replace(access, tokens=tuple(tokens))
+
+
+def find_replacement_token(
+    access: AccessList, checksum: str, revocations: Revocations
+) -> ApiToken | None:
+    """Return the admin token of access in whose position the list of checksum has a revoked one."""
+    for token in (item for item in access.tokens if item.role == "admin"):
+        for digest in revocations.token_digests:
+            revoked = replace(token, sha256=digest)
+            tokens = tuple(revoked if item == token else item for item in access.tokens)
+            if compute_checksum(replace(access, tokens=tokens)) == checksum:
+                return token
+    return None
 
 
 def install_pending_token(
