@@ -284,6 +284,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [slow-camera-beside-fast-sensor](bug-slow-camera-beside-fast-sensor.md),
 [slow-camera-loses-cars](bug-slow-camera-loses-cars.md),
 [slow-camera-loss-drops-waiting-pedestrian](bug-slow-camera-loss-drops-waiting-pedestrian.md),
+[adjacent-queues-joined](bug-adjacent-queues-joined.md),
 [partial-uploads-move-correct-poles](bug-partial-uploads-move-correct-poles.md),
 [queue-turns-correct-pole](bug-queue-turns-correct-pole.md),
 [camera-failure-changes-poses](bug-camera-failure-changes-poses.md),
