@@ -1,22 +1,28 @@
 """Warnings before a disk is full, and the remedy when all three are."""
 
+import itertools
+import json
 import os
 import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from polefuse.constants import FRAME_PERIOD_NS
+from polefuse.replication.limits import MAX_UNSAVED_FRAMES
 from polefuse.server.admin.disk_forecast import describe_deletion, describe_disk_problem
 from polefuse.server.status import DiskUsage
 from tests.config.sites import build_test_site
-from tests.server.cluster import Cluster, wait_until
+from tests.server.cluster import Cluster, read_events, wait_until
 
 DAY_FRAMES = 864_000
+RETENTION_FRAMES = 150
 SITE = build_test_site(retention_days=30.0)
 NAMESPACE_COMMAND = ["unshare", "--map-root-user", "--mount"]
 
@@ -61,6 +67,54 @@ def fill_disk(directory):
         file.writelines(iter(lambda: bytes(1 << 16), None))
 
 
+def list_served_frames(cluster, url, after_frame, count):
+    """Return the first count frames after after_frame that are no outage, waiting for new ones."""
+    headers = {"Last-Event-ID": str(after_frame)}
+    with cluster.open_request(url, "/v1/intersections/0/results", headers) as response:
+        results = (json.loads(event["data"]) for event in read_events(response) if "id" in event)
+        frames = (result["frame"] for result in results if result["abstain_reason"] != "outage")
+        return list(itertools.islice(frames, count))
+
+
+def read_results(cluster, url, expected_results):
+    """Compare each readable result. Return (frame, status, current_frame) for the other ones."""
+    errors = []
+    for frame, expected in expected_results.items():
+        status, body = cluster.fetch(url, f"/v1/intersections/0/results/{frame}")
+        if status in (410, 503):
+            errors.append((frame, status, time.time_ns() // FRAME_PERIOD_NS))
+        else:
+            assert (status, body) == (200, expected)
+    return errors
+
+
+def wait_for_expiry(cluster, url, expected_results):
+    """Poll read_results until all frames have expired, and return its errors with status 410."""
+    errors = []
+    while {frame for frame, _, _ in errors} != expected_results.keys():
+        errors += [item for item in read_results(cluster, url, expected_results) if item[1] == 410]
+        time.sleep(0.1)
+    return errors
+
+
+def start_retention_check(executor, cluster, url, expected_results):
+    """Watch expected_results until they expire. Return a function that asserts none did early."""
+    count = max(expected_results) - min(expected_results) + RETENTION_FRAMES
+    replay = executor.submit(list_served_frames, cluster, url, min(expected_results), count)
+    expiry = executor.submit(wait_for_expiry, cluster, url, expected_results)
+
+    def assert_retention():
+        errors = read_results(cluster, url, expected_results) + expiry.result(timeout=60)
+        served_frames = replay.result(timeout=60)
+        for frame, status, current_frame in errors:
+            served_count = sum(frame < served <= current_frame for served in served_frames)
+            # A lagging replica answers 503 for a frame that its peers may have expired.
+            margin = MAX_UNSAVED_FRAMES if status == 503 else 0
+            assert served_count >= RETENTION_FRAMES - margin, (frame, status, current_frame)
+
+    return assert_retention
+
+
 @pytest.mark.processes
 def test_runbook_remedy_works_when_all_disks_are_full(tmp_path, request):
     """The disks are small tmpfs mounts, so the test runs itself in a private mount namespace."""
@@ -83,7 +137,7 @@ def test_runbook_remedy_works_when_all_disks_are_full(tmp_path, request):
     for disk in disks:
         disk.mkdir()
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m", "none", disk], check=True)
-    with Cluster(tmp_path, 1, 1) as cluster:
+    with ThreadPoolExecutor(4) as executor, Cluster(tmp_path, 1, 1) as cluster:
         url = cluster.get_urls()[0]
         results = cluster.receive_results(url, 0, 180)
         old_frame = cluster.site.first_frame - 10_000
@@ -108,17 +162,20 @@ def test_runbook_remedy_works_when_all_disks_are_full(tmp_path, request):
         replica = cluster.fetch_status("n0")["sectors"][0]["state"]["replica"]
         last_frame = replica["newest_decided_frame"]
         newest_results = reread_results(range(last_frame - 14, last_frame - 9))
+        # The revocation deletes each disk reserve, so frames may be served before the remedy.
+        assert_earlier_retention = start_retention_check(executor, cluster, url, newest_results)
         assert "the disk is 100% full" in cluster.run_command("status", expected_status=1).stdout
         cluster.run_command("keys", "revoke-pole", "id:1")
-        cluster.directory.save_site(replace(cluster.site, retention_days=15 / 86_400))
+        retention_days = RETENTION_FRAMES / DAY_FRAMES
+        cluster.directory.save_site(replace(cluster.site, retention_days=retention_days))
         refusal = cluster.run_command("site", "apply", expected_status=2).stderr
         assert "permanently deletes" in refusal
-        start_s = time.monotonic()
         cluster.run_command("site", "apply", "--yes")
         wait_until(lambda: not any(list_disk_errors()))
-        assert min(cluster.receive_results(url, 0, 3)) > max(results)
+        later_results = cluster.receive_results(url, 0, 3)
+        assert min(later_results) > max(results)
+        # These are under the new period from the start, however long the commands took.
+        assert_later_retention = start_retention_check(executor, cluster, url, later_results)
         assert cluster.fetch(url, f"/v1/intersections/0/results/{min(results)}")[0] == 410
-        for frame, expected in newest_results.items():
-            status, body = cluster.fetch(url, f"/v1/intersections/0/results/{frame}")
-            # Only served frames count, so these results expire 13 s after the service has resumed.
-            assert body == expected or (status == 410 and time.monotonic() - start_s > 13)
+        assert_earlier_retention()
+        assert_later_retention()
