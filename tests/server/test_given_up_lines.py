@@ -78,6 +78,15 @@ def test_revocations_of_a_given_up_line_stay_in_force(tmp_path):
     assert (store.enforced_access.tokens, store.enforced_access.revoked_poles) == (TOKENS[:1], {1})
 
 
+def test_pole_that_a_given_up_line_revoked_and_never_readmitted_stays_revoked(tmp_path):
+    store = start_store(tmp_path)
+    change_access(store, revoked_poles=frozenset({1}))
+    restored = restore_configuration(INSTALLED, 0)
+    store.adopt_shared_configuration(SharedConfiguration(restored.site, restored.access))
+    store.save_configuration()
+    assert start_store(tmp_path).enforced_access.revoked_poles == {1}
+
+
 @pytest.mark.parametrize("is_rotation", [False, True])
 def test_pole_key_that_a_given_up_line_ended_stays_invalid(tmp_path, is_rotation):
     store = start_store(tmp_path)
