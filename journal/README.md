@@ -289,6 +289,9 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [queue-turns-correct-pole](bug-queue-turns-correct-pole.md),
 [camera-failure-changes-poses](bug-camera-failure-changes-poses.md),
 [parallel-crosswalks-joined](bug-parallel-crosswalks-joined.md),
+[common-heading-error-uncorrected](bug-common-heading-error-uncorrected.md),
+[paired-pedestrians-block-correction](bug-paired-pedestrians-block-correction.md),
+[knock-correction-withdrawn](bug-knock-correction-withdrawn.md),
 [survey-error-across-street-unreported](bug-survey-error-across-street-unreported.md),
 [wrong-survey-attributed-to-correct-pole](bug-wrong-survey-attributed-to-correct-pole.md),
 [slow-camera-two-lanes-loses-cars](bug-slow-camera-two-lanes-loses-cars.md),

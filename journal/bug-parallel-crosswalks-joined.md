@@ -9,7 +9,7 @@
 **Fix.** A match counts only if the other pole has no second sighting within 3 m. Unmatched sightings count as before. At any density of randomly placed road users, chance then gives under 27%.
 None of 10 simulated pairs of crosswalks and 3 pairs of pavements has a moved pole.
 
-**Cost.** A survey that puts a view beside all others needs ten road users that walk or drive apart from the rest.
+**Cost.** A survey that puts a view beside all others needs ten road users that walk or drive apart from the rest, so [pedestrians in pairs prevent its correction](bug-paired-pedestrians-block-correction.md).
 
 **Still open** (`distant_crosswalk`). If a pole sees only the far crosswalk, the near one lies in its known view and contradicts it. An ordinary candidate then joined the crosswalks at 3 of 10 sites,
 with 10 to 16 pedestrians per kerb.

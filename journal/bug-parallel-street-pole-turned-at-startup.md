@@ -12,15 +12,16 @@ Seed 197 was also reported, but passes that test. It shifts pole 1 instead of po
 1. The turn was kept for each pole that gained a quarter as many matches as the best. Pole 3 sees the most pedestrians, and gained up to a third by chance (six seeds).
 2. Where the turn was undone for pole 3, its surveyed heading was a gross error relative to the common one. The prior no longer held it, and least squares followed false pairs by up to 5° (two seeds).
 
-**Fix.** A pole must also gain half as many matches per sighting as the second best. A pole that stays near its surveyed heading, and far from the common one, has its prior at the survey.
+**Fix** (second cause only). A pole that stays near its surveyed heading, and far from the common one, has its prior at the survey.
+
+**Undone attempt** (first cause). A pole also had to gain half as many matches per sighting as the second best, which left 2 of the 100 seeds. A tester model then showed that
+[a real common heading error stayed uncorrected](bug-common-heading-error-uncorrected.md) for 30 s or more, with 70% of the road users missed. That was worse than this bug.
 
 **Failed attempts.** Subtracting the matches of decoys and ignoring opposite directions only lowered the highest chance gain from 34% to 24% of the best, with a limit of 25%.
 
-**Cost.** Under a real common heading error, a pole that shares far less of its view than two others needs a correction of its own.
-
-**Still open** (`chance_matches`). In 2 of the 100 seeds, pole 3 is moved for 4 to 9 s by a correction of its own, which pedestrians of the two streets support by chance.
-Seed 215 had that cause before, and seed 194 had the first. The matches of seed 215 have no more contradictions or divergences than those of a right correction under occlusion, which
+**Still open.** Seven of the seeds move pole 3, for 7 to 14 s. Six have the first cause (`turned_at_startup`). With seed 215, pole 3 gets a correction of its own, which pedestrians of the two streets
+support by chance (`chance_matches`). So did seed 194 under the undone attempt. The matches of seed 215 have no more contradictions or divergences than those of a right correction under occlusion, which
 [must be accepted](bug-occlusion-blocks-first-correction.md).
 
-**Tests.** `test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street`, with seeds 198 and 208 for the first cause, and 233 and 282 for the second.
-`test_chance_matches_of_pedestrians_move_no_pole_of_a_parallel_street` is expected to fail.
+**Tests.** `test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street`, with seeds 233 and 282 for the second cause.
+`test_correct_pole_of_a_parallel_street_is_not_turned_at_startup` and `test_chance_matches_of_pedestrians_move_no_pole_of_a_parallel_street` are expected to fail.

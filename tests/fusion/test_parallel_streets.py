@@ -82,7 +82,7 @@ def test_poles_keep_their_survey_beside_a_parallel_street_whose_pavement_touches
     assert not site.count_errors(32)["faulty_pole"]
 
 
-@pytest.mark.parametrize("seed", [198, 201, 203, 206, 208, 233, 282])
+@pytest.mark.parametrize("seed", [201, 203, 206, 233, 282])
 def test_wrong_survey_neither_turns_nor_excludes_a_pole_of_a_parallel_street(seed):
     site = create_parallel_site(seed, starts_s=LATE_STARTS_S)
     site.move_pole(0, 4j, 0)

@@ -107,9 +107,6 @@ _MIN_LAG_STEPS: Final = 2
 _MAX_LAG_STEPS: Final = 20
 # A correction of all members applies to those that gain this share of the most that one gains.
 _MIN_GAIN_SHARE: Final = 0.25
-# A pole with many sightings gains that much by chance. Its gain per sighting must therefore reach
-# this share of the second highest, since a true gain takes two poles.
-_MIN_GAIN_RATE_SHARE: Final = 0.5
 # A correction that past traffic has allowed is tested again at this many samples. It is withdrawn
 # if they refute it with this many contradictions per match in the views of both poles.
 _RETEST_COUNT: Final = 8 * HISTORY_LENGTH
@@ -797,32 +794,16 @@ def _measure_gain(state: CalibrationState, group: Record, previous: Errors, memb
     return agreement - _measure_agreement(state, group, previous, mask, count)
 
 
-@internal_kernel
-def _count_recent_sightings(state: CalibrationState, group: Record, member: int) -> int:
-    """Return the number of member's rows in the samples of _measure_gain, but at least 1."""
-    row_count = 0
-    for step in range(max(group.sample_count - _MIN_TRACK_SAMPLES, 0), group.sample_count):
-        row_count += state.history[group.pole_rows[member], step % HISTORY_LENGTH].row_count
-    return max(row_count, 1)
-
-
 @kernel
 def restrict_pose_change(state: CalibrationState, group: Record, previous: Errors) -> None:
     """Undo a correction of the whole group for each surveyed member that gains little by it."""
-    max_gain, max_rate, second_rate, mask = 0.0, 0.0, 0.0, 0
+    max_gain, mask = 0.0, 0
     for member in range(group.member_count):
-        gain = _measure_gain(state, group, previous, member)
-        rate = gain / _count_recent_sightings(state, group, member)
-        second_rate = max(second_rate, min(rate, max_rate))
-        max_gain, max_rate = max(max_gain, gain), max(max_rate, rate)
+        max_gain = max(max_gain, _measure_gain(state, group, previous, member))
     for member in range(group.member_count * (max_gain > 0)):
         sample = state.history[group.pole_rows[member], (group.sample_count - 1) % HISTORY_LENGTH]
         is_partial = sample.row_count > 0 and not sample.is_complete
-        min_gain = (
-            _MIN_GAIN_RATE_SHARE * second_rate * _count_recent_sightings(state, group, member)
-        )
-        min_gain = max(min_gain, _MIN_GAIN_SHARE * max_gain)
-        is_unsupported = _measure_gain(state, group, previous, member) < min_gain
+        is_unsupported = _measure_gain(state, group, previous, member) < _MIN_GAIN_SHARE * max_gain
         has_moved = group.movement_log_odds[member] > 0
         mask |= (is_unsupported and not (is_partial or has_moved)) << member
     copy_errors(group.current.errors, previous, mask & ~find_corrected_members(group, previous))
