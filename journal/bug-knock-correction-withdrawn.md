@@ -9,9 +9,19 @@ parked cars, and is turned by 15°.
 2 m off in complete results, and `status` reports no fault. Real processes: 1 of 4 intersections within 90 s at b11a5cf, and 2 of 4 at 99f1ed7's parent.
 Control (the other lane is empty): 0 of 4. Simulator: 5 of 11 sites return to the survey within 70 s, and two more are turned by 85° and 173°.
 
-**Cause** (read, not traced). At its survey, the turned lane crosses the other pole's lane, so cars match by chance. A candidate that returns to the survey
-needs no history (`history.needs_history`) and lower log-odds (`candidates.is_candidate_verified`), although the pole's own view showed the move.
+**Cause** (traced at five failing sites in virtual time). The poles share no road user, so the right pose has no matches, and any pose that crosses the other lane
+wins on a few coincidences. In each case an adopted candidate replaced the correction, and the poles had never agreed.
 
-**Attempt.** Undoing that commit's correction on the newest samples changed none of the 8 sites, so it was kept. No other fix was attempted, because no time remained for a tester to check a new rule.
+- At three sites it was the survey, with a lead of only 5 to 7. Such a candidate gets up to 5.5 log-odds in `candidates.is_candidate_verified`, and skips
+  both `history.check_candidate_history` and `review.check_candidate_users`.
+- At two sites it was a wrong turn. It passed the history check, and `check_candidate_users` tests no single pole that needs history and has never agreed.
+
+**Attempt.** Undoing that commit's correction on the newest samples changed none of the 8 sites, so it was kept.
+
+**Patch, not applied.** With `experiments/supported_replacements.patch`, a candidate that replaces the correction of a pole that has never agreed must match three
+road users over 12 m, and 75% of the sightings in view. Corrections that are still being retested are exempt.
+With it, 11 of 11 simulated sites keep the correction until 80 s, including the five traced ones, and so do 4 of 4 intersections on real processes in one run of the tester's script.
+The 294 tests of 18 calibration test files pass with it on 911fdad; the rest of the suite was not run. It is not applied, because no time remained for a tester to try to break it.
+Its likely cost, which was not measured: a wrong correction of such a pole stays until three shared road users have passed.
 
 **Test.** `test_correction_of_a_turned_pole_is_not_withdrawn_beside_an_adjacent_lane` is expected to fail.
