@@ -275,6 +275,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [safe-stop-behind-truck-causes-alarm](bug-safe-stop-behind-truck-causes-alarm.md),
 [left-turn-causes-head-on-alarm](bug-left-turn-causes-head-on-alarm.md),
 [collision-without-alarm](bug-collision-without-alarm.md),
+[single-pole-misses-pedestrian-collision](bug-single-pole-misses-pedestrian-collision.md),
 [safe-stop-for-pedestrian-alarms](bug-safe-stop-for-pedestrian-alarms.md),
 [returning-primary-revives-departed-objects](bug-returning-primary-revives-departed-objects.md),
 [object-ids-reused-after-layout-change](bug-object-ids-reused-after-layout-change.md),

@@ -21,3 +21,6 @@ A record with a position and a score or class now counts at any depth (`test_sen
 
 The first rule for counts excluded every map without a known field name, so a radar whose `detections` was a map by track ID or by column left an empty road
 (detection-map-adds-no-sensor, found by a third tester model). Now only a number or a map of numbers is excluded. The same test has both forms.
+
+**Still open** (`nested_counts`). A fourth tester model showed that nested counts, or a count beside a `null`, add a blind sensor again (nested-counts-add-blind-sensor).
+`{"by_class": {"car": 1}}` has the shape of `{"17": {"range_m": 20}}`, so no rule on the shape tells them apart. The earlier rule hid a car, and this one only sets `is_incomplete`, so it stays.

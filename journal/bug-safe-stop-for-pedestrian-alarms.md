@@ -11,3 +11,6 @@
 **Still open** (`close_stop`). Those 2 frames remain, and a pedestrian with a measured heading gets no limit.
 
 **Tests.** `test_safe_stops_for_a_pedestrian_rarely_have_an_alarm`, and the expected failure `test_close_stop_for_a_pedestrian_has_no_alarm`.
+
+Another tester model compared 2,936 collisions with pedestrians and cyclists in virtual time, before and after this fix and the limit of 0.8. None lost its alarm, and 64 gained one.
+Three got it 0.4 to 0.5 s later, at least 1 s before the contact. Near misses with an alarm rose from 35 to 44.

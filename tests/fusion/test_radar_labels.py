@@ -73,3 +73,17 @@ def count_pedestrians(offset_m):
 @pytest.mark.parametrize("offset_m", [1.2, 1.2j])
 def test_radar_pedestrian_ahead_of_or_beside_a_cyclist_is_another_road_user(offset_m):
     assert count_pedestrians(offset_m) == 6
+
+
+@pytest.mark.parametrize("rate_hz", [2, 10])
+@pytest.mark.parametrize("early_s", [0, 0.5, 5])
+def test_steady_camera_overrules_the_radar_after_an_earlier_view(early_s, rate_hz):
+    def edit_detection(detection, is_radar, time_s):
+        if is_radar:
+            return [detection | {"class": "car"}]
+        return [] if early_s <= time_s < 25 else [detection | {"score": 0.6}]
+
+    options = {"rates_hz": (rate_hz,), "radar_rate_factor": 10 / rate_hz}
+    site = EditedDetectionSite(PEDESTRIAN, edit_detection, **options)
+    counts = site.count_errors_between(27, 45)
+    assert counts["misclassified"] == counts["missed"] == 0, counts

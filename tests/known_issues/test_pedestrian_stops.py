@@ -4,6 +4,6 @@ from tests.fusion.test_pedestrian_stops import count_alarms
 from tests.known_issues.marks import mark_known_issue
 
 
-@mark_known_issue("an alarm starts although the time to collision stays at 1.79 s or more", False)
+@mark_known_issue("an alarm starts although the time to collision stays at 1.79 s or more")
 def test_close_stop_for_a_pedestrian_has_no_alarm():
     assert count_alarms(3.2) == 0
