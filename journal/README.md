@@ -386,6 +386,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [survey-shifts-other-poles-objects](bug-survey-shifts-other-poles-objects.md),
 [failover-before-survey-false-objects](bug-failover-before-survey-false-objects.md),
 [alarm-ends-at-intersection-change](bug-alarm-ends-at-intersection-change.md),
+[takeover-weakens-alarms](bug-takeover-weakens-alarms.md),
 [restarted-owner-lacks-corrections](bug-restarted-owner-lacks-corrections.md),
 [test-workers-share-ports](bug-test-workers-share-ports.md),
 [third-bundle-check-skipped](bug-third-bundle-check-skipped.md),
@@ -397,6 +398,7 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [rotation-ends-revocation-without-round](bug-rotation-ends-revocation-without-round.md),
 [stalled-node-serves-token-revoked-without-round](bug-stalled-node-serves-token-revoked-without-round.md),
 [stalled-disk-delays-revocations](bug-stalled-disk-delays-revocations.md),
+[slow-disk-access-change-refuses-reads](bug-slow-disk-access-change-refuses-reads.md),
 [revocation-sleeps-after-stalled-voter](bug-revocation-sleeps-after-stalled-voter.md),
 [unfinished-drain-exits-0](bug-unfinished-drain-exits-0.md),
 [vector-loads-unchecked](bug-vector-loads-unchecked.md),

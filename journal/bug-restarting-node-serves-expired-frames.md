@@ -9,7 +9,7 @@ On real processes, this showed only with the peers cut off or stopped. In virtua
 
 **Partial fix.** For 1.2 s after a replica has loaded its vote log, a read waits for the heartbeat of a confirmed peer. A read also respects the expiry of every reachable peer, and the shorter period of a peer's later site file.
 
-**Still open** (`lone_retention`). The tester's case remains. A replica that reaches no peer for longer judges by the last period that it knows, whether it has restarted or not.
+**Still open** (`lower_retention`). The tester's case remains. A replica that reaches no peer for longer judges by the last period that it knows, whether it has restarted or not.
 It has the same disk, clocks and messages as the only survivor of a blackout, which must serve its history, so no rule is right for both.
 The fix for the lone survivor stays, because its bug was worse: an ordinary blackout withheld all history. Undoing it would also leave this bug for a node that is cut off while it runs, or that the poles reach.
 
