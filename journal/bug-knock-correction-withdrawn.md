@@ -18,10 +18,10 @@ wins on a few coincidences. In each case an adopted candidate replaced the corre
 
 **Attempt.** Undoing that commit's correction on the newest samples changed none of the 8 sites, so it was kept.
 
-**Patch, not applied.** With `experiments/supported_replacements.patch`, a candidate that replaces the correction of a pole that has never agreed must match three
+**Second attempt.** A candidate that replaces the correction of a pole that has never agreed had to match three
 road users over 12 m, and 75% of the sightings in view. Corrections that are still being retested are exempt.
 With it, 11 of 11 simulated sites keep the correction until 80 s, including the five traced ones, and so do 4 of 4 intersections on real processes in one run of the tester's script.
-The 294 tests of 18 calibration test files pass with it on 911fdad; the rest of the suite was not run. It is not applied, because no time remained for a tester to try to break it.
-Its likely cost, which was not measured: a wrong correction of such a pole stays until three shared road users have passed.
+But another tester model showed that a pole which is put back during a gap then keeps its obsolete correction, at 7 of 7 intersections without shared moving traffic.
+Without the rule, they recover within 5 s. A failover exposes every corrected pole to that, since the snapshot omits `is_proven`. That is worse, so the rule was not adopted.
 
 **Test.** `test_correction_of_a_turned_pole_is_not_withdrawn_beside_an_adjacent_lane` is expected to fail.
