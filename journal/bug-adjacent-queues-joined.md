@@ -19,9 +19,18 @@ It depends on how alike the drivers are. In virtual time:
 | Acceleration and time gap within ±11%, speed within ±6% | 5 of 8 | 40 s |
 | Twice that spread | 0 of 6 | 89 s |
 
-**Cause** (read, not traced). Cars that start together from one stop line match for the 14 s that `history._check_history` requires of a shift across
-the lanes. Why later traffic often fails to withdraw the correction was not examined.
+**Cause,** traced on the test's two seeds. Cars that start together from one stop line match for the 14 s that `history._check_history` requires of a shift across
+the lanes, although only four or five tracks support it. Later traffic has up to 0.5 and 1.0 contradictions per match in the two views. The retest still does not withdraw
+the correction, because `_is_occluded` attributes up to 2 contradictions per match to occlusion.
 
-**Fix.** None was attempted, for lack of time. The argument that no fix is possible holds only while the traffic is identical, so it does not cover this bug.
+**Attempt: it works, but is not in the product.** It came after the source was frozen, when no tester could follow it. `experiments/adjacent_queues.patch`, which `git apply` takes,
+changes pairs of poles whose matches have one direction, fit parallel lanes, and include a vehicle that starts from rest. Their support counts half, and occlusion
+does not excuse their contradictions in a retest. The two parts were not measured separately.
+
+With the patch, 0 of 12 sites of the test's kind were joined in 88 s. The test passes, as do 265 related tests of calibration, `ruff` and `mypy`.
+The full suite, real processes and the other drivers of the table were not run. Whoever applies it must remove the test's mark.
+
+**Cost of the patch.** A wrong survey takes longer to correct if its only evidence is one queue. Identical queues 3.3 m apart, which give the same tokens, were joined
+after 28 to 30 s instead of 16 s, on four seeds. The patch therefore does not help if two queues stay alike for that long.
 
 **Test.** `test_adjacent_queues_with_independent_arrivals_keep_their_survey` is expected to fail.
