@@ -450,4 +450,5 @@ Bugs with one cause share an entry. The [open ones](../README.md#known-issues) h
 [updated-directory-lacks-bundle](bug-updated-directory-lacks-bundle.md),
 [upgrade-during-move-stalls-20-s](bug-upgrade-during-move-stalls-20-s.md),
 [upgraded-empty-sector-publishes-abstains](bug-upgraded-empty-sector-publishes-abstains.md),
+[brief-stall-swaps-object-ids](bug-brief-stall-swaps-object-ids.md),
 [full-disk-test-measures-from-the-remedy](bug-full-disk-test-measures-from-the-remedy.md)
