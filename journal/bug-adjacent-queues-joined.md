@@ -23,12 +23,12 @@ It depends on how alike the drivers are. In virtual time:
 the lanes, although only four or five tracks support it. Later traffic has up to 0.5 and 1.0 contradictions per match in the two views. The retest still does not withdraw
 the correction, because `_is_occluded` attributes up to 2 contradictions per match to occlusion.
 
-**Attempt: it works, but is not in the product.** It came after the source was frozen, when no tester could follow it. `experiments/adjacent_queues.patch`, which `git apply` takes,
-changes pairs of poles whose matches have one direction, fit parallel lanes, and include a vehicle that starts from rest. Their support counts half, and occlusion
+**Failed attempt.** `experiments/adjacent_queues.patch` changes pairs of poles whose matches have one direction, fit parallel lanes, and include a vehicle that starts from rest. Their support counts half, and occlusion
 does not excuse their contradictions in a retest. The two parts were not measured separately.
 
 With the patch, 0 of 12 sites of the test's kind were joined in 88 s. The test passes, as do 265 related tests of calibration, `ruff` and `mypy`.
-The full suite, real processes and the other drivers of the table were not run. Whoever applies it must remove the test's mark.
+But on real processes, another tester model still found the lanes joined at two of three intersections, in one run. The patch also withdrew 3 of 5 right corrections
+on a heavily occluded one-way street, where the product withdraws none. It was not adopted.
 
 **Cost of the patch.** A wrong survey takes longer to correct if its only evidence is one queue. Identical queues 3.3 m apart, which give the same tokens, were joined
 after 28 to 30 s instead of 16 s, on four seeds. The patch therefore does not help if two queues stay alike for that long.
